@@ -1,48 +1,5 @@
-//! The `swarmstep` command.
+//! The `swarmstep` program.
 
-mod allocator;
-mod audit;
-mod lab;
-
-use std::process::ExitCode;
-
-use clap::{Parser, Subcommand};
-
-/// Trains one model on a swarm of volunteers' machines, with no central server.
-#[derive(Parser)]
-#[command(name = "swarmstep", version)]
-struct Arguments {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(Subcommand)]
-enum Command {
-    /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
-    Audit(audit::Command),
-    /// Play a scenario, and check the promises
-    #[command(subcommand)]
-    Lab(lab::Command),
-}
-
-/// A command that could not be carried out. Its error prints as one line.
-type Failure = Box<dyn std::error::Error>;
-
-/// Clap uses 2 as well, for a bad command line. 1 is kept for a broken promise or a failed audit.
-const NOT_CARRIED_OUT: u8 = 2;
-
-fn main() -> ExitCode {
-    let command = Arguments::parse().command;
-    // The fuzzer's threads share nothing, and would only queue for one pool.
-    if !matches!(command, Command::Lab(lab::Command::Fuzz(_))) {
-        allocator::share_one_pool();
-    }
-    let result = match command {
-        Command::Audit(command) => command.execute(),
-        Command::Lab(command) => command.execute(),
-    };
-    result.unwrap_or_else(|failure| {
-        eprintln!("swarmstep: {failure}");
-        ExitCode::from(NOT_CARRIED_OUT)
-    })
+fn main() -> std::process::ExitCode {
+    swarmstep::run(std::env::args_os())
 }

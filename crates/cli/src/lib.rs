@@ -1,0 +1,50 @@
+//! The `swarmstep` command, as a library so that the Python package can offer it too. One module for each subcommand.
+
+mod allocator;
+mod audit;
+mod lab;
+
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Trains one model on a swarm of volunteers' machines, with no central server.
+#[derive(Parser)]
+#[command(name = "swarmstep", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
+    Audit(audit::Command),
+    /// Play a scenario, and check the promises
+    #[command(subcommand)]
+    Lab(lab::Command),
+}
+
+/// A command that could not be carried out. Its error prints as one line.
+type Failure = Box<dyn std::error::Error>;
+
+/// Clap uses 2 as well, for a bad command line. 1 is kept for a broken promise or a failed audit.
+const NOT_CARRIED_OUT: u8 = 2;
+
+/// Carries out a command line, whose first word is the program's name. Ends the process if the line makes no sense.
+pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
+    let command = Arguments::parse_from(arguments).command;
+    // The fuzzer's threads share nothing, and would only queue for one pool.
+    if !matches!(command, Command::Lab(lab::Command::Fuzz(_))) {
+        allocator::share_one_pool();
+    }
+    let result = match command {
+        Command::Audit(command) => command.execute(),
+        Command::Lab(command) => command.execute(),
+    };
+    result.unwrap_or_else(|failure| {
+        eprintln!("swarmstep: {failure}");
+        ExitCode::from(NOT_CARRIED_OUT)
+    })
+}
