@@ -7,12 +7,22 @@ use crate::ids::Samples;
 use crate::payload::Manifest;
 
 /// How old a state a gradient may be computed on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// The default here is the only one: an organiser's file and the lab's scenarios both fall back on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Staleness {
     /// Only the newest: exactly large-batch training, and machines idle while they average.
+    #[default]
     Zero,
     /// The newest or the one before it, so that computing overlaps averaging.
     One,
+}
+
+impl Staleness {
+    /// How many epochs old that is.
+    pub fn epochs(self) -> u8 {
+        u8::from(self == Self::One)
+    }
 }
 
 /// Everything that defines a run.
@@ -26,6 +36,8 @@ pub struct Charter {
     pub initial_state: Manifest,
     /// No epoch closes with fewer distinct samples than this.
     pub target: Samples,
+    /// How many rows the data set has, if it has an end. At least [`fewest_rows`](Self::fewest_rows).
+    pub rows: Option<u64>,
     /// How old a state a gradient may be computed on.
     pub staleness: Staleness,
     /// Every so many closed epochs, the state becomes a checkpoint.
@@ -38,6 +50,11 @@ impl Charter {
     /// The run's id.
     pub fn id(&self) -> Hash {
         Hash::of_value("charter", self)
+    }
+
+    /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows.
+    pub fn fewest_rows(target: Samples) -> u64 {
+        target.0
     }
 
     /// The largest magnitude that a sum of so many samples' gradients may have.

@@ -21,6 +21,7 @@ pub static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         model: Model::flat(CHUNKS.into(), 1.0).with_chunk_len(1),
         initial_state: Manifest::of(&chunks(0.0)),
         target: Samples(TARGET),
+        rows: None,
         staleness: Staleness::Zero,
         checkpoint_every: 10,
         gradient_limit: 1000.0,

@@ -1,16 +1,16 @@
 //! A state as a safetensors file, which `safetensors.torch.load_file` reads.
 //!
-//! Parameters go by their own names, and slots by `__optimizer__.<tensor>.<slot>`. The file's body is exactly the
-//! state's chunks end to end, so it streams in both directions with no copy. (The `safetensors` crate wants each
-//! tensor, and each file that it reads, in one piece; the tests use it to check what is written here.)
+//! Tensors go by their own names, and slots by `__optimizer__.<tensor>.<slot>`. The file's body is exactly the state's
+//! chunks end to end, so it streams in both directions with no copy, all of it is `f32`, and a tied tensor is there
+//! once. (The `safetensors` crate wants each tensor, and each file that it reads, in one piece; the tests use it to
+//! check what is written here.)
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::model::{PLANES, SLOT_PREFIX};
-use crate::{Chunk, Model};
+use crate::{Chunk, Model, Place};
 
 /// Strings that travel in a checkpoint's header. The keys `swarmstep.root` and `swarmstep.chunk_len` are taken.
 pub type Metadata = BTreeMap<String, String>;
@@ -132,21 +132,11 @@ impl Header {
 
 /// Where each tensor and slot lies in the body.
 fn entries(model: &Model) -> BTreeMap<String, Entry> {
-    let mut entries = BTreeMap::new();
     let mut start = 0;
-    for plane in 0..PLANES {
-        for tensor in model.tensors_in(plane) {
-            let name = match plane.checked_sub(1) {
-                None => tensor.name.clone(),
-                Some(slot) => {
-                    format!("{SLOT_PREFIX}{}.{}", tensor.name, model.groups()[tensor.group].optimizer.slots()[slot])
-                }
-            };
-            let end = start + tensor.parameters() * size_of::<f32>() as u64;
-            entries
-                .insert(name, Entry { dtype: "F32".into(), shape: tensor.shape.clone(), data_offsets: [start, end] });
-            start = end;
-        }
-    }
-    entries
+    let entry = |place: Place| {
+        let data_offsets = [start, start + place.values() * size_of::<f32>() as u64];
+        start = data_offsets[1];
+        (place.name, Entry { dtype: "F32".into(), shape: place.shape, data_offsets })
+    };
+    model.places().into_iter().filter(|place| place.tied_to.is_none()).map(entry).collect()
 }

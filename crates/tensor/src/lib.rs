@@ -6,9 +6,11 @@
 
 pub mod checkpoint;
 mod chunk;
+mod dtype;
 mod hash;
 mod model;
 mod optimizer;
+mod place;
 mod plane;
 mod rule;
 mod schedule;
@@ -16,9 +18,11 @@ mod step;
 mod sum;
 
 pub use chunk::{Chunk, ChunkBuffer};
+pub use dtype::Dtype;
 pub use hash::Hash;
-pub use model::{Model, ModelError, Tensor};
+pub use model::{Fixed, Model, ModelError, Tensor};
 pub use optimizer::{Moments, Optimizer, ParameterGroup};
+pub use place::{Kind, Place};
 pub use schedule::{Decay, Schedule};
 pub use step::StepError;
 pub use sum::sum;

@@ -1,17 +1,20 @@
 //! The description of a model: its tensors, how they are trained, and how they are cut into chunks.
 //!
-//! A state has three *planes*: the parameters, the first slot of every tensor that has one, and the second slot of
-//! every tensor that has two. Each plane is its tensors' values end to end, in the model's order, cut every
-//! `chunk_len` values. So a tensor may straddle chunks, only a plane's last chunk is short, and a plane may be empty.
-//! A gradient or an update is laid out as the first plane is.
+//! A state has four *planes*: the parameters, the first slot of every tensor that has one, the second slot of every
+//! tensor that has two, and the fixed tensors. Each plane is its tensors' values end to end, in the model's order, cut
+//! every `chunk_len` values. So a tensor may straddle chunks, only a plane's last chunk is short, and a plane may be
+//! empty. A gradient or an update is laid out as the first plane is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Optimizer, ParameterGroup, Schedule};
+use crate::{Dtype, Optimizer, ParameterGroup, Schedule};
 
-pub(crate) const PLANES: usize = 3;
+/// The planes that a step rewrites. They come first.
+pub(crate) const STEPPED_PLANES: usize = 3;
+pub(crate) const FIXED_PLANE: usize = STEPPED_PLANES;
+const PLANES: usize = FIXED_PLANE + 1;
 
 /// Slots go by names that start with this in a checkpoint, so no tensor's name may.
 pub(crate) const SLOT_PREFIX: &str = "__optimizer__.";
@@ -38,8 +41,30 @@ impl Tensor {
 
     /// How many values it has.
     pub fn parameters(&self) -> u64 {
-        self.shape.iter().fold(1, |product, &dimension| product.saturating_mul(dimension))
+        values_in(&self.shape)
     }
+}
+
+/// A frozen parameter or a buffer. It is in every state, with the values that it began with, and in no gradient.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fixed {
+    /// Its key in a checkpoint.
+    pub name: String,
+    /// Its dimensions; none for a scalar.
+    pub shape: Vec<u64>,
+    /// What its values are outside the swarm. In a state each is the `f32` of exactly the same value.
+    pub dtype: Dtype,
+}
+
+impl Fixed {
+    /// Names a fixed tensor.
+    pub fn new(name: impl Into<String>, shape: &[u64], dtype: Dtype) -> Self {
+        Self { name: name.into(), shape: shape.to_vec(), dtype }
+    }
+}
+
+pub(crate) fn values_in(shape: &[u64]) -> u64 {
+    shape.iter().fold(1, |product, &dimension| product.saturating_mul(dimension))
 }
 
 /// Everything that peers must agree on to take the same step. It holds no parameter values.
@@ -56,6 +81,8 @@ pub struct Model {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Description {
     tensors: Vec<Tensor>,
+    fixed: Vec<Fixed>,
+    aliases: BTreeMap<String, String>,
     groups: Vec<ParameterGroup>,
     schedule: Schedule,
     chunk_len: usize,
@@ -69,12 +96,14 @@ pub enum ModelError {
     Empty,
     #[error("a chunk must hold between 1 and {max} values, not {0}", max = Model::MAX_CHUNK_LEN)]
     ChunkLen(usize),
-    #[error("the model's parameters need more than {} chunks", Model::MAX_GRADIENT_CHUNKS)]
+    #[error("the model's parameters, or its fixed tensors, need more than {} chunks", Model::MAX_GRADIENT_CHUNKS)]
     TooLarge,
     #[error("the tensor name {0:?} is empty, reserved or used twice")]
     Name(String),
     #[error("tensor {0:?} is in a parameter group that does not exist")]
     NoSuchGroup(String),
+    #[error("{0:?} is tied to a tensor that does not exist")]
+    Alias(String),
     #[error("a setting of parameter group {0} is out of range")]
     Group(usize),
     #[error("a setting of the learning-rate schedule is out of range")]
@@ -90,7 +119,8 @@ impl Model {
     /// A model cut into about 200 chunks of 16 Ki to 256 Ki values: enough to share out by capacity, each small
     /// enough not to hold up a home uplink and large enough to be worth a hash and a message.
     pub fn new(tensors: Vec<Tensor>, groups: Vec<ParameterGroup>, schedule: Schedule) -> Self {
-        let model = Self::described(Description { tensors, groups, schedule, chunk_len: 0 });
+        let (fixed, aliases) = Default::default();
+        let model = Self::described(Description { tensors, fixed, aliases, groups, schedule, chunk_len: 0 });
         let chunk_len = (model.parameters() / 200).clamp(16 << 10, 256 << 10).next_power_of_two();
         model.with_chunk_len(chunk_len as usize)
     }
@@ -107,10 +137,21 @@ impl Model {
         self
     }
 
+    /// The same model, with these frozen parameters and buffers.
+    pub fn with_fixed(self, fixed: Vec<Fixed>) -> Self {
+        Self::described(Description { fixed, ..self.description })
+    }
+
+    /// The same model, in which each key of `aliases` is one more name for the tensor that its value names.
+    pub fn with_aliases(self, aliases: BTreeMap<String, String>) -> Self {
+        Self::described(Description { aliases, ..self.description })
+    }
+
     fn described(description: Description) -> Self {
         let mut model = Self { description, plane_lens: [0; PLANES] };
-        model.plane_lens = std::array::from_fn(|plane| {
-            model.tensors_in(plane).fold(0, |len: u64, tensor| len.saturating_add(tensor.parameters()))
+        model.plane_lens = std::array::from_fn(|plane| match plane {
+            FIXED_PLANE => model.fixed().iter().map(|fixed| values_in(&fixed.shape)).fold(0, u64::saturating_add),
+            _ => model.tensors_in(plane).map(Tensor::parameters).fold(0, u64::saturating_add),
         });
         model
     }
@@ -123,17 +164,22 @@ impl Model {
         if !(1..=Self::MAX_CHUNK_LEN).contains(&self.chunk_len()) {
             return Err(ModelError::ChunkLen(self.chunk_len()));
         }
-        if self.parameters() > Self::MAX_GRADIENT_CHUNKS * self.chunk_len() as u64 {
+        if self.parameters().max(self.fixed_values()) > Self::MAX_GRADIENT_CHUNKS * self.chunk_len() as u64 {
             return Err(ModelError::TooLarge);
         }
         let mut taken = BTreeSet::from(["", METADATA_KEY]);
-        for Tensor { name, group, .. } in self.tensors() {
+        let own = self.tensors().iter().map(|tensor| &tensor.name).chain(self.fixed().iter().map(|fixed| &fixed.name));
+        for name in own.clone().chain(self.aliases().keys()) {
             if name.starts_with(SLOT_PREFIX) || !taken.insert(name) {
                 return Err(ModelError::Name(name.clone()));
             }
-            if *group >= self.groups().len() {
-                return Err(ModelError::NoSuchGroup(name.clone()));
-            }
+        }
+        let own: BTreeSet<&String> = own.collect();
+        if let Some((alias, _)) = self.aliases().iter().find(|(_, name)| !own.contains(name)) {
+            return Err(ModelError::Alias(alias.clone()));
+        }
+        if let Some(tensor) = self.tensors().iter().find(|tensor| tensor.group >= self.groups().len()) {
+            return Err(ModelError::NoSuchGroup(tensor.name.clone()));
         }
         if let Some(index) = self.groups().iter().position(|group| !group.is_valid()) {
             return Err(ModelError::Group(index));
@@ -141,9 +187,19 @@ impl Model {
         self.schedule().is_valid().then_some(()).ok_or(ModelError::Schedule)
     }
 
-    /// The tensors, in the order in which they are laid out.
+    /// The tensors that are trained, in the order in which they are laid out.
     pub fn tensors(&self) -> &[Tensor] {
         &self.description.tensors
+    }
+
+    /// The tensors that never change, in the order in which they are laid out.
+    pub fn fixed(&self) -> &[Fixed] {
+        &self.description.fixed
+    }
+
+    /// The other names of tied tensors, each with the name that its tensor is listed under.
+    pub fn aliases(&self) -> &BTreeMap<String, String> {
+        &self.description.aliases
     }
 
     /// The parameter groups.
@@ -166,7 +222,12 @@ impl Model {
         self.plane_lens[0]
     }
 
-    /// How many values a state has: the parameters and their slots.
+    /// How many values the fixed tensors have.
+    pub fn fixed_values(&self) -> u64 {
+        self.plane_lens[FIXED_PLANE]
+    }
+
+    /// How many values a state has: the parameters, their slots and the fixed tensors.
     pub fn state_values(&self) -> u64 {
         self.plane_lens.iter().sum()
     }
@@ -201,12 +262,17 @@ impl Model {
         self.plane_lens[plane].div_ceil(self.chunk_len() as u64) as u32
     }
 
+    /// The index in a state of a plane's first chunk.
+    pub(crate) fn plane_start(&self, plane: usize) -> usize {
+        (0..plane).map(|before| self.plane_chunks(before) as usize).sum()
+    }
+
     fn plane_chunk_len(&self, plane: usize, index: u32) -> usize {
         let chunk_len = self.chunk_len() as u64;
         self.plane_lens[plane].saturating_sub(u64::from(index) * chunk_len).min(chunk_len) as usize
     }
 
-    /// The tensors that have values in a plane, in order.
+    /// The trained tensors that have values in a plane, in order.
     pub(crate) fn tensors_in(&self, plane: usize) -> impl Iterator<Item = &Tensor> {
         let slots = |tensor: &Tensor| self.groups().get(tensor.group).map_or(0, |group| group.optimizer.slots().len());
         self.tensors().iter().filter(move |tensor| slots(tensor) >= plane)

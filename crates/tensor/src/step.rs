@@ -1,6 +1,6 @@
 //! The optimizer step: from a state and an update to the next state, the same bits on every machine.
 
-use crate::model::PLANES;
+use crate::model::{FIXED_PLANE, STEPPED_PLANES};
 use crate::plane::{Reader, Rewriter};
 use crate::rule::{Adam, Sgd};
 use crate::{Chunk, Model, Optimizer};
@@ -43,17 +43,25 @@ impl Model {
         chunks.iter().map(Chunk::len).eq((0..self.state_chunks()).map(|index| self.state_chunk_len(index)))
     }
 
-    /// The state before the first step: `parameters`, cut as a gradient is, and every slot at zero.
+    /// The state before the first step of a model without fixed tensors: `parameters`, cut as a gradient is, and every
+    /// slot at zero.
     pub fn initial_state(&self, parameters: Vec<Chunk>) -> Result<Vec<Chunk>, StepError> {
-        if !self.fits_gradient(&parameters) {
+        self.initial_state_with(parameters, &[])
+    }
+
+    /// The same, with the fixed tensors' values end to end. Those need not be finite: a mask may hold infinities.
+    pub fn initial_state_with(&self, parameters: Vec<Chunk>, fixed: &[f32]) -> Result<Vec<Chunk>, StepError> {
+        if !self.fits_gradient(&parameters) || fixed.len() as u64 != self.fixed_values() {
             return Err(StepError::StateLayout);
         }
         let mut state = parameters;
         let zeros = |len| Chunk::from_values(vec![0.0; len]);
         let full = zeros(self.chunk_len());
-        let slot_lens = (self.gradient_chunks()..self.state_chunks()).map(|index| self.state_chunk_len(index));
+        let slot_lens =
+            (self.gradient_chunks()..self.plane_start(FIXED_PLANE) as u32).map(|index| self.state_chunk_len(index));
         state.extend(slot_lens.map(|len| if len == full.len() { full.clone() } else { zeros(len) }));
-        finite(state)
+        let fixed = fixed.chunks(self.chunk_len()).map(|values| Chunk::from_values(values.to_vec()));
+        Ok(finite(state)?.into_iter().chain(fixed).collect())
     }
 
     /// The state after step `number`, given the state before it and the mean gradient. `number` counts closed
@@ -68,7 +76,8 @@ impl Model {
         if number == 0 {
             return Err(StepError::NumberZero);
         }
-        let (weights, slots) = state.split_at(self.plane_chunks(0) as usize);
+        let (stepped, fixed) = state.split_at(self.plane_start(FIXED_PLANE));
+        let (weights, slots) = stepped.split_at(self.plane_chunks(0) as usize);
         let (first, second) = slots.split_at(self.plane_chunks(1) as usize);
         let mut walk = Walk { update: Reader::new(update), planes: [weights, first, second].map(Rewriter::new) };
 
@@ -89,7 +98,8 @@ impl Model {
                 }
             }
         }
-        finite(walk.planes.into_iter().flat_map(Rewriter::finish).collect())
+        let stepped = finite(walk.planes.into_iter().flat_map(Rewriter::finish).collect())?;
+        Ok([stepped, fixed.to_vec()].concat())
     }
 }
 
@@ -103,7 +113,7 @@ fn finite(state: Vec<Chunk>) -> Result<Vec<Chunk>, StepError> {
 /// One pass over the update and the state's planes together. Each method deals with the next tensor, of `left` values.
 struct Walk<'a> {
     update: Reader<'a>,
-    planes: [Rewriter<'a>; PLANES],
+    planes: [Rewriter<'a>; STEPPED_PLANES],
 }
 
 impl Walk<'_> {

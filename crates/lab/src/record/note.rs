@@ -1,6 +1,6 @@
 //! Turns what the protocol tells its user into the record's entries, in one way for real and simulated peers.
 
-use swarmstep_protocol::{self as protocol, Charter, Contribution, Note, PeerKey, Seal, Staleness};
+use swarmstep_protocol::{self as protocol, Charter, Contribution, Note, PeerKey, Seal};
 
 use super::{Entry, Name, Offered, Sealed, Span};
 use crate::scenario::Activity;
@@ -9,7 +9,7 @@ impl Entry {
     /// The epoch-0 `sealed` entry that stands for the run's start. A driver records it once, at the launch.
     pub fn start(charter: &Charter) -> Self {
         let genesis = Seal::genesis(charter);
-        let staleness = u8::from(charter.staleness == Staleness::One);
+        let staleness = charter.staleness.epochs();
         Self::Sealed(Box::new(Sealed {
             update_bytes: Some(charter.gradient_bytes()),
             state_bytes: Some(charter.model.state_values() * size_of::<f32>() as u64),

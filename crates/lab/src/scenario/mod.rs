@@ -49,8 +49,12 @@ pub struct Run {
     #[serde(default)]
     pub codec: Codec,
     /// How many epochs old the state that a gradient is computed on may be: 0 or 1.
-    #[serde(default)]
+    #[serde(default = "default_staleness")]
     pub staleness: u8,
+}
+
+fn default_staleness() -> u8 {
+    swarmstep_protocol::Staleness::default().epochs()
 }
 
 impl Run {

@@ -74,6 +74,7 @@ impl StandIn {
             model: self.model().clone(),
             initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
             target: Samples(run.target_samples),
+            rows: None,
             staleness: if run.staleness == 0 { Staleness::Zero } else { Staleness::One },
             checkpoint_every: run.checkpoint_every,
             gradient_limit: GRADIENT_LIMIT,

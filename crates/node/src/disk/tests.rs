@@ -19,6 +19,7 @@ fn charter(name: &str) -> Charter {
         model: Model::flat(1000, 0.1).with_chunk_len(256),
         initial_state: Manifest(state().iter().map(Chunk::hash).collect()),
         target: Samples(10),
+        rows: None,
         staleness: Staleness::Zero,
         checkpoint_every: 5,
         gradient_limit: 1e6,

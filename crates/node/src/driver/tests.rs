@@ -60,6 +60,7 @@ fn config(folder: &Path, initial_state: Option<Vec<Chunk>>, bootstrap: Vec<Socke
         model: model(),
         initial_state: Manifest(state().iter().map(Chunk::hash).collect()),
         target: Samples(10),
+        rows: None,
         staleness: Staleness::Zero,
         checkpoint_every: 5,
         gradient_limit: 1.0,

@@ -29,6 +29,7 @@ pub fn charter(name: &str) -> Arc<Charter> {
         model: model(),
         initial_state: Manifest(initial_state().iter().map(Chunk::hash).collect()),
         target: Samples(128),
+        rows: None,
         staleness: Staleness::Zero,
         checkpoint_every: 2,
         gradient_limit: 100.0,

@@ -53,6 +53,7 @@ pub fn charter() -> Charter {
         model: Model::flat((CHUNKS * CHUNK_LEN) as u64, 1.0).with_chunk_len(CHUNK_LEN),
         initial_state: Manifest::of(&uniform(0.0)),
         target: Samples(64),
+        rows: None,
         staleness: Staleness::Zero,
         checkpoint_every: 2,
         gradient_limit: 1000.0,

@@ -2,7 +2,7 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use swarmstep_tensor::{Chunk, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+use swarmstep_tensor::{Chunk, Dtype, Fixed, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 /// A group for each kind of optimizer, with 0, 1, 2 and 2 slots.
 pub fn mixed(tensors: Vec<Tensor>) -> Model {
@@ -16,13 +16,15 @@ pub fn mixed(tensors: Vec<Tensor>) -> Model {
     Model::new(tensors, groups.to_vec(), Schedule::constant(0.03))
 }
 
-/// Small models with scalars, empty tensors and tensors that straddle chunks.
+/// Small models with scalars, empty tensors, fixed and tied ones, and tensors that straddle chunks.
 pub fn any_model() -> impl Strategy<Value = Model> {
-    (vec((vec(0..6u64, 0..3), 0..4usize), 1..8), 1..20usize)
-        .prop_map(|(tensors, chunk_len)| {
+    (vec((vec(0..6u64, 0..3), 0..4usize), 1..8), vec(vec(0..6u64, 0..3), 0..3), 1..20usize)
+        .prop_map(|(tensors, fixed, chunk_len)| {
+            let fixed = fixed.iter().enumerate().map(|(i, shape)| Fixed::new(format!("f{i}"), shape, Dtype::I64));
+            let aliases = [("tied".into(), "t0".into())].into();
             let named =
                 tensors.iter().enumerate().map(|(i, (shape, group))| Tensor::new(format!("t{i}"), shape, *group));
-            mixed(named.collect()).with_chunk_len(chunk_len)
+            mixed(named.collect()).with_fixed(fixed.collect()).with_aliases(aliases).with_chunk_len(chunk_len)
         })
         .prop_filter("a model has parameters", |model| model.parameters() > 0)
 }
@@ -40,7 +42,8 @@ pub fn noise(model: &Model, seed: u8) -> Vec<Chunk> {
 
 /// The state after `steps` updates of noise.
 pub fn trained(model: &Model, steps: u8) -> Vec<Chunk> {
-    let initial = model.initial_state(noise(model, 0)).unwrap();
+    let fixed: Vec<f32> = (0..model.fixed_values()).map(|index| index as f32).collect();
+    let initial = model.initial_state_with(noise(model, 0), &fixed).unwrap();
     (1..=steps).fold(initial, |state, number| model.step(&state, &noise(model, number), number.into()).unwrap())
 }
 
