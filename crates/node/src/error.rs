@@ -31,6 +31,4 @@ pub enum StopError {
     Panicked(&'static str),
     #[error("the peer's {0} thread has stopped keeping up with its work")]
     Backlog(&'static str),
-    #[error("the trainer computed a batch of no samples")]
-    EmptyBatch,
 }

@@ -23,4 +23,5 @@ pub use error::{StartError, StopError};
 pub use keys::Ed25519Verifier;
 pub use node::{Handle, Node};
 pub use observer::Observer;
+pub use swarmstep_protocol::{Computed, Loss};
 pub use trainer::{Batch, Gradient, Trainer};

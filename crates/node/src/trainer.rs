@@ -1,6 +1,6 @@
 //! What a node asks of whatever computes gradients.
 
-use swarmstep_protocol::Epoch;
+use swarmstep_protocol::{Computed, Epoch};
 use swarmstep_tensor::Chunk;
 
 /// One batch for a [`Trainer`] to compute.
@@ -8,7 +8,7 @@ use swarmstep_tensor::Chunk;
 pub struct Batch {
     /// Its tag, which it keeps.
     pub epoch: Epoch,
-    /// Its samples have the consecutive ids from this one on.
+    /// The consecutive ids from this one on are free for its samples, unless the trainer has ids of its own.
     pub first_sample: u64,
     /// The state to compute on. A trainer that drops these early lets the node free a state that it has moved past.
     pub state: Vec<Chunk>,
@@ -19,13 +19,16 @@ pub trait Trainer: Send + 'static {
     /// The form in which it keeps gradients until they are sent.
     type Gradient: Gradient;
 
-    /// Blocks until the batch is done. Gives how many samples it took (at least one) and the sum of their gradients.
-    fn compute(&mut self, batch: Batch) -> (u32, Self::Gradient);
+    /// Blocks until the batch is done. Gives which samples it took, and the sum of their gradients.
+    fn compute(&mut self, batch: Batch) -> (Computed, Self::Gradient);
 }
 
 /// The sum of some samples' gradients. Its methods are called on another thread than the trainer's, maybe while the
 /// trainer is in mid-batch.
 pub trait Gradient: Send + 'static {
+    /// Called when this becomes the first gradient of a sum, and so has to outlast its batch.
+    fn keep(&mut self) {}
+
     /// Adds a later batch's gradient to this one.
     fn absorb(&mut self, other: Self);
 

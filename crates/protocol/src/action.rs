@@ -45,7 +45,7 @@ pub enum Action {
     Compute {
         /// The batch's tag.
         epoch: Epoch,
-        /// The batch has the consecutive sample ids from this one on.
+        /// The consecutive sample ids from this one on are free for the batch.
         first_sample: u64,
         /// The state to compute on.
         state: Arc<[Payload]>,

@@ -23,6 +23,51 @@ pub struct Span {
     pub state: Hash,
 }
 
+/// A mean loss, as its trainer reports it. It is for people to watch: nothing checks it or depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss(u32);
+
+impl Loss {
+    /// Wraps a mean.
+    pub fn new(mean: f32) -> Self {
+        Self(mean.to_bits())
+    }
+
+    /// The mean, which may be NaN or infinite.
+    pub fn get(self) -> f32 {
+        f32::from_bits(self.0)
+    }
+
+    /// The mean of the finite ones among these losses, each weighted by its samples.
+    pub fn mean(losses: impl IntoIterator<Item = (Option<Self>, Samples)>) -> Option<Self> {
+        let known = losses.into_iter().filter_map(|(loss, samples)| Some((f64::from(loss?.get()), samples.0 as f64)));
+        let finite = known.filter(|(loss, _)| loss.is_finite());
+        let (sum, weight) = finite.fold((0.0, 0.0), |(sum, weight), (loss, n)| (sum + loss * n, weight + n));
+        (weight > 0.0).then(|| Self::new((sum / weight) as f32))
+    }
+}
+
+/// What a trainer says of a batch that it has finished.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Computed {
+    /// The ids of the samples in its gradient, in any order. None if the batch is not to count.
+    pub ids: Vec<Range<u64>>,
+    /// Their mean loss.
+    pub loss: Option<Loss>,
+}
+
+impl Computed {
+    /// A batch of consecutive ids, with no loss.
+    pub fn consecutive(first_sample: u64, samples: u32) -> Self {
+        Self { ids: std::iter::once(first_sample..first_sample + u64::from(samples)).collect(), loss: None }
+    }
+
+    /// How many samples it has.
+    pub fn samples(&self) -> Samples {
+        self.ids.iter().map(|ids| Samples(ids.end.saturating_sub(ids.start))).sum()
+    }
+}
+
 /// What a summed gradient is made of. It counts in an epoch whole or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contribution {
@@ -32,6 +77,8 @@ pub struct Contribution {
     pub epoch: Epoch,
     /// Its samples, in rising order.
     pub spans: Vec<Span>,
+    /// Their mean loss, if the trainer reports one.
+    pub loss: Option<Loss>,
 }
 
 /// Why a set of contributions cannot count toward an epoch.
@@ -62,14 +109,37 @@ impl Contribution {
         self.spans.iter().map(|span| Samples(span.samples.end.saturating_sub(span.samples.start))).sum()
     }
 
+    /// This with a batch that was computed on `state`, unless a sample would be in it twice or it would be malformed.
+    pub(crate) fn with(&self, batch: &Computed, state: Hash) -> Option<Self> {
+        let mut spans = self.spans.clone();
+        spans.extend(batch.ids.iter().map(|ids| Span { samples: ids.clone(), state }));
+        if batch.ids.is_empty() || batch.ids.iter().any(Range::is_empty) {
+            return None;
+        }
+        spans.sort_by_key(|span| span.samples.start);
+        spans.dedup_by(|next, last| {
+            let joins = last.samples.end == next.samples.start && last.state == next.state;
+            if joins {
+                last.samples.end = next.samples.end;
+            }
+            joins
+        });
+        let loss = Loss::mean([(self.loss, self.samples()), (batch.loss, batch.samples())]);
+        Some(Self { spans, loss, ..*self }).filter(Self::is_well_formed)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let ordered = self.spans.windows(2).all(|pair| pair[0].samples.end <= pair[1].samples.start);
+        let filled = self.spans.iter().all(|span| !span.samples.is_empty());
+        (1..=MAX_SPANS).contains(&self.spans.len()) && ordered && filled && self.samples() <= MAX_SAMPLES
+    }
+
     /// Whether it may count toward `epoch`, whose gradients must be computed on one of `bases`.
     pub fn check(&self, epoch: Epoch, bases: &[Hash]) -> Result<(), ContributionError> {
         if self.epoch != epoch {
             return Err(ContributionError::WrongTag(self.epoch));
         }
-        let ordered = self.spans.windows(2).all(|pair| pair[0].samples.end <= pair[1].samples.start);
-        let filled = self.spans.iter().all(|span| !span.samples.is_empty());
-        if !(1..=MAX_SPANS).contains(&self.spans.len()) || !ordered || !filled || self.samples() > MAX_SAMPLES {
+        if !self.is_well_formed() {
             return Err(ContributionError::Malformed);
         }
         match self.spans.iter().find(|span| !bases.contains(&span.state)) {

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use crate::action::JobId;
+use crate::contribution::Computed;
 use crate::ids::{Contact, PeerId};
 use crate::message::Message;
 use crate::payload::Payload;
@@ -31,10 +32,7 @@ pub enum Event {
     /// Where the peers closest to a [`Lookup`](crate::Action::Lookup)'s key listen. May come in several parts.
     Found(Vec<SocketAddr>),
     /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
-    Computed {
-        /// How many samples it took: at least one.
-        samples: u32,
-    },
+    Computed(Computed),
     /// A job has ended.
     Finished {
         /// Which.

@@ -40,7 +40,7 @@ mod transfer;
 pub use action::{Action, JobId, PileId, Work};
 pub use branch::{Checkpoint, Lineage, Rank};
 pub use charter::{Charter, Staleness};
-pub use contribution::{Contribution, ContributionError, Span};
+pub use contribution::{Computed, Contribution, ContributionError, Loss, Span};
 pub use event::Event;
 pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples};
 pub use keys::{Signature, Signer, Verifier};

@@ -13,7 +13,7 @@ use swarmstep_tensor::Hash;
 use crate::bounded;
 use crate::branch::{Checkpoint, Lineage, Rank};
 use crate::charter::{Charter, Staleness};
-use crate::contribution::Contribution;
+use crate::contribution::{Contribution, Loss};
 use crate::ids::{Epoch, PeerId, RoundId, Samples};
 use crate::keys::{Signature, Verifier};
 use crate::payload::Manifest;
@@ -35,6 +35,11 @@ impl Update {
     /// Every contribution that counts.
     pub fn contributions(&self) -> impl Iterator<Item = &Contribution> {
         self.groups.iter().flatten()
+    }
+
+    /// The mean loss of its samples, as far as their trainers reported one.
+    pub fn mean_loss(&self) -> Option<f32> {
+        Loss::mean(self.contributions().map(|contribution| (contribution.loss, contribution.samples()))).map(Loss::get)
     }
 
     fn set(&self) -> Hash {

@@ -1,7 +1,8 @@
 //! Hands batches to the trainer, and cuts what it has computed into contributions.
 //!
 //! A batch gets its epoch tag here, when it is handed out, and keeps it: a pile that misses its epoch is discarded,
-//! never retagged (promise 1). Sample ids only count up, from a random start in each life, so none is used twice.
+//! never retagged (promise 1). The sample ids on offer only count up, from a random start in each life, so none is used
+//! twice. A trainer may use ids of its own instead, and those that collide with another peer's do not count.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use swarmstep_tensor::Hash;
 use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
 use crate::context::Context;
-use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Span};
+use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS};
 use crate::ids::{Epoch, Samples};
 use crate::note::{Note, Refusal};
 use crate::payload::Payload;
@@ -101,31 +102,31 @@ impl Training {
         self.piles.iter().filter(|(_, pile)| pile.epoch == epoch).map(|(_, pile)| pile.samples()).sum()
     }
 
-    pub fn on_computed(&mut self, cx: &mut Context, samples: u32) {
+    pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
         let Some(batch) = self.running.take() else { return };
-        let ids = self.next_sample..self.next_sample + u64::from(samples);
-        self.next_sample = ids.end;
+        let Ok(samples @ 1..) = u32::try_from(computed.samples().0) else { return };
+        self.next_sample += u64::from(samples);
         let took = cx.since(batch.began);
         self.rhythm = Some((samples, self.rhythm.map_or(took, |(_, period)| (period + took) / 2)));
         let current = batch.epoch == self.epoch && self.bases.contains(&batch.state);
         let early = batch.epoch == self.epoch.next() && self.bases.first() == Some(&batch.state);
-        if !(current || early) || ids.is_empty() {
-            return;
+        if current || early {
+            self.pile_up(cx, &batch, computed);
         }
-        let at = self.piles.iter().position(|(_, pile)| pile.epoch == batch.epoch).unwrap_or_else(|| {
+    }
+
+    /// Adds a batch to its epoch's pile, unless that has one of its samples already, or no room for its spans.
+    fn pile_up(&mut self, cx: &mut Context, batch: &Batch, computed: &Computed) {
+        let empty = Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None };
+        let at = self.piles.iter().position(|(_, pile)| pile.epoch == batch.epoch);
+        let Some(grown) = at.map_or(&empty, |at| &self.piles[at].1).with(computed, batch.state) else { return };
+        let at = at.unwrap_or_else(|| {
             self.pile_count += 1;
-            let pile = Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new() };
-            self.piles.push((PileId(self.pile_count), pile));
+            self.piles.push((PileId(self.pile_count), empty));
             self.piles.len() - 1
         });
-        let (id, Contribution { spans, .. }) = &mut self.piles[at];
-        let full = spans.len() == MAX_SPANS;
-        match spans.last_mut() {
-            Some(last) if last.samples.end == ids.start && last.state == batch.state => last.samples.end = ids.end,
-            _ if full => return,
-            _ => spans.push(Span { samples: ids, state: batch.state }),
-        }
-        cx.act(Action::Accumulate(*id));
+        self.piles[at].1 = grown;
+        cx.act(Action::Accumulate(self.piles[at].0));
     }
 
     /// When the next batch for this epoch should be done. One that is late is expected to be as late again.

@@ -178,7 +178,7 @@ impl Process {
         if self.results.next_at() <= now {
             return self.results.pop().map(|(job, output)| Event::Finished { job, output });
         }
-        self.trainer.finish(now).map(|samples| Event::Computed { samples })
+        self.trainer.finish(now).map(Event::Computed)
     }
 
     /// Ends the process. One that leaves finishes its writes. If it is killed, those under way may or may not land.

@@ -18,7 +18,7 @@ fn charter() -> Charter {
 fn contribution(number: u8) -> Contribution {
     let first = 100 * u64::from(number);
     let spans = vec![Span { samples: first..first + 4, state: Hash::default() }];
-    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans }
+    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans, loss: None }
 }
 
 /// An update in which each chunk is summed over the groups that `groups_of` gives for its index.

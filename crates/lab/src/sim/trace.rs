@@ -66,7 +66,7 @@ impl Tracer {
                 self.print(now_s, machine, format_args!("<- {from:?} {message:?}"));
             }
             Event::Received { .. } => {}
-            Event::Heard(_) | Event::Computed { .. } if !self.trace.chatter => {}
+            Event::Heard(_) | Event::Computed(_) if !self.trace.chatter => {}
             Event::Finished { job, output } => {
                 self.print(
                     now_s,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmstep_protocol::{Contribution, Epoch, Payload, PileId, Span};
+use swarmstep_protocol::{Computed, Contribution, Epoch, Payload, PileId, Span};
 use swarmstep_tensor::Model;
 
 use super::audit::Breach;
@@ -68,8 +68,9 @@ impl Trainer {
     }
 
     /// The samples of the batch that has just ended, if one has.
-    pub fn finish(&mut self, now: Duration) -> Option<u32> {
-        self.due.take_if(|due| *due <= now).map(|_| self.batch_samples)
+    pub fn finish(&mut self, now: Duration) -> Option<Computed> {
+        self.due.take_if(|due| *due <= now)?;
+        Some(Computed::consecutive(self.batch.as_ref()?.span.samples.start, self.batch_samples))
     }
 
     pub fn accumulate(&mut self, pile: PileId) -> Result<(), Breach> {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
-use swarmstep_node::{Batch, Gradient, Trainer};
+use swarmstep_node::{Batch, Computed, Gradient, Trainer};
 use swarmstep_tensor::Chunk;
 
 use super::pace::Pace;
@@ -35,7 +35,7 @@ impl StandInTrainer {
 impl Trainer for StandInTrainer {
     type Gradient = StandInGradient;
 
-    fn compute(&mut self, Batch { first_sample, state, .. }: Batch) -> (u32, StandInGradient) {
+    fn compute(&mut self, Batch { first_sample, state, .. }: Batch) -> (Computed, StandInGradient) {
         self.controls.machine().pace.begin(self.batch, Instant::now());
         let network = Network::of_state(&state);
         // The node may step during the sleep, and should then be able to free this state.
@@ -43,7 +43,10 @@ impl Trainer for StandInTrainer {
         let sum = self.stand_in.gradient(&network, first_sample..first_sample + u64::from(self.batch));
         let poisoned = self.controls.sleep_out_batch().poisoned;
         let poisoned_by = poisoned.then(|| self.controls());
-        (self.batch, StandInGradient { stand_in: self.stand_in.clone(), sum, poisoned_by })
+        (
+            Computed::consecutive(first_sample, self.batch),
+            StandInGradient { stand_in: self.stand_in.clone(), sum, poisoned_by },
+        )
     }
 }
 
@@ -154,6 +157,6 @@ mod tests {
         }
         assert!(is_done.recv_timeout(Duration::from_millis(50)).is_err(), "the batch should take hours");
         controls.slow(1.0);
-        assert_eq!(is_done.recv_timeout(Duration::from_secs(60)), Ok(1));
+        assert_eq!(is_done.recv_timeout(Duration::from_secs(60)), Ok(Computed::consecutive(0, 1)));
     }
 }

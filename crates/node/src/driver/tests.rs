@@ -16,7 +16,7 @@ enum Nobody {}
 
 impl Trainer for Nobody {
     type Gradient = Self;
-    fn compute(&mut self, _: Batch) -> (u32, Self) {
+    fn compute(&mut self, _: Batch) -> (crate::Computed, Self) {
         match *self {}
     }
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, mpsc};
 use swarmstep_protocol::{Charter, Event, JobId, PileId};
 
 use super::worker::{Reports, Worker};
-use crate::{Batch, Gradient, StopError, Trainer};
+use crate::{Batch, Gradient, Trainer};
 
 pub(super) enum Task {
     Compute(Batch),
@@ -32,9 +32,9 @@ pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: 
     // One batch is under way at a time, so this holds one gradient at most.
     let (computed, latest) = mpsc::channel();
     let trainer = Worker::spawn("trainer", reports, move |batch, reports| {
-        let (samples, gradient) = trainer.compute(batch);
+        let (batch, gradient) = trainer.compute(batch);
         let _ = computed.send(gradient);
-        reports.send(if samples == 0 { Err(StopError::EmptyBatch) } else { Ok(Event::Computed { samples }) });
+        reports.send(Ok(Event::Computed(batch)));
     })?;
     let mut piles = HashMap::<PileId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
@@ -46,7 +46,7 @@ pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: 
             let gradient = latest.try_recv().expect("the protocol accumulates a batch once, after it is computed");
             match piles.entry(pile) {
                 Entry::Occupied(mut sum) => sum.get_mut().absorb(gradient),
-                Entry::Vacant(place) => _ = place.insert(gradient),
+                Entry::Vacant(place) => place.insert(gradient).keep(),
             }
         }
         Task::Discard(pile) => _ = piles.remove(&pile),

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use swarmstep_node::{Batch, Config, Gradient, Node, Observer, Trainer};
-use swarmstep_protocol::{Charter, Manifest, Note, Samples, Seal, Staleness};
+use swarmstep_protocol::{Charter, Computed, Manifest, Note, Samples, Seal, Staleness};
 use swarmstep_tensor::{Chunk, Model};
 
 const PARAMETERS: usize = 1000;
@@ -78,9 +78,12 @@ pub struct Sum(Vec<f32>);
 impl Trainer for Toy {
     type Gradient = Sum;
 
-    fn compute(&mut self, batch: Batch) -> (u32, Sum) {
+    fn compute(&mut self, batch: Batch) -> (Computed, Sum) {
         std::thread::sleep(BATCH_TIME);
-        (BATCH_SAMPLES, Sum(gradient_sum((batch.first_sample..).take(BATCH_SAMPLES as usize))))
+        (
+            Computed::consecutive(batch.first_sample, BATCH_SAMPLES),
+            Sum(gradient_sum((batch.first_sample..).take(BATCH_SAMPLES as usize))),
+        )
     }
 }
 

@@ -101,7 +101,7 @@ fn a_trainer_that_panics_stops_its_node() {
     struct Broken;
     impl Trainer for Broken {
         type Gradient = Sum;
-        fn compute(&mut self, _: Batch) -> (u32, Sum) {
+        fn compute(&mut self, _: Batch) -> (swarmstep_node::Computed, Sum) {
             panic!("out of video memory")
         }
     }

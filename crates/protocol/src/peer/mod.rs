@@ -105,8 +105,8 @@ impl Peer {
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
             }
-            Event::Computed { samples } => {
-                self.training.on_computed(&mut self.cx, samples);
+            Event::Computed(computed) => {
+                self.training.on_computed(&mut self.cx, &computed);
                 self.train();
             }
             Event::Leave => {

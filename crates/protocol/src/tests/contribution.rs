@@ -15,7 +15,7 @@ const STATE: Hash = Hash([1; 32]);
 
 fn of(spans: impl IntoIterator<Item = Range<u64>>) -> Contribution {
     let spans = spans.into_iter().map(|samples| Span { samples, state: STATE }).collect();
-    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans }
+    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans, loss: None }
 }
 
 #[test]
@@ -64,4 +64,16 @@ proptest! {
             prop_assert_eq!(set.count(), Samples(plain.len() as u64));
         }
     }
+}
+
+#[test]
+fn batches_in_any_order_make_one_contribution_unless_a_sample_repeats() {
+    let first = of([10..14, 30..32]);
+    let state = first.spans[0].state;
+    let batch = |ids: [Range<u64>; 2], loss| crate::Computed { ids: ids.to_vec(), loss: Some(crate::Loss::new(loss)) };
+    let grown = first.with(&batch([14..18, 2..4], 1.0), state).unwrap();
+    assert_eq!(grown.spans, of([2..4, 10..18, 30..32]).spans);
+    assert_eq!(grown.with(&batch([40..44, 17..19], 1.0), state), None);
+    assert_eq!(grown.with(&batch([40..44, 43..45], 1.0), state), None);
+    assert_eq!(grown.with(&batch([40..43, 50..51], 5.0), state).unwrap().loss, Some(crate::Loss::new(2.0)));
 }

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Charter, Contact, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId, PeerKey, Refusal, Samples,
-    Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
+    Action, Charter, Computed, Contact, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId, PeerKey, Refusal,
+    Samples, Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
 };
 use swarmstep_tensor::{Chunk, Hash, Model, sum};
 
@@ -200,7 +200,9 @@ impl Swarm {
                         self.schedule(LATENCY, from, Event::Met(Contact { id: id(index), address: Some(at) }));
                     }
                 }
-                Action::Compute { .. } => self.schedule(BATCH_TIME, from, Event::Computed { samples: 4 }),
+                Action::Compute { first_sample, .. } => {
+                    self.schedule(BATCH_TIME, from, Event::Computed(Computed::consecutive(first_sample, 4)));
+                }
                 Action::Run(job, work) => {
                     let output = self.work(from, work);
                     self.schedule(Duration::from_millis(2), from, Event::Finished { job, output });
