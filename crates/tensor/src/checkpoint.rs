@@ -10,7 +10,7 @@ use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Model, Place};
+use crate::{Chunk, Dtype, Model, Place};
 
 /// Strings that travel in a checkpoint's header. The keys `swarmstep.root` and `swarmstep.chunk_len` are taken.
 pub type Metadata = BTreeMap<String, String>;
@@ -51,16 +51,16 @@ impl From<io::Error> for Error {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Header {
+pub(crate) struct Header {
     #[serde(rename = "__metadata__")]
-    metadata: Metadata,
+    pub metadata: Metadata,
     #[serde(flatten)]
-    entries: BTreeMap<String, Entry>,
+    pub entries: BTreeMap<String, Entry>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Entry {
-    dtype: String,
+pub(crate) struct Entry {
+    dtype: Dtype,
     shape: Vec<u64>,
     data_offsets: [u64; 2],
 }
@@ -73,14 +73,7 @@ pub fn write(mut writer: impl Write, model: &Model, state: &[Chunk], metadata: &
     let mut metadata = metadata.clone();
     metadata.insert(ROOT_KEY.into(), Chunk::root(state).to_string());
     metadata.insert(CHUNK_LEN_KEY.into(), model.chunk_len().to_string());
-    let mut header = serde_json::to_vec(&Header { metadata, entries: entries(model) }).expect("plain data encodes");
-    // Readers that map the file need the values aligned.
-    header.resize(header.len().next_multiple_of(8), b' ');
-    if header.len() as u64 > MAX_HEADER_BYTES {
-        return Err(Error::Header);
-    }
-    writer.write_all(&(header.len() as u64).to_le_bytes())?;
-    writer.write_all(&header)?;
+    Header { metadata, entries: entries(model) }.write(&mut writer)?;
     for chunk in state {
         writer.write_all(&chunk.bytes())?;
     }
@@ -112,6 +105,17 @@ pub fn read_metadata(mut reader: impl Read) -> Result<Metadata, Error> {
 }
 
 impl Header {
+    pub(crate) fn write(&self, writer: &mut impl Write) -> Result<(), Error> {
+        let mut header = serde_json::to_vec(self).expect("plain data encodes");
+        // Readers that map the file need the values aligned.
+        header.resize(header.len().next_multiple_of(8), b' ');
+        if header.len() as u64 > MAX_HEADER_BYTES {
+            return Err(Error::Header);
+        }
+        writer.write_all(&(header.len() as u64).to_le_bytes())?;
+        Ok(writer.write_all(&header)?)
+    }
+
     fn read(reader: &mut impl Read) -> Result<Self, Error> {
         let mut len = [0; 8];
         reader.read_exact(&mut len)?;
@@ -130,13 +134,23 @@ impl Header {
     }
 }
 
+impl Entry {
+    /// Where each of `places` lies in a body that has them in this order.
+    pub(crate) fn end_to_end(places: impl IntoIterator<Item = Place>) -> BTreeMap<String, Self> {
+        let mut start = 0;
+        let entry = |place: Place| {
+            let data_offsets = [start, start + place.values() * place.dtype.bytes() as u64];
+            start = data_offsets[1];
+            (place.name, Self { dtype: place.dtype, shape: place.shape, data_offsets })
+        };
+        places.into_iter().map(entry).collect()
+    }
+}
+
 /// Where each tensor and slot lies in the body.
 fn entries(model: &Model) -> BTreeMap<String, Entry> {
-    let mut start = 0;
-    let entry = |place: Place| {
-        let data_offsets = [start, start + place.values() * size_of::<f32>() as u64];
-        start = data_offsets[1];
-        (place.name, Entry { dtype: "F32".into(), shape: place.shape, data_offsets })
-    };
-    model.places().into_iter().filter(|place| place.tied_to.is_none()).map(entry).collect()
+    let mut places = model.places();
+    places.retain(|place| place.tied_to.is_none());
+    places.iter_mut().for_each(|place| place.dtype = Dtype::F32);
+    Entry::end_to_end(places)
 }

@@ -16,6 +16,7 @@ mod rule;
 mod schedule;
 mod step;
 mod sum;
+pub mod weights;
 
 pub use chunk::{Chunk, ChunkBuffer};
 pub use dtype::Dtype;

@@ -1,0 +1,72 @@
+//! What can be wrong with the organiser's file, and where.
+
+use std::io;
+use std::path::PathBuf;
+
+use swarmstep_tensor::{ModelError, weights};
+use toml::Spanned;
+
+/// Why a file describes no run. Each prints as one line.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum RecipeError {
+    #[error("cannot read {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("{path}, line {line}: {flaw}")]
+    Flawed { path: PathBuf, line: usize, flaw: Flaw },
+}
+
+/// What is wrong with one line.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum Flaw {
+    #[error("{}", .0.message().replace('\n', "; "))]
+    Toml(Box<toml::de::Error>),
+    #[error("`{key}` must be {rule}")]
+    Impossible { key: &'static str, rule: &'static str },
+    #[error("an epoch's rows must be distinct, which takes at least {fewest}: use more data, or fewer target_samples")]
+    TooFewRows { fewest: u64 },
+    #[error("cannot read {path}: {cause}")]
+    NoWeights { path: PathBuf, cause: io::Error },
+    #[error("cannot use {path}: {cause}")]
+    Weights { path: PathBuf, cause: weights::Error },
+    #[error("{pattern:?} matches no tensor; their names are like {example:?}, and `*` stands for anything")]
+    NoMatch { pattern: String, example: String },
+    #[error("{0:?} matches only tensors that are fixed, or that an earlier group has taken")]
+    Shadowed(String),
+    #[error("the weights have no tensor named {0:?}")]
+    NoSuchTensor(String),
+    #[error("{0:?} and {1:?} cannot be tied, because the weights give them different values")]
+    Unequal(String, String),
+    #[error("{0:?} is tied to itself, or to a name that is itself tied: tie every other name to the same one")]
+    Chain(String),
+    #[error("every tensor is frozen or a buffer, so there is nothing to train")]
+    NothingToTrain,
+    #[error(transparent)]
+    Model(ModelError),
+}
+
+/// A flaw, and how many bytes into the file it is.
+pub(super) struct Mistake {
+    pub offset: usize,
+    pub flaw: Flaw,
+}
+
+impl Mistake {
+    pub fn at<T>(value: &Spanned<T>, flaw: Flaw) -> Self {
+        Self { offset: value.span().start, flaw }
+    }
+}
+
+/// The value of `key` if it was given, which must then be as `rule` says.
+pub(super) fn checked<T: Clone>(
+    value: Option<&Spanned<T>>,
+    key: &'static str,
+    rule: &'static str,
+    holds: impl Fn(&T) -> bool,
+) -> Result<Option<T>, Mistake> {
+    match value {
+        Some(value) if !holds(value.get_ref()) => Err(Mistake::at(value, Flaw::Impossible { key, rule })),
+        _ => Ok(value.map(|value| value.get_ref().clone())),
+    }
+}

@@ -1,0 +1,109 @@
+//! The organiser's TOML file, and the charter and first state that follow from it.
+
+mod error;
+mod settings;
+mod tensors;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use swarmstep_protocol::{Charter, Manifest, Samples, Staleness};
+use swarmstep_tensor::weights::Weights;
+use swarmstep_tensor::{Chunk, Model};
+use toml::Spanned;
+
+pub use self::error::{Flaw, RecipeError};
+use self::error::{Mistake, checked};
+use self::settings::{Group, OptimizerTable, ScheduleTable};
+
+const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
+/// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
+const DEFAULT_GRADIENT_LIMIT: f64 = 1e4;
+
+/// A run as its organiser has described it.
+pub struct Recipe {
+    /// Its rules.
+    pub charter: Charter,
+    /// Its state at epoch 0.
+    pub initial_state: Vec<Chunk>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    name: Spanned<String>,
+    weights: Spanned<PathBuf>,
+    target_samples: Spanned<u64>,
+    rows: Option<Spanned<u64>>,
+    staleness: Option<Spanned<u8>>,
+    checkpoint_every: Option<Spanned<u64>>,
+    gradient_limit: Option<Spanned<f64>>,
+    #[serde(default)]
+    frozen: Vec<Spanned<String>>,
+    #[serde(default)]
+    tied: BTreeMap<String, Spanned<String>>,
+    #[serde(default)]
+    optimizer: OptimizerTable,
+    #[serde(default)]
+    schedule: ScheduleTable,
+    #[serde(default)]
+    group: Vec<Group>,
+}
+
+impl Recipe {
+    /// Reads a TOML file, and the weights that it names by a path from its own folder.
+    pub fn load(path: &Path) -> Result<Self, RecipeError> {
+        let text = fs::read_to_string(path).map_err(|cause| RecipeError::Unreadable { path: path.into(), cause })?;
+        Self::parse(&text, path.parent().unwrap_or(path)).map_err(|Mistake { offset, flaw }| {
+            let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+            RecipeError::Flawed { path: path.into(), line, flaw }
+        })
+    }
+
+    fn parse(text: &str, folder: &Path) -> Result<Self, Mistake> {
+        let file: File = toml::from_str(text).map_err(|error| Mistake {
+            offset: error.span().map_or(0, |span| span.start),
+            flaw: Flaw::Toml(Box::new(error)),
+        })?;
+        checked(Some(&file.name), "name", "more than blanks", |name| !name.trim().is_empty())?;
+        checked(Some(&file.target_samples), "target_samples", "at least 1", |&samples| samples > 0)?;
+        let target = Samples(*file.target_samples.get_ref());
+        let fewest = Charter::fewest_rows(target);
+        if let Some(rows) = file.rows.as_ref().filter(|rows| *rows.get_ref() < fewest) {
+            return Err(Mistake::at(rows, Flaw::TooFewRows { fewest }));
+        }
+        let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
+            None => Staleness::default(),
+            Some(0) => Staleness::Zero,
+            Some(_) => Staleness::One,
+        };
+        let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
+        let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
+        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group)?;
+
+        let path = folder.join(file.weights.get_ref());
+        let in_weights = |flaw| Mistake::at(&file.weights, flaw);
+        let bytes = fs::read(&path).map_err(|cause| in_weights(Flaw::NoWeights { path: path.clone(), cause }))?;
+        let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
+        let mut weights = Weights::parse(&bytes).map_err(unusable)?;
+        let aliases = tensors::tie(&file, &mut weights)?;
+        let (trained, fixed) = tensors::sort(&file, &weights, &aliases)?;
+        let model = Model::new(trained, groups, schedule).with_fixed(fixed).with_aliases(aliases);
+        model.validate().map_err(|cause| in_weights(Flaw::Model(cause)))?;
+        let initial_state = weights.initial_state(&model).map_err(unusable)?;
+
+        let charter = Charter {
+            name: file.name.into_inner(),
+            model,
+            initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
+            target,
+            rows: file.rows.map(Spanned::into_inner),
+            staleness,
+            checkpoint_every: every.unwrap_or(DEFAULT_CHECKPOINT_EVERY),
+            gradient_limit: limit.unwrap_or(DEFAULT_GRADIENT_LIMIT) as f32,
+        };
+        Ok(Self { charter, initial_state })
+    }
+}

@@ -1,0 +1,139 @@
+//! The tables that say how to train: the optimizer, the schedule and the parameter groups. Keys that PyTorch has a
+//! name for have that name, and its default.
+
+use serde::Deserialize;
+use swarmstep_tensor::{Decay, Moments, Optimizer, ParameterGroup, Schedule};
+use toml::Spanned;
+
+use super::error::{Mistake, checked};
+
+const DEFAULT_RATE: f64 = 1e-3;
+const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct OptimizerTable {
+    #[serde(default)]
+    kind: Kind,
+    lr: Option<Spanned<f64>>,
+    weight_decay: Option<Spanned<f64>>,
+    betas: Option<Spanned<Vec<f64>>>,
+    eps: Option<Spanned<f64>>,
+    momentum: Option<Spanned<f64>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Kind {
+    #[default]
+    AdamW,
+    Lamb,
+    Sgd,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ScheduleTable {
+    #[serde(default)]
+    warmup_epochs: u64,
+    decay: Option<Spanned<Curve>>,
+    decay_epochs: Option<Spanned<u64>>,
+    final_lr: Option<Spanned<f64>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Curve {
+    None,
+    Linear,
+    Cosine,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Group {
+    pub names: Spanned<Vec<Spanned<String>>>,
+    lr: Option<Spanned<f64>>,
+    weight_decay: Option<Spanned<f64>>,
+}
+
+pub(super) fn is_positive(value: &f64) -> bool {
+    (f32::MIN_POSITIVE..f32::INFINITY).contains(&(*value as f32))
+}
+
+fn is_amount(value: &f64) -> bool {
+    *value == 0.0 || is_positive(value)
+}
+
+fn is_share(value: &f64) -> bool {
+    (0.0..1.0).contains(value)
+}
+
+/// The schedule, and the parameter groups: first the one for tensors that no `[[group]]` names, and then those.
+pub(super) fn resolve(
+    optimizer: &OptimizerTable,
+    schedule: &ScheduleTable,
+    groups: &[Group],
+) -> Result<(Schedule, Vec<ParameterGroup>), Mistake> {
+    let peak_rate = checked(optimizer.lr.as_ref(), "lr", "above 0", is_positive)?.unwrap_or(DEFAULT_RATE);
+    let rest = optimizer.group()?;
+    let mut resolved = vec![rest];
+    for group in groups {
+        checked(Some(&group.names), "names", "a list of at least one pattern", |names| !names.is_empty())?;
+        let rate = checked(group.lr.as_ref(), "lr", "above 0", |rate| is_positive(&(rate / peak_rate)))?;
+        let weight_decay = checked(group.weight_decay.as_ref(), "weight_decay", "0 or more", is_amount)?;
+        resolved.push(ParameterGroup {
+            weight_decay: weight_decay.unwrap_or(rest.weight_decay),
+            rate_scale: rate.map_or(1.0, |rate| rate / peak_rate),
+            ..rest
+        });
+    }
+    Ok((Schedule { peak_rate, warmup_steps: schedule.warmup_epochs, decay: schedule.decay(peak_rate)? }, resolved))
+}
+
+impl OptimizerTable {
+    fn group(&self) -> Result<ParameterGroup, Mistake> {
+        let is_sgd = self.kind == Kind::Sgd;
+        checked(self.momentum.as_ref(), "momentum", "left out, unless `kind` is \"sgd\"", |_| is_sgd)?;
+        checked(self.betas.as_ref(), "betas", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
+        checked(self.eps.as_ref(), "eps", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
+
+        let momentum = checked(self.momentum.as_ref(), "momentum", "at least 0 and below 1", is_share)?;
+        let are_betas = |betas: &Vec<f64>| betas.len() == 2 && betas.iter().all(is_share);
+        let betas = checked(self.betas.as_ref(), "betas", "two numbers, each at least 0 and below 1", are_betas)?;
+        let epsilon = checked(self.eps.as_ref(), "eps", "above 0", is_positive)?;
+        let weight_decay = checked(self.weight_decay.as_ref(), "weight_decay", "0 or more", is_amount)?;
+
+        let usual = Moments::default();
+        let (beta1, beta2) = betas.map_or((usual.beta1, usual.beta2), |betas| (betas[0], betas[1]));
+        let moments = Moments { beta1, beta2, epsilon: epsilon.unwrap_or(usual.epsilon) };
+        let optimizer = match self.kind {
+            Kind::AdamW => Optimizer::AdamW(moments),
+            Kind::Lamb => Optimizer::Lamb(moments),
+            Kind::Sgd => Optimizer::Sgd { momentum: momentum.unwrap_or(0.0) },
+        };
+        let weight_decay = weight_decay.unwrap_or(if is_sgd { 0.0 } else { DEFAULT_ADAM_WEIGHT_DECAY });
+        Ok(ParameterGroup { weight_decay, ..ParameterGroup::new(optimizer) })
+    }
+}
+
+impl ScheduleTable {
+    fn decay(&self, peak_rate: f64) -> Result<Decay, Mistake> {
+        let is_complete = |curve: &Curve| *curve == Curve::None || self.decay_epochs.is_some();
+        let curve = checked(self.decay.as_ref(), "decay", "given with `decay_epochs`", is_complete)?;
+        let curve = curve.unwrap_or(Curve::None);
+        let needs_curve = "left out, unless `decay` is \"linear\" or \"cosine\"";
+        checked(self.decay_epochs.as_ref(), "decay_epochs", needs_curve, |_| curve != Curve::None)?;
+        checked(self.final_lr.as_ref(), "final_lr", needs_curve, |_| curve != Curve::None)?;
+
+        let steps = checked(self.decay_epochs.as_ref(), "decay_epochs", "at least 1", |&epochs| epochs > 0)?;
+        let is_lower = |rate: &f64| (0.0..=peak_rate).contains(rate);
+        let final_rate = checked(self.final_lr.as_ref(), "final_lr", "between 0 and the optimizer's `lr`", is_lower)?;
+        let final_share = final_rate.unwrap_or(0.0) / peak_rate;
+        Ok(match (curve, steps) {
+            (Curve::Linear, Some(steps)) => Decay::Linear { steps, final_share },
+            (Curve::Cosine, Some(steps)) => Decay::Cosine { steps, final_share },
+            _ => Decay::None,
+        })
+    }
+}

@@ -1,0 +1,171 @@
+//! The organiser's file: what it means, and that each mistake in it is refused by its line.
+
+use std::collections::HashMap;
+use std::fs;
+
+use safetensors::tensor::TensorView;
+use safetensors::{Dtype as FileDtype, SafeTensors};
+use swarmstep_organiser::{Recipe, RecipeError};
+use swarmstep_protocol::Staleness;
+use swarmstep_tensor::weights::{self, Slots};
+use swarmstep_tensor::{Decay, Dtype, Fixed, Moments, Optimizer, ParameterGroup, Schedule};
+
+const SHORTEST: &str = "name = 'test'\nweights = 'first.safetensors'\ntarget_samples = 100\n";
+
+type Entry = (&'static str, FileDtype, Vec<usize>, Vec<u8>);
+
+fn floats(name: &'static str, values: &[f32]) -> Entry {
+    (name, FileDtype::F32, vec![values.len()], values.iter().flat_map(|value| value.to_le_bytes()).collect())
+}
+
+/// A tied embedding in bfloat16 (1.5 and -2), a layer, and a buffer of each sort.
+fn entries() -> Vec<Entry> {
+    vec![
+        ("embed.weight", FileDtype::BF16, vec![2, 1], vec![0xc0, 0x3f, 0x00, 0xc0]),
+        floats("layer.weight", &[0.1, 0.2, 0.3]),
+        floats("layer.bias", &[0.4]),
+        floats("mask", &[0.0, f32::NEG_INFINITY]),
+        ("norm.num_batches_tracked", FileDtype::I64, vec![], 1_234_567i64.to_le_bytes().into()),
+        ("seen", FileDtype::BOOL, vec![3], vec![1, 0, 1]),
+    ]
+}
+
+fn file(entries: &[Entry]) -> Vec<u8> {
+    let metadata = [(weights::TIED_KEY, r#"{"head.weight": "embed.weight"}"#), (weights::FIXED_KEY, r#"["mask"]"#)];
+    let views = entries
+        .iter()
+        .map(|(name, dtype, shape, bytes)| (name, TensorView::new(*dtype, shape.clone(), bytes).unwrap()));
+    safetensors::serialize(views, Some(HashMap::from(metadata.map(|(key, json)| (key.into(), json.into()))))).unwrap()
+}
+
+fn load_with(text: &str, weights: &[u8]) -> Result<Recipe, RecipeError> {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("first.safetensors"), weights).unwrap();
+    fs::write(folder.path().join("run.toml"), text).unwrap();
+    Recipe::load(&folder.path().join("run.toml"))
+}
+
+fn load(more: &str) -> Recipe {
+    load_with(&format!("{SHORTEST}{more}"), &file(&entries())).unwrap()
+}
+
+fn assert_refused(text: &str, weights: &[u8], line: usize, words: &str) {
+    let message = load_with(text, weights).err().unwrap_or_else(|| panic!("accepted: {text}")).to_string();
+    assert!(message.contains(&format!("run.toml, line {line}: ")) && message.contains(words), "{text}\n{message}");
+    assert_eq!(message.lines().count(), 1, "{message}");
+}
+
+fn exported(recipe: &Recipe, slots: Slots) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    weights::write(&mut bytes, &recipe.charter.model, &recipe.initial_state, slots, Default::default()).unwrap();
+    bytes
+}
+
+#[test]
+fn three_lines_give_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
+    let charter = load("").charter;
+    let adamw = ParameterGroup { weight_decay: 0.01, ..ParameterGroup::new(Optimizer::AdamW(Moments::default())) };
+    assert_eq!((charter.model.groups(), charter.model.schedule()), (&[adamw][..], &Schedule::constant(1e-3)));
+    assert_eq!((charter.target.0, charter.rows, charter.staleness), (100, None, Staleness::default()));
+    assert_eq!(charter.model.parameters(), 6);
+    assert_eq!(charter.model.aliases()["head.weight"], "embed.weight");
+    let fixed = [
+        Fixed::new("mask", &[2], Dtype::F32),
+        Fixed::new("norm.num_batches_tracked", &[], Dtype::I64),
+        Fixed::new("seen", &[3], Dtype::BOOL),
+    ];
+    assert_eq!(charter.model.fixed(), fixed);
+}
+
+#[test]
+fn every_setting_reaches_the_charter() {
+    let charter = load(
+        "rows = 100000\nstaleness = 1\ncheckpoint_every = 7\ngradient_limit = 50\nfrozen = ['head.*']
+         tied = { 'twin.bias' = 'layer.bias' }
+         optimizer = { kind = 'lamb', lr = 0.5, betas = [0.8, 0.95], eps = 1e-6, weight_decay = 0.1 }
+         schedule = { warmup_epochs = 5, decay = 'cosine', decay_epochs = 90, final_lr = 0.125 }
+         group = [{ names = ['twin.*'], weight_decay = 0 }, { names = ['layer.*'], lr = 1 }]",
+    )
+    .charter;
+    assert_eq!((charter.rows, charter.staleness), (Some(100_000), Staleness::One));
+    assert_eq!((charter.checkpoint_every, charter.gradient_limit), (7, 50.0));
+    let decay = Decay::Cosine { steps: 90, final_share: 0.25 };
+    assert_eq!(charter.model.schedule(), &Schedule { peak_rate: 0.5, warmup_steps: 5, decay });
+    let optimizer = Optimizer::Lamb(Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-6 });
+    let model = charter.model;
+    let trained: Vec<_> = model.tensors().iter().map(|tensor| (&*tensor.name, model.groups()[tensor.group])).collect();
+    let group = |weight_decay, rate_scale| ParameterGroup { optimizer, weight_decay, rate_scale };
+    assert_eq!(trained, [("layer.bias", group(0.0, 1.0)), ("layer.weight", group(0.1, 2.0))]);
+    assert_eq!(model.fixed()[0], Fixed::new("embed.weight", &[2, 1], Dtype::BF16));
+
+    let sgd = load("optimizer = { kind = 'sgd', momentum = 0.9 }").charter.model;
+    assert_eq!(sgd.groups(), [ParameterGroup::new(Optimizer::Sgd { momentum: 0.9 })]);
+}
+
+#[test]
+fn each_mistake_is_refused_by_its_line() {
+    let weights = file(&entries());
+    for (more, line, words) in [
+        ("stalenes = 1", 4, "unknown field `stalenes`"),
+        ("staleness = 2", 4, "`staleness` must be 0 or 1"),
+        ("\nrows = 99", 5, "must be distinct"),
+        ("checkpoint_every = 0", 4, "at least 1"),
+        ("gradient_limit = inf", 4, "above 0"),
+        ("frozen = [\n'layer.bias',\n'lyer.*']", 6, "\"lyer.*\" matches no tensor"),
+        ("frozen = ['*']", 4, "nothing to train"),
+        ("[tied]\n'a' = 'b'", 5, "no tensor named \"b\""),
+        ("[tied]\n'a' = 'head.weight'", 5, "itself tied"),
+        ("[tied]\n'layer.bias' = 'layer.weight'", 5, "different values"),
+        ("[optimizer]\nkind = 'adam'", 5, "expected one of `adamw`, `lamb`, `sgd`"),
+        ("[optimizer]\nlr = 0.1\nlearning_rate = 0.1", 6, "unknown field"),
+        ("[optimizer]\nlr = -1", 5, "above 0"),
+        ("[optimizer]\nlr = nan", 5, "above 0"),
+        ("[optimizer]\nbetas = [0.9, 1]", 5, "below 1"),
+        ("[optimizer]\nmomentum = 0.9", 5, "unless `kind` is \"sgd\""),
+        ("[schedule]\ndecay = 'cosine'", 5, "with `decay_epochs`"),
+        ("[schedule]\ndecay_epochs = 5", 5, "unless `decay`"),
+        ("[schedule]\ndecay = 'linear'\ndecay_epochs = 5\nfinal_lr = 1", 7, "between 0 and"),
+        ("[[group]]\nnames = []", 5, "at least one"),
+        ("[[group]]\nnames = ['mask']", 5, "only tensors that are fixed"),
+        ("[[group]]\nnames = ['*']\n[[group]]\nnames = ['*.bias']", 7, "an earlier group"),
+    ] {
+        assert_refused(&format!("{SHORTEST}{more}"), &weights, line, words);
+    }
+    assert_refused(&SHORTEST.replace("100", "0"), &weights, 3, "at least 1");
+    assert_refused(&SHORTEST.replace("first", "second"), &weights, 2, "cannot read");
+}
+
+#[test]
+fn weights_that_would_not_survive_exactly_are_refused_by_name() {
+    for (entry, words) in [
+        (("ids", FileDtype::I64, vec![], 16_777_217i64.to_le_bytes().into()), "\"ids\" holds a value that float32"),
+        (("fine", FileDtype::F64, vec![], 0.1f64.to_le_bytes().into()), "\"fine\" holds a value that float32"),
+        (floats("broken", &[f32::NAN]), "\"broken\" holds a value that float32"),
+        (floats("endless", &[f32::INFINITY]), "\"endless\" holds an infinity"),
+        (("tiny", FileDtype::F8_E4M3, vec![1], vec![0]), "\"tiny\" is of the type F8_E4M3"),
+    ] {
+        assert_refused(SHORTEST, &file(&[entries(), vec![entry]].concat()), 2, words);
+    }
+    assert_refused(SHORTEST, b"PK\x03\x04 and the rest of a file from torch.save", 2, "not a safetensors file");
+}
+
+#[test]
+fn the_first_state_is_written_back_with_every_name_and_each_buffer_as_it_came() {
+    let bytes = exported(&load(""), Slots::Without);
+    let parsed = SafeTensors::deserialize(&bytes).unwrap();
+    let widened = |name| (name, FileDtype::F32, vec![2, 1], floats(name, &[1.5, -2.0]).3);
+    let expected = [&entries()[1..], &[widened("embed.weight"), widened("head.weight")]].concat();
+    assert_eq!(parsed.len(), expected.len());
+    for (name, dtype, shape, bytes) in expected {
+        assert_eq!(parsed.tensor(name).unwrap(), TensorView::new(dtype, shape, &bytes).unwrap(), "{name}");
+    }
+}
+
+#[test]
+fn an_exported_file_can_be_the_first_weights_of_another_run() {
+    let first = load("frozen = ['layer.bias']");
+    for slots in [Slots::Without, Slots::With] {
+        let second = load_with(SHORTEST, &exported(&first, slots)).unwrap();
+        assert_eq!((second.charter.model, &second.initial_state), (first.charter.model.clone(), &first.initial_state));
+    }
+}
