@@ -1,8 +1,10 @@
 //! What a node is started with.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::Chunk;
@@ -24,6 +26,16 @@ pub struct Config {
     pub public_address: Option<SocketAddr>,
     /// Where to look for the swarm.
     pub bootstrap: Vec<SocketAddr>,
+    /// The most that it sends in a second, over all connections.
+    pub max_upload_bytes_per_s: Option<NonZeroU64>,
+    /// The most that it sends and receives, together, in a calendar month (UTC). It then leaves, with
+    /// [`StopError::MonthlyCap`](crate::StopError::MonthlyCap).
+    pub max_monthly_bytes: Option<u64>,
+    /// How long its link may prove too slow to keep up before it leaves, with
+    /// [`StopError::LinkTooSlow`](crate::StopError::LinkTooSlow). With `None` it tries for ever.
+    pub slow_link_patience: Option<Duration>,
+    /// Whether it keeps a [`Status`](crate::Status) up to date, and the run's history in its folder.
+    pub keeps_status: bool,
     /// Makes the transport beneath encryption. Called once, inside the node's tokio runtime.
     pub transport: Box<dyn FnOnce() -> RawTransport + Send>,
 }
@@ -38,6 +50,10 @@ impl Config {
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             public_address: None,
             bootstrap: Vec::new(),
+            max_upload_bytes_per_s: None,
+            max_monthly_bytes: None,
+            slow_link_patience: Some(Duration::from_secs(300)),
+            keeps_status: true,
             transport: Box::new(transport::tcp),
         }
     }

@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 
 use swarmstep_tensor::ModelError;
 
+use crate::caps::MonthlyCap;
 use crate::disk::FolderError;
+use crate::status::SlowLink;
 
 /// Why a node did not start. Each message is one line for the user.
 #[derive(Debug, thiserror::Error)]
@@ -21,6 +23,8 @@ pub enum StartError {
     InitialState,
     #[error("cannot start the peer's threads: {0}")]
     Threads(io::Error),
+    #[error(transparent)]
+    MonthlyCap(#[from] MonthlyCap),
 }
 
 /// Why a node ended without having been asked to.
@@ -31,4 +35,8 @@ pub enum StopError {
     Panicked(&'static str),
     #[error("the peer's {0} thread has stopped keeping up with its work")]
     Backlog(&'static str),
+    #[error(transparent)]
+    MonthlyCap(#[from] MonthlyCap),
+    #[error(transparent)]
+    LinkTooSlow(#[from] SlowLink),
 }

@@ -4,6 +4,7 @@
 //! thread of its own and reports back.
 
 pub mod audit;
+mod caps;
 mod clock;
 mod config;
 mod counters;
@@ -14,14 +15,17 @@ mod keys;
 mod net;
 mod node;
 mod observer;
+pub mod status;
 mod trainer;
 pub mod transport;
 
+pub use caps::MonthlyCap;
 pub use config::Config;
 pub use counters::Counters;
 pub use error::{StartError, StopError};
 pub use keys::Ed25519Verifier;
 pub use node::{Handle, Node};
 pub use observer::Observer;
+pub use status::Status;
 pub use swarmstep_protocol::{Computed, Loss};
 pub use trainer::{Batch, Gradient, Trainer};

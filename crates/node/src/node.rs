@@ -8,7 +8,8 @@ use swarmstep_protocol::PeerId;
 use tokio::sync::watch;
 
 use crate::driver::{Driver, Wishes};
-use crate::{Config, Counters, Observer, StartError, StopError, Trainer};
+use crate::status::Board;
+use crate::{Config, Counters, Observer, StartError, Status, StopError, Trainer};
 
 const THREAD: &str = "network";
 
@@ -25,14 +26,16 @@ pub struct Node {
 pub struct Handle {
     wishes: watch::Sender<Wishes>,
     counters: Arc<Counters>,
+    board: Arc<Board>,
 }
 
 impl Node {
     /// Starts a peer. It is listening when this returns. A peer that is refused leaves the disk as it was.
     pub fn start(config: Config, trainer: Option<impl Trainer>, observer: impl Observer) -> Result<Self, StartError> {
         let (wishes, wished) = watch::channel(Wishes::default());
-        let handle = Handle { wishes, counters: Arc::default() };
-        let starting = Driver::start(config, trainer, Box::new(observer), handle.counters.clone(), wished);
+        let handle = Handle { wishes, counters: Arc::default(), board: Arc::default() };
+        let starting =
+            Driver::start(config, trainer, Box::new(observer), handle.counters.clone(), handle.board.clone(), wished);
         let (tell, told) = mpsc::sync_channel(1);
         let life = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -85,6 +88,11 @@ impl Handle {
     /// whether it can be dialled. Returns at once.
     pub fn listen_at(&self, address: SocketAddr) {
         self.wishes.send_modify(|wishes| wishes.move_to = Some(address));
+    }
+
+    /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
+    pub fn status(&self) -> Status {
+        self.board.status()
     }
 
     /// What it has counted so far.

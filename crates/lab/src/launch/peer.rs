@@ -149,6 +149,9 @@ impl Peer {
             listen: (Ipv4Addr::UNSPECIFIED, port).into(),
             public_address: assignment.invitation.contains(&own_address).then_some(own_address),
             bootstrap: assignment.invitation.clone(),
+            // Nobody looks at a lab peer's status, and its link is the scenario's affair.
+            keeps_status: false,
+            slow_link_patience: None,
             transport: Box::new(|| transport::boxed(LinkTransport::new(link))),
             ..Config::new(&assignment.folder, Arc::new(stand_in.charter(run, &state)))
         };

@@ -8,12 +8,15 @@
 //! | `mark.0`, `mark.1` | two copies of the highest epoch that the peer has announced |
 //! | `seals.log` | the chain of seals |
 //! | `addresses` | where the swarm was last seen |
+//! | `history` | the epochs that the peer has seen, and who contributed to them |
+//! | `traffic` | the bytes that it has moved this month |
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 
 mod addresses;
 mod error;
 mod file;
 mod folder;
+mod jotting;
 mod mark;
 mod seal_log;
 mod states;
@@ -24,6 +27,7 @@ pub use error::FolderError;
 pub use file::UNFINISHED;
 pub(crate) use folder::{Folder, Survey};
 pub use folder::{IDENTITY_FILE, identity, read_charter};
+pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub use seal_log::{SEALS_FILE, read_seals};
 pub use states::state_files;

@@ -23,6 +23,7 @@ use self::worker::{Reports, Worker};
 use crate::clock::Clock;
 use crate::disk::Survey;
 use crate::net::{self, NetEvent, Network};
+use crate::status::{self, Board, Watcher};
 use crate::{Batch, Config, Counters, Observer, StartError, StopError, Trainer};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
@@ -62,6 +63,9 @@ pub(crate) struct Driver {
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
     storage: Storage,
+    watcher: Watcher,
+    /// Why it is leaving, if nobody asked it to.
+    cause: Option<StopError>,
     stopped: bool,
 }
 
@@ -72,9 +76,11 @@ impl Driver {
         trainer: Option<impl Trainer>,
         observer: Box<dyn Observer>,
         counters: Arc<Counters>,
+        board: Arc<Board>,
         wishes: watch::Receiver<Wishes>,
     ) -> Result<Self, StartError> {
-        let Config { folder, charter, initial_state, listen, public_address, bootstrap, transport } = config;
+        let watching = status::Settings::of(&config, trainer.is_some());
+        let Config { folder, charter, initial_state, listen, public_address, bootstrap, transport, .. } = config;
         charter.model.validate().map_err(StartError::Model)?;
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
             return Err(StartError::InitialState);
@@ -82,6 +88,7 @@ impl Driver {
         let survey = Survey::of(&folder, &charter)?;
         let identity = survey.identity.clone();
         let id = PeerId { incarnation: rand::random(), key: identity.key() };
+        let watcher = Watcher::new(watching, &folder, &charter, id.key, board)?;
         let clock = Clock::start();
         let settings = net::Settings {
             identity: identity.clone(),
@@ -94,7 +101,7 @@ impl Driver {
             counters: counters.clone(),
             clock,
         };
-        let network = Network::start(transport(), settings).await;
+        let network = Network::start(watcher.meter.wrap(transport()), settings).await;
         let network = network.map_err(|cause| StartError::Listen { address: listen, cause })?;
 
         let mut folder = survey.occupy(&charter)?;
@@ -126,6 +133,8 @@ impl Driver {
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), &outlet).map_err(StartError::Threads)?,
             storage: Storage::spawn(folder, charter, &outlet).map_err(StartError::Threads)?,
+            watcher,
+            cause: None,
             stopped: false,
         })
     }
@@ -134,8 +143,9 @@ impl Driver {
     pub(crate) async fn run(mut self) -> Result<(), StopError> {
         self.drive().await?;
         self.network.close().await;
+        self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork()));
         self.storage.close();
-        Ok(())
+        self.cause.map_or(Ok(()), Err)
     }
 
     async fn drive(&mut self) -> Result<(), StopError> {
@@ -201,6 +211,21 @@ impl Driver {
         if !self.stopped {
             self.peer.tick(now);
             self.perform_actions();
+            self.watch(now);
+        }
+    }
+
+    /// Brings the status up to date, and leaves if a cap or the link says so.
+    fn watch(&mut self, now: Time) {
+        if let Err(cause) = self.watcher.look(now, &self.peer)
+            && self.cause.is_none()
+        {
+            self.cause = Some(cause);
+            self.peer.handle(now, Event::Leave);
+            self.perform_actions();
+        }
+        if let Some(paperwork) = self.watcher.paperwork(now) {
+            self.storage.files.submit(storage::Task::Paperwork(paperwork));
         }
     }
 
@@ -261,7 +286,10 @@ impl Driver {
             Action::Discard(pile) => self.train(training::Task::Discard(pile)),
             Action::Run(job, work) => self.begin(job, work),
             Action::Adopt { seal, state } => self.observer.adopt(&seal, &chunks(&state)),
-            Action::Log(seal) => self.storage.files.submit(storage::Task::Log(seal)),
+            Action::Log(seal) => {
+                self.watcher.enter(self.clock.now(), &self.peer, &seal);
+                self.storage.files.submit(storage::Task::Log(seal));
+            }
             Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),
             Action::Remember(addresses) => self.storage.files.submit(storage::Task::Remember(addresses)),
             Action::Note(note) => {

@@ -11,6 +11,7 @@ use tracing::warn;
 
 use super::worker::{Reports, Worker};
 use crate::disk::Folder;
+use crate::status::Paperwork;
 
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Chunk>, checkpoint: bool },
@@ -18,6 +19,7 @@ pub(super) enum Task {
     Delete(Hash),
     Log(Seal),
     Remember(Vec<SocketAddr>),
+    Paperwork(Paperwork),
 }
 
 pub(super) struct Storage {
@@ -43,6 +45,7 @@ impl Storage {
             }
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
             Task::Log(seal) => seals.append(&seal.unchecked()).unwrap_or_else(|error| warn!("{error}")),
+            Task::Paperwork(paperwork) => paperwork.write(),
             Task::Remember(known) => addresses.write(&known).unwrap_or_else(|error| warn!("{error}")),
         })?;
         Ok(Self { marks, files, _lock: lock })

@@ -94,7 +94,7 @@ async fn a_donor_that_serves_wrong_bytes_is_named_and_passed_over_for_an_honest_
     let home = tempfile::tempdir().unwrap();
     let (_wishes, wished) = watch::channel(Wishes::default());
     let liar = config(&home.path().join("liar"), Some(state()), Vec::new());
-    let liar = Driver::start(liar, None::<Nobody>, Box::new(()), Arc::default(), wished).await.unwrap();
+    let liar = Driver::start(liar, None::<Nobody>, Box::new(()), Arc::default(), Arc::default(), wished).await.unwrap();
     let (caught, swarm) = (News::WrongChunkFrom(Some(liar.id)), vec![liar.network.listen_address()]);
     let folder = home.path().to_owned();
     let meet = move || {

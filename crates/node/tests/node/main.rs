@@ -1,5 +1,7 @@
 //! Whole nodes in one process, on loopback, with a toy trainer.
 
+mod caps;
 mod refusals;
+mod status;
 mod toy;
 mod training;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use swarmstep_node::{Batch, Config, Gradient, Node, Observer, Trainer};
+use swarmstep_node::{Batch, Config, Gradient, Handle, Node, Observer, Status, Trainer};
 use swarmstep_protocol::{Charter, Computed, Manifest, Note, Samples, Seal, Staleness};
 use swarmstep_tensor::{Chunk, Model};
 
@@ -109,6 +109,19 @@ impl Observer for Reporter {
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk]) {
         let _ = self.adopted.send((seal.clone(), state.to_vec()));
+    }
+}
+
+/// The first status that is wanted.
+pub fn status_when(node: &Handle, wanted: impl Fn(&Status) -> bool) -> Status {
+    let began = std::time::Instant::now();
+    loop {
+        let status = node.status();
+        if wanted(&status) {
+            return status;
+        }
+        assert!(began.elapsed() < PATIENCE, "the wanted status never came: {status:?}");
+        std::thread::sleep(BATCH_TIME);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod inbox;
 mod papers;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use self::papers::Desk;
+pub use self::snapshot::{RoundSnapshot, Snapshot};
 use crate::action::{Action, JobId};
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;

@@ -98,6 +98,11 @@ impl Blob {
         self.whole.is_none() && self.have.count() > 0
     }
 
+    /// How many chunks are here, and how many there are.
+    pub fn progress(&self) -> (usize, usize) {
+        (self.have.count(), self.chunks.len())
+    }
+
     pub fn on_order(&self) -> usize {
         self.covered.count() - self.have.count()
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::blob::Blob;
+use super::download::Download;
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
@@ -109,6 +110,19 @@ impl Exchange {
 
     pub fn is_partial(&self, root: Hash) -> bool {
         self.blobs.get(&root).is_some_and(Blob::is_partial)
+    }
+
+    /// The progress of all that is wanted and not yet whole.
+    pub fn download(&self, now: Time) -> Download {
+        let wanted = self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && self.kept.contains(root));
+        wanted.fold(Download::default(), |sum, (_, blob)| {
+            let (verified, chunks) = blob.progress();
+            Download {
+                verified_chunks: sum.verified_chunks + verified as u64,
+                chunks: sum.chunks + chunks as u64,
+                declined: sum.declined || blob.declined_at.is_some_and(|at| now - at < ms(1000)),
+            }
+        })
     }
 
     /// How long `root` has been wanted with no sign that anyone has it. To be too busy to send it is such a sign,

@@ -1,11 +1,13 @@
 //! Moving chunks: pacing the uplink, and fetching states and updates from whoever has them.
 
 mod blob;
+mod download;
 mod exchange;
 mod speed;
 #[cfg(test)]
 mod tests;
 mod uplink;
 
+pub use download::Download;
 pub(crate) use exchange::Exchange;
 pub(crate) use uplink::Uplink;

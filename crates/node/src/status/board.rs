@@ -1,0 +1,64 @@
+//! Where the network thread leaves what other threads make a status of.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use super::ledger::Ledger;
+use super::report::{CatchUp, Phase, Progress, Status, Traffic, Warning};
+use crate::caps::{Account, Usage};
+
+/// The part of a status that is not in the ledger.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Present {
+    pub phase: Phase,
+    pub trains: bool,
+    pub epoch: u64,
+    pub closed: u64,
+    pub progress: Option<Progress>,
+    pub catch_up: Option<CatchUp>,
+    pub peers_online: u32,
+    pub dialable_at: Option<SocketAddr>,
+    pub traffic: Traffic,
+    pub warning: Option<Warning>,
+}
+
+/// Empty until a node that keeps a status has started.
+#[derive(Default)]
+pub(crate) struct Board(Mutex<Option<(Present, Arc<Ledger>)>>);
+
+impl Board {
+    fn lock(&self) -> MutexGuard<'_, Option<(Present, Arc<Ledger>)>> {
+        self.0.lock().expect("copying cannot panic")
+    }
+
+    pub(super) fn post(&self, present: Present, ledger: Arc<Ledger>) {
+        *self.lock() = Some((present, ledger));
+    }
+
+    pub(crate) fn status(&self) -> Status {
+        let Some((present, ledger)) = self.lock().clone() else { return Status::default() };
+        let past = ledger.status();
+        Status {
+            phase: present.phase,
+            trains: present.trains,
+            epoch: present.epoch.max(past.epoch),
+            epochs_closed: present.closed.max(past.epochs_closed),
+            progress: present.progress,
+            catch_up: present.catch_up,
+            peers_online: present.peers_online,
+            dialable_at: present.dialable_at,
+            traffic: present.traffic,
+            warnings: present.warning.into_iter().collect(),
+            ..past
+        }
+    }
+}
+
+impl Status {
+    /// What the peer in `folder` last wrote down, if a peer has run there. Its phase is [`Phase::Stopped`].
+    pub fn from_folder(folder: &Path) -> Option<Self> {
+        let traffic = Traffic { month_bytes: Usage::of(folder, Account::today()).bytes, ..Traffic::default() };
+        Some(Self { traffic, ..Ledger::file(folder).read()?.status() })
+    }
+}

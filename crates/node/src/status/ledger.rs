@@ -1,0 +1,224 @@
+//! The epochs that a peer has seen and who contributed to them, in bounded memory. It follows the peer's own history,
+//! so the epochs of a discarded branch are taken out again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::path::Path;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_protocol::{Charter, Checkpoint, Lineage, PeerKey, Rank, Seal};
+
+use super::report::{Contributor, EpochRecord, Run, SavedCheckpoint, Status};
+use crate::disk::Jotting;
+
+/// So many epochs are kept one by one, and at most as many again as a sample of those before.
+const MAX_RECENT: usize = 500;
+/// The newest epochs keep who gave what, so that they can be undone, up to so many shares in all. The samples of a
+/// discarded branch that is longer than that stay in the totals.
+const MAX_SHARES: usize = 20_000;
+/// Beyond so many contributors, those who gave least are forgotten.
+const MAX_CONTRIBUTORS: usize = 20_000;
+const SHOWN_CONTRIBUTORS: usize = 50;
+const MAX_CHECKPOINTS: usize = 20;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Entry {
+    rank: Rank,
+    record: EpochRecord,
+    shares: Vec<(PeerKey, u64)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Ledger {
+    run: Run,
+    me: PeerKey,
+    /// The last seal that was entered.
+    newest: (Rank, Lineage),
+    recent: VecDeque<Entry>,
+    /// Every `stride`th of the epochs that have left `recent`.
+    older: Vec<EpochRecord>,
+    stride: u64,
+    retired: u64,
+    totals: BTreeMap<PeerKey, u64>,
+    names: BTreeMap<PeerKey, String>,
+    /// Each with its holders in the newest roster.
+    checkpoints: VecDeque<(Checkpoint, u32)>,
+}
+
+impl Ledger {
+    pub(crate) fn file(folder: &Path) -> Jotting<Self> {
+        Jotting::new(folder, "history")
+    }
+
+    /// The ledger in `folder`, or a new one.
+    pub(super) fn open(folder: &Path, charter: &Charter, me: PeerKey) -> Self {
+        let run = Run {
+            name: charter.name.clone(),
+            id: charter.id().to_string(),
+            target_samples: charter.target.0,
+            update_bytes: charter.gradient_bytes(),
+            state_bytes: charter.model.state_values() * size_of::<f32>() as u64,
+        };
+        Self::file(folder)
+            .read()
+            .filter(|kept| (&kept.run, kept.me) == (&run, me))
+            .unwrap_or_else(|| Self::new(run, me))
+    }
+
+    pub(super) fn new(run: Run, me: PeerKey) -> Self {
+        Self {
+            run,
+            me,
+            newest: Default::default(),
+            recent: VecDeque::new(),
+            older: Vec::new(),
+            stride: 1,
+            retired: 0,
+            totals: BTreeMap::new(),
+            names: BTreeMap::new(),
+            checkpoints: VecDeque::new(),
+        }
+    }
+
+    /// Takes the next seal of the peer's history. One that it has had before, as after a restart, changes nothing.
+    pub(super) fn enter(&mut self, seal: &Seal, duration: Option<Duration>) {
+        let update = seal.update.as_ref().map(|update| {
+            let mut shares = BTreeMap::<PeerKey, u64>::new();
+            for contribution in update.contributions() {
+                *shares.entry(contribution.contributor).or_default() += contribution.samples().0;
+            }
+            let record = EpochRecord {
+                loss: update.mean_loss().map(f64::from),
+                duration_s: duration.map(|duration| duration.as_secs_f64()),
+                peers: seal.roster.0.len() as u32,
+                ..EpochRecord::default()
+            };
+            (record, shares)
+        });
+        if self.advance(seal.rank(), &seal.lineage, update) {
+            self.checkpoints.retain(|(saved, _)| {
+                Some(saved) <= seal.saved.as_ref() && !is_discarded(saved.rank, seal.rank(), &seal.lineage)
+            });
+            if let Some(saved) = seal.saved.filter(|saved| self.checkpoints.back().is_none_or(|last| last.0 != *saved))
+            {
+                self.checkpoints.push_back((saved, 0));
+                self.checkpoints.drain(..self.checkpoints.len().saturating_sub(MAX_CHECKPOINTS));
+            }
+            for (saved, holders) in &mut self.checkpoints {
+                let holding = seal.roster.0.iter().filter(|member| member.card.checkpoints.contains(saved));
+                *holders = holding.map(|member| member.card.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
+            }
+        }
+    }
+
+    /// Moves on to the seal of this rank and lineage. False if that is one of the past.
+    pub(super) fn advance(
+        &mut self,
+        rank: Rank,
+        lineage: &Lineage,
+        update: Option<(EpochRecord, BTreeMap<PeerKey, u64>)>,
+    ) -> bool {
+        if self.newest.1.includes(self.newest.0, rank) {
+            return false;
+        }
+        self.newest = (rank, lineage.clone());
+        while let Some(discarded) = self.recent.pop_back_if(|entry| is_discarded(entry.rank, rank, lineage)) {
+            for (key, samples) in discarded.shares {
+                self.totals.entry(key).and_modify(|total| *total = total.saturating_sub(samples));
+            }
+            self.totals.retain(|_, total| *total > 0);
+        }
+        self.older.retain(|record| record.epoch < rank.epoch.0);
+        let Some((record, shares)) = update else { return true };
+        for (&key, &samples) in &shares {
+            let total = self.totals.entry(key).or_default();
+            *total = total.saturating_add(samples);
+        }
+        let record = EpochRecord {
+            epoch: rank.epoch.0,
+            samples: shares.values().sum(),
+            own_samples: shares.get(&self.me).copied().unwrap_or(0),
+            after_gap: self.recent.back().map_or(0, |before| before.rank.closed) + 1 != rank.closed,
+            ..record
+        };
+        self.recent.push_back(Entry { rank, record, shares: shares.into_iter().collect() });
+        self.forget();
+        true
+    }
+
+    fn forget(&mut self) {
+        let mut shares = 0;
+        for entry in self.recent.iter_mut().rev() {
+            shares += entry.shares.len();
+            if shares > MAX_SHARES {
+                entry.shares = Vec::new();
+            }
+        }
+        if self.recent.len() > MAX_RECENT
+            && let Some(entry) = self.recent.pop_front()
+        {
+            self.retire(entry.record);
+        }
+        if self.totals.len() > MAX_CONTRIBUTORS {
+            let kept = self.ranking().into_iter().take(MAX_CONTRIBUTORS * 9 / 10);
+            self.totals = kept.chain(self.totals.get(&self.me).map(|&own| (self.me, own))).collect();
+        }
+    }
+
+    /// Each record in `older` stands for `stride` epochs: it is the last of them, and tells of a gap before any.
+    fn retire(&mut self, record: EpochRecord) {
+        let merged = |first: &EpochRecord, last: &EpochRecord| EpochRecord {
+            after_gap: first.after_gap || last.after_gap,
+            ..*last
+        };
+        if self.older.len() == MAX_RECENT && self.retired.is_multiple_of(self.stride) {
+            self.older = self.older.chunks_exact(2).map(|pair| merged(&pair[0], &pair[1])).collect();
+            self.stride *= 2;
+        }
+        match self.older.last_mut() {
+            Some(last) if !self.retired.is_multiple_of(self.stride) => *last = merged(last, &record),
+            _ => self.older.push(record),
+        }
+        self.retired += 1;
+    }
+
+    fn ranking(&self) -> Vec<(PeerKey, u64)> {
+        let mut ranking: Vec<_> = self.totals.iter().map(|(&key, &samples)| (key, samples)).collect();
+        ranking.sort_by_key(|&(_, samples)| std::cmp::Reverse(samples));
+        ranking
+    }
+
+    /// The status of a peer that is not running.
+    pub(super) fn status(&self) -> Status {
+        let contributor = |(key, samples): (PeerKey, u64)| Contributor {
+            peer: key.to_string(),
+            name: self.names.get(&key).cloned(),
+            samples,
+        };
+        let checkpoint = |&(saved, holders): &(Checkpoint, u32)| SavedCheckpoint {
+            epoch: saved.rank.epoch.0,
+            state: saved.state.to_string(),
+            holders,
+        };
+        Status {
+            run: self.run.clone(),
+            peer: self.me.to_string(),
+            phase: super::Phase::Stopped,
+            epoch: self.newest.0.epoch.0,
+            epochs_closed: self.newest.0.closed,
+            epochs_seen: self.retired + self.recent.len() as u64,
+            samples_counted: self.totals.get(&self.me).copied().unwrap_or(0),
+            history: self.older.iter().chain(self.recent.iter().map(|entry| &entry.record)).copied().collect(),
+            checkpoints: self.checkpoints.iter().map(checkpoint).collect(),
+            contributors: self.ranking().into_iter().take(SHOWN_CONTRIBUTORS).map(contributor).collect(),
+            contributor_count: self.totals.len() as u64,
+            samples_seen: self.totals.values().fold(0, |sum, &samples| sum.saturating_add(samples)),
+            ..Status::default()
+        }
+    }
+}
+
+/// Whether the seal of rank `old` is known not to be an ancestor of `tip`, whose lineage this is.
+fn is_discarded(old: Rank, tip: Rank, lineage: &Lineage) -> bool {
+    old.epoch >= tip.epoch || lineage.reaches_back_to(old.epoch) && !lineage.includes(tip, old)
+}

@@ -1,0 +1,19 @@
+//! What a node shows its user: a [`Status`], from [`Handle::status`](crate::Handle::status) while it runs, and from
+//! [`Status::from_folder`] when it does not.
+//!
+//! The network thread looks at the protocol after each tick, and writes a few numbers on a board. The rest of a status
+//! is put together by whoever asks, on their own thread.
+
+mod board;
+mod ledger;
+mod report;
+mod rhythm;
+mod slow_link;
+#[cfg(test)]
+mod tests;
+mod watcher;
+
+pub(crate) use board::Board;
+pub use report::{CatchUp, Contributor, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning};
+pub use slow_link::SlowLink;
+pub(crate) use watcher::{Paperwork, Settings, Watcher};

@@ -1,0 +1,228 @@
+//! The status itself: plain data, whose JSON form is that of `swarmstep status --json`.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+
+/// What a peer is doing, and what it has seen of its run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// The run.
+    pub run: Run,
+    /// The peer's public key, in hex.
+    pub peer: String,
+    /// What it is doing.
+    pub phase: Phase,
+    /// Whether it has a trainer.
+    pub trains: bool,
+    /// The newest epoch that it knows to be sealed.
+    pub epoch: u64,
+    /// How the next one is coming along, if the swarm has a forecast.
+    pub progress: Option<Progress>,
+    /// Its download, while it is catching up.
+    pub catch_up: Option<CatchUp>,
+    /// How many peers are in its round, itself included; 0 if it is in none.
+    pub peers_online: u32,
+    /// Where others can dial it, if they can.
+    pub dialable_at: Option<SocketAddr>,
+    /// Its own samples in the epochs that it has seen, over all its restarts.
+    pub samples_counted: u64,
+    /// The bytes that it moves.
+    pub traffic: Traffic,
+    /// What its user should know, for as long as that holds.
+    pub warnings: Vec<Warning>,
+    /// How many updates lead to `epoch`.
+    pub epochs_closed: u64,
+    /// How many of those this peer has seen. It knows nothing of those that closed while it was away.
+    pub epochs_seen: u64,
+    /// The epochs that it has seen, oldest first: the last few hundred, and a sample of those before.
+    pub history: Vec<EpochRecord>,
+    /// The last few checkpoints that seals have called saved, oldest first.
+    pub checkpoints: Vec<SavedCheckpoint>,
+    /// Who has contributed most to the epochs that it has seen, the most first.
+    pub contributors: Vec<Contributor>,
+    /// How many have contributed to them at all.
+    pub contributor_count: u64,
+    /// The samples of them all.
+    pub samples_seen: u64,
+}
+
+/// The facts of a run that people ask for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// Its name.
+    pub name: String,
+    /// Its id, in hex.
+    pub id: String,
+    /// The samples that close an epoch.
+    pub target_samples: u64,
+    /// The size of one gradient or update.
+    pub update_bytes: u64,
+    /// About the size of one state.
+    pub state_bytes: u64,
+}
+
+/// What a peer is mainly doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is in no working round.
+    #[default]
+    Searching,
+    /// It is downloading a state, or replaying updates.
+    CatchingUp,
+    /// It is up to date, and gets its seat with the next roster.
+    Guest,
+    /// Its trainer is at work on the epoch's samples.
+    Training,
+    /// It has no trainer, and stands by to reduce, serve and hold checkpoints.
+    Helping,
+    /// Gradients are being sent and summed, or the update spread.
+    Averaging,
+    /// It is storing its state, so as to leave.
+    Leaving,
+    /// It is not running.
+    Stopped,
+}
+
+impl Phase {
+    /// Every phase.
+    pub const ALL: [Self; 8] = [
+        Self::Searching,
+        Self::CatchingUp,
+        Self::Guest,
+        Self::Training,
+        Self::Helping,
+        Self::Averaging,
+        Self::Leaving,
+        Self::Stopped,
+    ];
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Searching => "looking for the swarm",
+            Self::CatchingUp => "catching up",
+            Self::Guest => "waiting for a seat",
+            Self::Training => "training",
+            Self::Helping => "helping",
+            Self::Averaging => "averaging",
+            Self::Leaving => "leaving",
+            Self::Stopped => "not running",
+        })
+    }
+}
+
+/// An epoch's way to its target. Members are told a forecast and not a count, so this is an estimate.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// From 0 to 1: the share that has passed of the time that it should take.
+    pub fraction: f64,
+    /// The time until the swarm expects to have the target.
+    pub due_in_s: f64,
+}
+
+/// A straggler's download. The total grows when an epoch closes meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// What it has verified.
+    pub done_bytes: u64,
+    /// That, and what it lacks.
+    pub total_bytes: u64,
+}
+
+/// Bytes on the sockets: encryption is included, and TCP's and IP's headers are not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Since the peer started.
+    pub sent_bytes: u64,
+    /// Since the peer started.
+    pub received_bytes: u64,
+    /// Sent and received in this calendar month (UTC), over all its restarts.
+    pub month_bytes: u64,
+    /// What thirty days around the clock would send and receive, going by the last few epochs.
+    pub expected_monthly_bytes: Option<u64>,
+    /// Its uplink, as the protocol has measured it.
+    pub uplink_bytes_per_s: Option<u64>,
+    /// Its cap on upload speed.
+    pub max_upload_bytes_per_s: Option<u64>,
+    /// Its cap on monthly data.
+    pub max_monthly_bytes: Option<u64>,
+}
+
+/// Something amiss that does not stop the peer. It prints as one sentence that says what to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Warning {
+    /// Epoch after epoch closes before its gradient can be sent.
+    UplinkTooSlow {
+        /// Its uplink.
+        bytes_per_s: u64,
+        /// What would send one gradient in an epoch.
+        needed_bytes_per_s: u64,
+    },
+    /// Epoch after epoch closes without its samples, though its uplink could carry them.
+    NotCounted,
+}
+
+impl fmt::Display for Warning {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::UplinkTooSlow { bytes_per_s, needed_bytes_per_s } => write!(
+                f,
+                "your samples are not being counted, as this peer uploads {}/s and a gradient an epoch takes more than \
+                 {}/s: raise its upload cap, use a faster link, or help without training (swarmstep join)",
+                ByteSize(bytes_per_s).display().si(),
+                ByteSize(needed_bytes_per_s).display().si(),
+            ),
+            Self::NotCounted => f.write_str(
+                "your samples are not being counted, as epochs close before this peer has computed and sent a sound \
+                 batch: use smaller batches, and check that the loss is finite",
+            ),
+        }
+    }
+}
+
+/// One closed epoch, from its seal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its number.
+    pub epoch: u64,
+    /// The mean loss of its samples, as their trainers reported it.
+    pub loss: Option<f64>,
+    /// The time since the seal before, if this peer was there for both.
+    pub duration_s: Option<f64>,
+    /// The samples in its update.
+    pub samples: u64,
+    /// This peer's among them.
+    pub own_samples: u64,
+    /// The size of its roster.
+    pub peers: u32,
+    /// Whether this peer missed the epoch before.
+    pub after_gap: bool,
+}
+
+/// A checkpoint that three peers or more held when a seal named it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedCheckpoint {
+    /// Its epoch.
+    pub epoch: u64,
+    /// The root of its state, in hex.
+    pub state: String,
+    /// How many peers of the newest roster list it. Holders delete it once a newer one is saved.
+    pub holders: u32,
+}
+
+/// One volunteer's share.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contributor {
+    /// The public key of their peer, in hex.
+    pub peer: String,
+    /// Their name, if this peer has learned it.
+    pub name: Option<String>,
+    /// Their samples that were counted.
+    pub samples: u64,
+}

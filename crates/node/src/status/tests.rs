@@ -1,0 +1,63 @@
+//! The ledger, through restarts, gaps, branches and long runs.
+
+use swarmstep_protocol::{Epoch, Lineage, PeerKey, Rank, RoundId};
+use swarmstep_tensor::Hash;
+
+use super::ledger::Ledger;
+use super::{EpochRecord, Run};
+
+const ME: PeerKey = PeerKey([1; 32]);
+const OTHER: PeerKey = PeerKey([2; 32]);
+
+fn rank(lineage: &Lineage, epoch: u64) -> Rank {
+    Rank { closed: epoch, epoch: Epoch(epoch), branch: lineage.branch(), seal: Hash::default() }
+}
+
+fn fork(lineage: &Lineage, name: u8, epoch: u64) -> Lineage {
+    lineage.fork(RoundId(Hash([name; 32])), rank(lineage, epoch))
+}
+
+/// Enters epochs of ten samples, all from one peer.
+fn enter(ledger: &mut Ledger, lineage: &Lineage, epochs: impl IntoIterator<Item = u64>, from: PeerKey) {
+    for epoch in epochs {
+        ledger.advance(rank(lineage, epoch), lineage, Some((EpochRecord::default(), [(from, 10)].into())));
+    }
+}
+
+fn begin() -> (Ledger, Lineage) {
+    (Ledger::new(Run::default(), ME), fork(&Lineage::default(), 1, 0))
+}
+
+#[test]
+fn epochs_that_are_replayed_after_a_restart_count_once_and_missed_ones_show_as_a_gap() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, [1, 2, 3, 2, 3, 4, 9, 10], ME);
+    let status = ledger.status();
+    assert_eq!((status.samples_counted, status.epochs_seen, status.epochs_closed), (60, 6, 10));
+    let gaps: Vec<u64> = status.history.iter().filter(|record| record.after_gap).map(|record| record.epoch).collect();
+    assert_eq!(gaps, [9]);
+}
+
+#[test]
+fn the_samples_of_a_discarded_branch_are_taken_back() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, 1..=3, ME);
+    enter(&mut ledger, &fork(&trunk, 2, 3), 4..=6, ME);
+    enter(&mut ledger, &trunk, 8..=9, OTHER);
+    let status = ledger.status();
+    assert_eq!(status.history.iter().map(|record| record.epoch).collect::<Vec<_>>(), [1, 2, 3, 8, 9]);
+    assert_eq!(status.contributors.iter().map(|share| share.samples).collect::<Vec<_>>(), [30, 20]);
+    assert_eq!(status.samples_counted, 30);
+}
+
+#[test]
+fn a_long_run_keeps_a_bounded_history_that_spans_it_and_exact_totals() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, (1..=20_001).filter(|&epoch| epoch != 777), ME);
+    let status = ledger.status();
+    assert!(status.history.len() <= 1000);
+    assert!(status.history.windows(2).all(|pair| (1..=65).contains(&(pair[1].epoch - pair[0].epoch))));
+    assert!(status.history[0].epoch <= 64);
+    assert_eq!(status.history.iter().filter(|record| record.after_gap).count(), 1);
+    assert_eq!((status.epochs_seen, status.samples_counted), (20_000, 200_000));
+}

@@ -1,0 +1,228 @@
+//! Follows a peer on its network thread: keeps its status and its month's account, and says when it should leave.
+
+use std::mem::discriminant;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmstep_protocol::{Activity, Charter, Peer, PeerKey, Seal, Snapshot, Time};
+use tracing::warn;
+
+use super::board::{Board, Present};
+use super::ledger::Ledger;
+use super::report::{CatchUp, Phase, Progress, Traffic};
+use super::rhythm::Rhythm;
+use super::slow_link::{Judge, Look};
+use crate::caps::{Account, Meter, Usage};
+use crate::{Config, MonthlyCap, StopError};
+
+/// The ledger is written at most this often, so a kill loses the epochs of this long.
+const LEDGER_GAP: Duration = Duration::from_secs(5);
+/// Without a cap, the month's count is written this often.
+const USAGE_GAP: Duration = Duration::from_secs(30);
+
+/// See [`Config`](crate::Config).
+pub(crate) struct Settings {
+    trains: bool,
+    keeps_status: bool,
+    max_upload_bytes_per_s: Option<NonZeroU64>,
+    max_monthly_bytes: Option<u64>,
+    slow_link_patience: Option<Duration>,
+}
+
+impl Settings {
+    pub(crate) fn of(config: &Config, trains: bool) -> Self {
+        let &Config { keeps_status, max_upload_bytes_per_s, max_monthly_bytes, slow_link_patience, .. } = config;
+        Self { trains, keeps_status, max_upload_bytes_per_s, max_monthly_bytes, slow_link_patience }
+    }
+}
+
+/// Files for another thread to write.
+pub(crate) struct Paperwork {
+    folder: PathBuf,
+    ledger: Option<Arc<Ledger>>,
+    usage: Option<Usage>,
+}
+
+impl Paperwork {
+    pub(crate) fn write(self) {
+        self.usage.inspect(|usage| Usage::file(&self.folder).write(usage));
+        self.ledger.inspect(|ledger| Ledger::file(&self.folder).write(ledger));
+    }
+}
+
+pub(crate) struct Watcher {
+    pub meter: Arc<Meter>,
+    settings: Settings,
+    folder: PathBuf,
+    me: PeerKey,
+    gradient_bytes: u64,
+    chunk_bytes: u64,
+    board: Arc<Board>,
+    present: Present,
+    /// Copied once for each seal, since the board and the disk's thread share the last one.
+    ledger: Arc<Ledger>,
+    unwritten: bool,
+    ledger_due: Time,
+    usage_due: Time,
+    account: Account,
+    rhythm: Rhythm,
+    judge: Option<Judge>,
+    /// The most that the present download has lacked, so that its bar does not empty when a part of it is finished.
+    download_chunks: u64,
+}
+
+impl Watcher {
+    /// Only reads the folder.
+    pub(crate) fn new(
+        settings: Settings,
+        folder: &Path,
+        charter: &Charter,
+        me: PeerKey,
+        board: Arc<Board>,
+    ) -> Result<Self, MonthlyCap> {
+        let meter = Meter::new(settings.max_upload_bytes_per_s);
+        let mut watcher = Self {
+            account: Account::open(Usage::of(folder, Account::today()), settings.max_monthly_bytes, meter.clone())?,
+            meter,
+            folder: folder.into(),
+            me,
+            gradient_bytes: charter.gradient_bytes(),
+            chunk_bytes: charter.chunk_bytes(),
+            board,
+            present: Present { trains: settings.trains, ..Present::default() },
+            ledger: Arc::new(Ledger::open(folder, charter, me)),
+            unwritten: true,
+            ledger_due: Time::default(),
+            usage_due: Time::default(),
+            rhythm: Rhythm::default(),
+            judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.gradient_bytes())),
+            download_chunks: 0,
+            settings,
+        };
+        watcher.post();
+        Ok(watcher)
+    }
+
+    /// Takes the next seal of the peer's history.
+    pub(crate) fn enter(&mut self, now: Time, peer: &Peer, seal: &Seal) {
+        if self.settings.keeps_status {
+            self.rhythm.look(now, &peer.snapshot(), self.me, self.meter.moved_bytes());
+            Arc::make_mut(&mut self.ledger).enter(seal, self.rhythm.duration_of(seal.hash()));
+            self.unwritten = true;
+        }
+    }
+
+    /// To be called after each tick. An error is a reason to leave.
+    pub(crate) fn look(&mut self, now: Time, peer: &Peer) -> Result<(), StopError> {
+        if !self.settings.keeps_status && self.settings.max_monthly_bytes.is_none() && self.judge.is_none() {
+            return Ok(());
+        }
+        let peer = peer.snapshot();
+        self.rhythm.look(now, &peer, self.me, self.meter.moved_bytes());
+        self.describe(now, &peer);
+        self.post();
+        self.account.review(Account::today())?;
+        let look = Look {
+            now,
+            received_bytes: self.meter.received_bytes(),
+            tip_closed: peer.tip.closed,
+            held_closed: peer.held.map(|held| held.closed),
+            declined: peer.download.declined,
+        };
+        Ok(self.judge.as_mut().map_or(Ok(()), |judge| judge.look(look))?)
+    }
+
+    fn describe(&mut self, now: Time, peer: &Snapshot) {
+        let phase = phase(peer, self.settings.trains);
+        let lacking = peer.download.chunks - peer.download.verified_chunks;
+        self.download_chunks =
+            if phase == Phase::CatchingUp { self.download_chunks.max(peer.download.chunks) } else { 0 };
+        let catch_up = (phase == Phase::CatchingUp).then(|| CatchUp {
+            done_bytes: (self.download_chunks - lacking) * self.chunk_bytes,
+            total_bytes: self.download_chunks * self.chunk_bytes,
+        });
+        let progress = peer.round.and_then(|round| round.due_in).map(|due_in| {
+            let whole = self.rhythm.elapsed(now) + due_in;
+            let fraction = if due_in.is_zero() { 1.0 } else { 1.0 - due_in.div_duration_f64(whole) };
+            Progress { fraction, due_in_s: due_in.as_secs_f64() }
+        });
+        let warning = self.rhythm.uncounted(peer.uplink, self.gradient_bytes).filter(|_| self.settings.trains);
+        if let Some(new) =
+            warning.filter(|new| self.present.warning.as_ref().map(discriminant) != Some(discriminant(new)))
+        {
+            warn!("{new}");
+        }
+        self.present = Present {
+            phase,
+            epoch: peer.tip.epoch.0,
+            closed: peer.tip.closed,
+            progress,
+            catch_up,
+            peers_online: peer.round.map_or(0, |round| round.heads),
+            dialable_at: peer.address,
+            warning,
+            ..self.present
+        };
+        self.present.traffic.uplink_bytes_per_s = Some(u64::from(peer.uplink.0)).filter(|&speed| speed > 0);
+    }
+
+    fn post(&mut self) {
+        self.present.traffic = Traffic {
+            sent_bytes: self.meter.sent_bytes(),
+            received_bytes: self.meter.received_bytes(),
+            month_bytes: self.account.usage().bytes,
+            expected_monthly_bytes: self.rhythm.expected_monthly_bytes(),
+            max_upload_bytes_per_s: self.settings.max_upload_bytes_per_s.map(NonZeroU64::get),
+            max_monthly_bytes: self.settings.max_monthly_bytes,
+            ..self.present.traffic
+        };
+        if self.settings.keeps_status {
+            self.board.post(self.present, self.ledger.clone());
+        }
+    }
+
+    /// What is due to be written.
+    pub(crate) fn paperwork(&mut self, now: Time) -> Option<Paperwork> {
+        let keeps = self.settings.keeps_status;
+        let usage = self.account.entry(keeps && now >= self.usage_due).inspect(|_| self.usage_due = now + USAGE_GAP);
+        let ledger = (keeps && self.unwritten && now >= self.ledger_due).then(|| {
+            (self.unwritten, self.ledger_due) = (false, now + LEDGER_GAP);
+            self.ledger.clone()
+        });
+        (usage.is_some() || ledger.is_some()).then(|| Paperwork { folder: self.folder.clone(), ledger, usage })
+    }
+
+    /// What is to be written once the sockets are closed.
+    pub(crate) fn last_paperwork(&self) -> Paperwork {
+        let Settings { keeps_status, max_monthly_bytes, .. } = self.settings;
+        Paperwork {
+            folder: self.folder.clone(),
+            ledger: keeps_status.then(|| self.ledger.clone()),
+            usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
+        }
+    }
+}
+
+impl Drop for Watcher {
+    /// However the node ends, whoever still has its handle sees that it has.
+    fn drop(&mut self) {
+        let Present { trains, epoch, closed, traffic, .. } = self.present;
+        self.present = Present { phase: Phase::Stopped, trains, epoch, closed, traffic, ..Present::default() };
+        self.post();
+    }
+}
+
+fn phase(peer: &Snapshot, trains: bool) -> Phase {
+    let doing = |activity| peer.doing.contains(&activity);
+    match peer.round {
+        _ if peer.leaving => Phase::Leaving,
+        None if peer.download.verified_chunks == 0 || !doing(Activity::CatchingUp) => Phase::Searching,
+        _ if doing(Activity::CatchingUp) => Phase::CatchingUp,
+        Some(round) if !round.seated => Phase::Guest,
+        _ if doing(Activity::Averaging) || doing(Activity::Applying) => Phase::Averaging,
+        _ if trains => Phase::Training,
+        _ => Phase::Helping,
+    }
+}

@@ -1,0 +1,66 @@
+//! Where a peer stands at one moment, for showing to its user. Taking a snapshot changes nothing.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::{Life, Peer};
+use crate::ids::BytesPerSecond;
+use crate::note::Activity;
+use crate::seal::Seal;
+use crate::transfer::Download;
+
+/// What [`Note`](crate::Note)s do not tell.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// The best seal that the peer knows.
+    pub tip: Seal,
+    /// The seal whose state it has.
+    pub held: Option<Seal>,
+    /// Its round, if that is working.
+    pub round: Option<RoundSnapshot>,
+    /// The states and updates that it is fetching.
+    pub download: Download,
+    /// Where it can be dialled.
+    pub address: Option<SocketAddr>,
+    /// Its measured uplink; zero until it has been measured.
+    pub uplink: BytesPerSecond,
+    /// What it is in the middle of.
+    pub doing: Vec<Activity>,
+    /// Whether it has been asked to leave.
+    pub leaving: bool,
+}
+
+/// A working round, as one peer sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct RoundSnapshot {
+    /// False for a guest.
+    pub seated: bool,
+    /// How many peers are present.
+    pub heads: u32,
+    /// When the swarm expects to have its target: zero once it has, and `None` if there is no forecast.
+    pub due_in: Option<Duration>,
+}
+
+impl Peer {
+    /// Where it stands.
+    pub fn snapshot(&self) -> Snapshot {
+        let round = self.round.as_ref().and_then(|round| {
+            let heads = round.turnout(&self.cx)?.heads;
+            Some(RoundSnapshot { seated: round.seat.is_some(), heads, due_in: round.outlook(self.cx.now).within() })
+        });
+        Snapshot {
+            tip: self.replica.tip().clone(),
+            held: self.replica.held().map(|held| held.seal.clone()),
+            round,
+            download: self.exchange.download(self.cx.now),
+            address: self.cx.me.address,
+            uplink: self.uplink.speed(),
+            doing: Activity::ALL
+                .into_iter()
+                .zip(self.doing)
+                .filter_map(|(activity, on)| on.then_some(activity))
+                .collect(),
+            leaving: self.life != Life::Running,
+        }
+    }
+}
