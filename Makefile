@@ -3,6 +3,9 @@
 # First, so that a Rust which .ci/toolchain installs is chosen over an older one of the system's.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
+# No test or demo may ask a real router for anything.
+export SWARMSTEP_UPNP := 0
+
 .PHONY: demo test planted
 
 demo:

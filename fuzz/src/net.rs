@@ -23,7 +23,7 @@ pub fn frames(bytes: &[u8]) {
 
 pub fn seeds() -> Seeds {
     let seen = ([127, 0, 0, 1], 4000).into();
-    let hello = Hello { run: charter().id(), incarnation: 1, listen_port: 4001, address: Some(seen), seen };
+    let hello = Hello { run: charter().id(), incarnation: 1, address: Some(seen), seen };
     let stream = |message: Frame| {
         let mut bytes = Vec::new();
         block_on(write_version(&mut bytes)).expect("memory takes anything");

@@ -19,11 +19,13 @@ pub struct Config {
     pub charter: Arc<Charter>,
     /// The state at epoch 0, if this peer has it.
     pub initial_state: Option<Vec<Chunk>>,
-    /// Where to listen. Port 0 takes any free one.
+    /// Where to listen. Port 0 takes the one that it had last time, or else any free one.
     pub listen: SocketAddr,
     /// Where others are known to reach it; port 0 stands for the one that it listens on. Without this it finds out
     /// for itself whether it can be dialled.
     pub public_address: Option<SocketAddr>,
+    /// Whether to ask the home router to forward a port. `SWARMSTEP_UPNP=0` in the environment overrules this.
+    pub upnp: bool,
     /// Where to look for the swarm.
     pub bootstrap: Vec<SocketAddr>,
     /// The most that it sends in a second, over all connections.
@@ -49,6 +51,7 @@ impl Config {
             initial_state: None,
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             public_address: None,
+            upnp: false,
             bootstrap: Vec::new(),
             max_upload_bytes_per_s: None,
             max_monthly_bytes: None,

@@ -84,12 +84,6 @@ impl Handle {
         self.wishes.send_modify(|wishes| wishes.leave = true);
     }
 
-    /// Moves the peer to a new address: it closes its connections, listens there instead, and finds out afresh
-    /// whether it can be dialled. Returns at once.
-    pub fn listen_at(&self, address: SocketAddr) {
-        self.wishes.send_modify(|wishes| wishes.move_to = Some(address));
-    }
-
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
     pub fn status(&self) -> Status {
         self.board.status()

@@ -29,6 +29,7 @@ mod receipt;
 mod replica;
 mod roster;
 mod round;
+mod scope;
 mod seal;
 mod start;
 #[cfg(test)]
@@ -50,6 +51,7 @@ pub use payload::{Contents, Manifest, Payload};
 pub use peer::{Peer, RoundSnapshot, Snapshot};
 pub use receipt::{ReceiptError, Voucher};
 pub use roster::{Card, Member, Roster};
+pub use scope::Scope;
 pub use seal::{Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
 pub use start::{Start, StoredState};
 pub use time::Time;

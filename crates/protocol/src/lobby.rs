@@ -20,6 +20,7 @@ use crate::ids::{Contact, PeerId};
 use crate::message::{Hail, Message, Standing};
 use crate::plan::{Plan, distance};
 use crate::roster::{Card, MAX_ROSTER};
+use crate::scope::Scope;
 use crate::time::{Time, ms};
 
 /// A peer that is searching tries this many addresses this often.
@@ -131,7 +132,10 @@ impl Lobby {
 
     /// What to pass on to a peer that is joining, so that the way to a lost island does not die with this one.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        self.book.newest(REMEMBERED).collect()
+        let known: Vec<_> = self.book.newest(REMEMBERED).collect();
+        // In a swarm that spans the world, what works only in this peer's house stays there.
+        let widest = known.iter().map(|address| Scope::of(address.ip())).max();
+        known.into_iter().filter(|address| Some(Scope::of(address.ip())) == widest).collect()
     }
 
     pub fn inherit(&mut self, addresses: &[SocketAddr]) {

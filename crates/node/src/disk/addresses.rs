@@ -1,4 +1,5 @@
-//! The addresses at which the swarm was last seen, one to a line. They are only hints, so damage is skipped.
+//! The addresses at which the swarm was last seen, one to a line, and the port at which it last saw this peer. They
+//! are only hints, so damage is skipped.
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,23 @@ pub(crate) struct Addresses(PathBuf);
 impl Addresses {
     pub(super) fn of(folder: &Path) -> Self {
         Self(folder.join("addresses"))
+    }
+
+    fn port_file(&self) -> PathBuf {
+        self.0.with_file_name("port")
+    }
+
+    pub(super) fn port(&self) -> Option<u16> {
+        std::fs::read_to_string(self.port_file()).ok()?.trim().parse().ok()
+    }
+
+    /// A peer that comes back on another port is lost to all who remember it, and to a router that forwards to it.
+    pub(crate) fn keep_port(&self, port: u16) {
+        if self.port() != Some(port)
+            && let Err(error) = file::write(&self.port_file(), format!("{port}\n").as_bytes())
+        {
+            tracing::warn!("cannot note this peer's port: {error}");
+        }
     }
 
     pub(crate) fn read(&self) -> Vec<SocketAddr> {

@@ -67,6 +67,10 @@ impl Survey {
         Ok(Self { identity, path: folder.into(), lock })
     }
 
+    pub(crate) fn former_port(&self) -> Option<u16> {
+        Addresses::of(&self.path).port()
+    }
+
     /// Makes what is missing, and repairs what a crash left behind.
     pub(crate) fn occupy(self, charter: &Charter) -> Result<Folder, FolderError> {
         let folder = &self.path;

@@ -7,7 +7,6 @@ mod tests;
 mod training;
 mod worker;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,7 +40,6 @@ const QUEUE_SLACK_BYTES: u64 = 64 << 20;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Wishes {
     pub leave: bool,
-    pub move_to: Option<SocketAddr>,
 }
 
 enum Input {
@@ -80,7 +78,7 @@ impl Driver {
         wishes: watch::Receiver<Wishes>,
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
-        let Config { folder, charter, initial_state, listen, public_address, bootstrap, transport, .. } = config;
+        let Config { folder, charter, initial_state, listen, public_address, upnp, bootstrap, transport, .. } = config;
         charter.model.validate().map_err(StartError::Model)?;
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
             return Err(StartError::InitialState);
@@ -96,6 +94,8 @@ impl Driver {
             run: charter.id(),
             listen,
             public_address,
+            former_port: survey.former_port(),
+            upnp,
             max_chunk_values: charter.chunk_bytes() as usize / size_of::<f32>(),
             max_queued_bytes: 2 * charter.model.state_values() * size_of::<f32>() as u64 + QUEUE_SLACK_BYTES,
             counters: counters.clone(),
@@ -105,6 +105,7 @@ impl Driver {
         let network = network.map_err(|cause| StartError::Listen { address: listen, cause })?;
 
         let mut folder = survey.occupy(&charter)?;
+        folder.addresses.keep_port(network.listen_address().port());
         let remembered = folder.addresses.read().into_iter().filter(|address| !bootstrap.contains(address));
         let start = Start {
             charter: charter.clone(),
@@ -231,11 +232,6 @@ impl Driver {
 
     fn grant(&mut self, wishes: Wishes) -> Option<Event> {
         let before = std::mem::replace(&mut self.granted, wishes);
-        if let Some(address) = wishes.move_to.filter(|_| wishes.move_to != before.move_to)
-            && let Err(cause) = self.network.move_to(address)
-        {
-            warn!("cannot listen at {address}, so others cannot dial this peer: {cause}");
-        }
         (wishes.leave && !before.leave).then_some(Event::Leave)
     }
 

@@ -1,5 +1,6 @@
 //! Ordinary nodes meet one whose loop is the test's own, and which damages every chunk that it sends.
 
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 

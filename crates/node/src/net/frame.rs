@@ -43,18 +43,34 @@ pub(super) enum Signal {
     /// As `Keep`, and asks for a `Welcome`.
     Greet,
     Welcome,
+    Whereabouts(Whereabouts),
+}
+
+/// The signals by which peers find out where they can be dialled.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Whereabouts {
     /// Where the sender can be dialled from now on.
     Address(Option<SocketAddr>),
-    /// Asks the receiver to dial the sender's listening port.
-    CallBack,
+    /// Asks the receiver to dial this port, at the IP address that the sender's call comes from.
+    CallBack {
+        port: u16,
+    },
     CallBackFailed,
+    /// Another peer calls from the receiver's IP address. Asks for an `Inside`.
+    HasHousemate,
+    /// Where the sender listens behind its router, to be passed on to its housemates alone.
+    Inside(SocketAddr),
+    /// An `Inside`, passed on.
+    Housemate {
+        outside: SocketAddr,
+        inside: SocketAddr,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {
     pub run: Hash,
     pub incarnation: u64,
-    pub listen_port: u16,
     /// Where the sender can be dialled, if it knows that it can.
     pub address: Option<SocketAddr>,
     /// The receiver's end of this connection, as the sender sees it.
@@ -209,7 +225,7 @@ mod tests {
         let address = any::<Option<(std::net::IpAddr, u16)>>().prop_map(|parts| parts.map(SocketAddr::from));
         let frame = prop_oneof![
             message.prop_map(|(body, chunk)| Frame::Message { body, chunk }),
-            address.prop_map(|address| Frame::Signal(Signal::Address(address))),
+            address.prop_map(|address| Frame::Signal(Signal::Whereabouts(Whereabouts::Address(address)))),
         ];
         vec(frame, 1..6)
     }

@@ -2,14 +2,18 @@
 
 mod event;
 mod frame;
+mod housemates;
 mod link;
 mod reach;
+mod reachability;
+mod route;
 mod routing;
 mod sessions;
 mod stack;
 mod streams;
 #[cfg(test)]
 mod tests;
+mod upnp;
 
 use std::collections::HashMap;
 use std::io;
@@ -18,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{OptionFuture, join};
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::dial_opts::DialOpts;
 use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
@@ -29,12 +34,14 @@ use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 use tracing::{debug, warn};
 
 pub(crate) use self::event::NetEvent;
-use self::frame::{Frame, Hello, Signal};
+use self::frame::{Frame, Hello, Signal, Whereabouts};
+use self::housemates::Shortcuts;
 use self::link::{Link, Report};
 use self::reach::Reach;
 use self::sessions::Sessions;
 use self::stack::{Behaviour, BehaviourEvent};
 use self::streams::Opened;
+use self::upnp::Upnp;
 use crate::Counters;
 use crate::clock::Clock;
 use crate::keys::{Identity, key_of};
@@ -53,6 +60,9 @@ pub(crate) struct Settings {
     pub run: Hash,
     pub listen: SocketAddr,
     pub public_address: Option<SocketAddr>,
+    /// The port of its last life, which it takes again if it may choose and that is free.
+    pub former_port: Option<u16>,
+    pub upnp: bool,
     pub max_chunk_values: usize,
     /// A peer that falls this far behind on what is sent to it is lost.
     pub max_queued_bytes: u64,
@@ -63,6 +73,8 @@ pub(crate) struct Settings {
 /// A dial, from its start to the other end's hello.
 struct Dial {
     connection: ConnectionId,
+    /// The address, or a shortcut to it.
+    way: SocketAddr,
     greets: bool,
     /// The link over which a call back to this address was asked for.
     caller: Option<ConnectionId>,
@@ -77,6 +89,8 @@ pub(crate) struct Network {
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
     reach: Reach,
+    upnp: Option<Upnp>,
+    shortcuts: Shortcuts,
     /// The address that the protocol and the other peers were last told.
     announced: Option<SocketAddr>,
     shared: link::Shared,
@@ -101,13 +115,18 @@ impl Network {
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
             reach: Reach::default(),
+            upnp: None,
+            shortcuts: Shortcuts::default(),
             announced: None,
             shared: link::Shared { reports: sender, counters: settings.counters, max_chunk_values, max_queued_bytes },
             reports,
             seconds,
             clock: settings.clock,
         };
-        network.listen(listen)?;
+        let former = settings.former_port.filter(|_| listen.port() == 0).map(|port| SocketAddr::new(listen.ip(), port));
+        if former.is_none_or(|former| network.listen(former).is_err()) {
+            network.listen(listen)?;
+        }
         while network.listen_address.port() == 0 {
             match network.swarm.select_next_some().await {
                 SwarmEvent::ListenerClosed { reason, .. } => {
@@ -120,6 +139,9 @@ impl Network {
             0 => SocketAddr::new(public.ip(), network.listen_address.port()),
             _ => public,
         }));
+        if settings.upnp {
+            network.upnp = Upnp::start(network.listen_address, network.reach.address().map(|given| given.port()));
+        }
         network.review_reach();
         Ok(network)
     }
@@ -135,14 +157,6 @@ impl Network {
 
     pub(crate) fn listen_address(&self) -> SocketAddr {
         self.listen_address
-    }
-
-    /// Listens at `address` instead, as after a move to another network.
-    pub(crate) fn move_to(&mut self, address: SocketAddr) -> io::Result<()> {
-        self.listener.take().map(|old| self.swarm.remove_listener(old));
-        let listening = self.listen(address);
-        self.begin_afresh();
-        listening
     }
 
     /// Gives up the connections and the address that a move has made worthless.
@@ -191,6 +205,7 @@ impl Network {
             tokio::select! {
                 event = self.swarm.select_next_some() => self.on_swarm_event(event),
                 Some((link, report)) = self.reports.recv() => self.on_report(link, report),
+                Some(()) = reachability::port_changed(&mut self.upnp) => self.reach.doubt(),
                 _ = self.seconds.tick() => {
                     self.sessions.pass_second();
                     self.reach.pass_second();
@@ -200,28 +215,30 @@ impl Network {
         }
     }
 
-    /// Gives the messages that are under way a moment to arrive.
+    /// Gives the messages that are under way a moment to arrive, and the router a moment to close its port.
     pub(crate) async fn close(mut self) {
+        let closed = OptionFuture::from(self.upnp.take().map(Upnp::close));
         let drained = async {
             while !self.sessions.is_empty() {
                 self.sessions.finish_all();
                 self.next().await;
             }
         };
-        let _ = timeout(FAREWELL, drained).await;
+        let _ = timeout(FAREWELL, join(drained, closed)).await;
     }
 
     /// The one dial of `address`, begun now if need be. `None` if it has failed already.
     fn dial(&mut self, address: SocketAddr) -> Option<&mut Dial> {
         if !self.dials.contains_key(&address) {
-            let options = DialOpts::unknown_peer_id().address(multiaddr(address)).allocate_new_port().build();
+            let way = self.shortcuts.way_to(address);
+            let options = DialOpts::unknown_peer_id().address(multiaddr(way)).allocate_new_port().build();
             let connection = options.connection_id();
             let is_own = address == self.listen_address || Some(address) == self.announced;
             if is_own || self.swarm.dial(options).inspect_err(|error| debug!(%address, %error, "no dial")).is_err() {
                 self.sessions.dial_ended(address);
                 return None;
             }
-            self.dials.insert(address, Dial { connection, greets: false, caller: None });
+            self.dials.insert(address, Dial { connection, way, greets: false, caller: None });
         }
         self.dials.get_mut(&address)
     }
@@ -235,10 +252,13 @@ impl Network {
         }
         let Some((address, dial)) = dial else { return };
         self.sessions.dial_ended(address);
+        if answered.is_none() {
+            self.shortcuts.failed(address, dial.way);
+        }
         if let Some(caller) = dial.caller
             && self.sessions.links.get(&caller).is_some_and(|link| link.peer() != answered)
         {
-            self.sessions.signal(caller, Signal::CallBackFailed);
+            self.tell(caller, Whereabouts::CallBackFailed);
         }
     }
 
@@ -280,7 +300,7 @@ impl Network {
         };
         debug!(link = %connection, peer = ?key, remote = %seen, dialled = opened.listener.is_none(), "connected");
         let (run, incarnation) = (self.run, self.incarnation);
-        let hello = Hello { run, incarnation, listen_port: here.port(), address: self.announced, seen };
+        let hello = Hello { run, incarnation, address: self.address_for(seen), seen };
         self.sessions.links.insert(connection, Link::start(opened, key, hello, &self.shared));
     }
 
@@ -297,6 +317,7 @@ impl Network {
                 }
                 let peer = link.peer();
                 self.review_reach();
+                self.introduce_housemates(id);
                 self.end_dial(id, peer.filter(|_| self.sessions.links.contains_key(&id)));
             }
             (Report::Ended(error), _) => {
@@ -322,9 +343,7 @@ impl Network {
     }
 
     fn on_signal(&mut self, id: ConnectionId, from: PeerId, signal: Signal) {
-        let Some(Link { hello: Some(hello), remote, libp2p_peer, .. }) = self.sessions.links.get_mut(&id) else {
-            return;
-        };
+        let Some(Link { remote, .. }) = self.sessions.links.get(&id) else { return };
         match signal {
             Signal::Hello(_) => {
                 warn!("refused the peer at {remote}: it said hello twice");
@@ -336,43 +355,7 @@ impl Network {
                 self.sessions.signal(id, Signal::Welcome);
             }
             Signal::Welcome => self.sessions.welcomed(from),
-            Signal::Address(address) => {
-                hello.address = address;
-                routing::learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
-            }
-            Signal::CallBack => {
-                // Only ever the caller's own IP address, so that nobody can aim this peer at a third party.
-                let address = SocketAddr::new(remote.ip(), hello.listen_port);
-                match self.dial(address) {
-                    Some(dial) => dial.caller = Some(id),
-                    None => self.sessions.signal(id, Signal::CallBackFailed),
-                }
-            }
-            Signal::CallBackFailed => {
-                self.reach.call_back_failed();
-                self.review_reach();
-            }
-        }
-    }
-
-    /// Announces any change in where this peer can be dialled, and asks for a call back if one is due.
-    fn review_reach(&mut self) {
-        let address = self.reach.address();
-        if std::mem::replace(&mut self.announced, address) != address {
-            debug!(?address, "reachable");
-            routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
-            for link in self.sessions.links.keys().copied().collect::<Vec<_>>() {
-                self.sessions.signal(link, Signal::Address(address));
-            }
-            self.sessions.events.push_back(NetEvent::Reachable(address));
-        }
-        if let Some(ip) = self.reach.wants_call_back() {
-            let can_help = |link: &Link| link.dialled && link.hello.is_some_and(|hello| hello.seen.ip() == ip);
-            let helpers: Vec<_> = self.sessions.links.iter().filter(|(_, link)| can_help(link)).collect();
-            if !helpers.is_empty() {
-                let helper = *helpers[self.reach.ask() as usize % helpers.len()].0;
-                self.sessions.signal(helper, Signal::CallBack);
-            }
+            Signal::Whereabouts(word) => self.on_whereabouts(id, word),
         }
     }
 

@@ -5,8 +5,14 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use swarmstep_protocol::Scope;
+
 const FIRST_WAIT_SECONDS: u32 = 2;
 const LONGEST_WAIT_SECONDS: u32 = 300;
+/// An address that nobody has dialled for this long is tested again: routers restart, and forget what they forwarded.
+const PROOF_LASTS_SECONDS: u32 = 30;
+/// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
+const FAILURES_TO_GIVE_UP: u32 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
@@ -18,24 +24,9 @@ pub(super) struct Reach {
     /// Whether a call back to `seen_as` is still wanted.
     in_doubt: bool,
     attempts: u32,
+    failures: u32,
     wait_seconds: u32,
-}
-
-/// How far an address carries. Being dialled from the same room proves nothing to a swarm that spans the world.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Scope {
-    Machine,
-    Site,
-    World,
-}
-
-fn scope(ip: IpAddr) -> Scope {
-    match ip {
-        _ if ip.is_loopback() => Scope::Machine,
-        IpAddr::V4(ip) if ip.is_private() || ip.is_link_local() => Scope::Site,
-        IpAddr::V6(ip) if ip.is_unique_local() || ip.is_unicast_link_local() => Scope::Site,
-        _ => Scope::World,
-    }
+    proof_age_seconds: u32,
 }
 
 impl Reach {
@@ -49,27 +40,40 @@ impl Reach {
 
     /// Somebody that this peer dialled sees the call coming from `ip`.
     pub(super) fn seen_as(&mut self, ip: IpAddr) {
-        if self.given || self.seen_as.is_some_and(|old| old == ip || scope(old) > scope(ip)) {
+        if self.given || self.seen_as.is_some_and(|old| old == ip || Scope::of(old) > Scope::of(ip)) {
             return;
         }
-        let in_doubt = self.address.is_none_or(|address| address.ip() != ip && scope(address.ip()) <= scope(ip));
-        *self = Self { address: self.address, seen_as: Some(ip), in_doubt, ..Self::default() };
+        let address = self.address.filter(|address| Scope::of(address.ip()) >= Scope::of(ip));
+        let in_doubt = address.is_none_or(|address| address.ip() != ip && Scope::of(address.ip()) == Scope::of(ip));
+        *self = Self { address, seen_as: Some(ip), in_doubt, ..Self::default() };
     }
 
     /// Somebody has got through at `address`.
     pub(super) fn dialled_at(&mut self, address: SocketAddr) {
-        if self.given || self.seen_as.is_some_and(|ip| scope(ip) > scope(address.ip())) {
+        if self.given || self.seen_as.is_some_and(|ip| Scope::of(ip) > Scope::of(address.ip())) {
             return;
         }
         let answers_doubt = self.in_doubt && self.seen_as == Some(address.ip());
-        if answers_doubt || self.address.is_none_or(|old| scope(old.ip()) < scope(address.ip())) {
-            (self.address, self.in_doubt) = (Some(address), false);
+        let is_no_worse = |old: SocketAddr| old == address || Scope::of(old.ip()) < Scope::of(address.ip());
+        if answers_doubt || self.address.is_none_or(is_no_worse) {
+            *self = Self { address: Some(address), seen_as: self.seen_as, ..Self::default() };
         }
     }
 
     pub(super) fn call_back_failed(&mut self) {
-        if self.in_doubt {
+        self.failures += u32::from(self.in_doubt);
+        let has_moved = self.address.map(|address| address.ip()) != self.seen_as;
+        if self.in_doubt && (has_moved || self.failures >= FAILURES_TO_GIVE_UP) {
             self.address = None;
+        }
+    }
+
+    /// Asks for a call back at once, since something has changed that may decide it.
+    pub(super) fn doubt(&mut self) {
+        // An address that was proved from farther away than any helper is cannot be tested.
+        let testable = |ip| self.address.is_none_or(|address| Scope::of(address.ip()) <= Scope::of(ip));
+        if self.seen_as.is_some_and(testable) {
+            *self = Self { address: self.address, seen_as: self.seen_as, in_doubt: true, ..Self::default() };
         }
     }
 
@@ -87,6 +91,10 @@ impl Reach {
 
     pub(super) fn pass_second(&mut self) {
         self.wait_seconds = self.wait_seconds.saturating_sub(1);
+        self.proof_age_seconds = self.proof_age_seconds.saturating_add(1);
+        if !self.in_doubt && self.proof_age_seconds >= PROOF_LASTS_SECONDS {
+            self.doubt();
+        }
     }
 }
 
@@ -130,5 +138,32 @@ mod tests {
             asks
         });
         assert_eq!(asked.collect::<Vec<_>>(), [0, 2, 6, 14, 30, 62]);
+    }
+
+    #[test]
+    fn a_home_address_is_dropped_as_soon_as_the_world_is_met() {
+        for home in ["192.168.0.7:4001", "100.64.0.7:4001"] {
+            let mut reach = Reach::new(None);
+            reach.dialled_at(at(home));
+            assert_eq!(reach.address(), Some(at(home)));
+            reach.seen_as(at("192.0.2.1:9").ip());
+            assert_eq!(reach.address(), None);
+        }
+    }
+
+    #[test]
+    fn an_address_that_nobody_dials_is_tested_again_and_survives_one_bad_helper() {
+        let mut reach = Reach::new(None);
+        reach.seen_as(at("192.0.2.1:9").ip());
+        for _ in 0..3 {
+            reach.dialled_at(at("192.0.2.1:4001"));
+            assert_eq!(reach.wants_call_back(), None);
+            (0..PROOF_LASTS_SECONDS).for_each(|_| reach.pass_second());
+            assert!(reach.wants_call_back().is_some());
+            reach.call_back_failed();
+            assert_eq!(reach.address(), Some(at("192.0.2.1:4001")));
+        }
+        reach.call_back_failed();
+        assert_eq!(reach.address(), None);
     }
 }

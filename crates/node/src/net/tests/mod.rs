@@ -185,7 +185,11 @@ async fn a_peer_finds_out_that_it_can_be_dialled_and_again_after_a_move() {
     assert_eq!(a.reachable().await, Some(a.address));
     a.until(|network| network.sessions.links.values().any(|link| link.hello.is_some_and(|it| it.address.is_some())))
         .await;
-    a.order(|network| network.move_to(any_port()).unwrap());
+    a.order(|network| {
+        network.swarm.remove_listener(network.listener.unwrap());
+        network.listen(any_port()).unwrap();
+        network.begin_afresh();
+    });
     assert_eq!(a.reachable().await, None);
     let found = a.reachable().await;
     assert_eq!(found, Some(a.ask(|network| network.listen_address()).await));

@@ -33,6 +33,8 @@ pub fn settings() -> Settings {
         run: Hash::of(b"a run"),
         listen: any_port(),
         public_address: None,
+        former_port: None,
+        upnp: false,
         max_chunk_values: CHUNK_VALUES,
         max_queued_bytes: 1 << 32,
         counters: Arc::default(),

@@ -1,0 +1,109 @@
+//! The network's part in finding, announcing and helping others to find the address at which a peer can be dialled.
+
+use std::net::SocketAddr;
+
+use libp2p::swarm::ConnectionId;
+use swarmstep_protocol::Scope;
+use tracing::debug;
+
+use super::frame::{Signal, Whereabouts};
+use super::link::Link;
+use super::route::local_ip_towards;
+use super::upnp::Upnp;
+use super::{NetEvent, Network, housemates, routing};
+
+impl Network {
+    /// This peer's address, if it is of any use to somebody at `remote`.
+    pub(super) fn address_for(&self, remote: SocketAddr) -> Option<SocketAddr> {
+        self.announced
+            .filter(|address| Scope::of(address.ip()) == Scope::World || Scope::of(remote.ip()) < Scope::World)
+    }
+
+    /// Announces any change in where this peer can be dialled, and asks for a call back if one is due.
+    pub(super) fn review_reach(&mut self) {
+        let address = self.reach.address();
+        if std::mem::replace(&mut self.announced, address) != address {
+            debug!(?address, "reachable");
+            routing::serve(&mut self.swarm.behaviour_mut().kademlia, address.is_some());
+            for (link, remote) in self.sessions.links.iter().map(|(id, link)| (*id, link.remote)).collect::<Vec<_>>() {
+                self.tell(link, Whereabouts::Address(self.address_for(remote)));
+            }
+            self.sessions.events.push_back(NetEvent::Reachable(address));
+        }
+        if let Some(ip) = self.reach.wants_call_back() {
+            // A housemate's call may be turned round by the router, and so would prove nothing.
+            let is_outside = |link: &Link| link.remote.ip() != ip || Scope::of(ip) < Scope::World;
+            let sees_us = |link: &Link| link.hello.as_ref().is_some_and(|hello| hello.seen.ip() == ip);
+            let helpers: Vec<_> = self.sessions.links.iter().filter(|(_, it)| is_outside(it) && sees_us(it)).collect();
+            if !helpers.is_empty() {
+                let helper = *helpers[self.reach.ask() as usize % helpers.len()].0;
+                let forwarded = self.upnp.as_ref().and_then(|upnp| *upnp.port.borrow());
+                self.tell(helper, Whereabouts::CallBack { port: forwarded.unwrap_or(self.listen_address.port()) });
+            }
+        }
+    }
+
+    pub(super) fn on_whereabouts(&mut self, id: ConnectionId, word: Whereabouts) {
+        let Some(Link { hello: Some(hello), remote, libp2p_peer, .. }) = self.sessions.links.get_mut(&id) else {
+            return;
+        };
+        match word {
+            Whereabouts::Address(address) => {
+                hello.address = address;
+                routing::learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
+                self.introduce_housemates(id);
+            }
+            Whereabouts::CallBack { port } => {
+                // Only ever the caller's own IP address, so that nobody can aim this peer at a third party.
+                let address = SocketAddr::new(remote.ip(), port);
+                match self.dial(address) {
+                    Some(dial) => dial.caller = Some(id),
+                    None => self.tell(id, Whereabouts::CallBackFailed),
+                }
+            }
+            Whereabouts::CallBackFailed => {
+                self.reach.call_back_failed();
+                self.review_reach();
+            }
+            Whereabouts::HasHousemate => {
+                let bound = Some(self.listen_address.ip()).filter(|ip| !ip.is_unspecified());
+                if let Some(ip) = bound.or_else(|| local_ip_towards(*remote)).filter(|ip| Scope::of(*ip) == Scope::Site)
+                {
+                    self.tell(id, Whereabouts::Inside(SocketAddr::new(ip, self.listen_address.port())));
+                }
+            }
+            Whereabouts::Inside(inside) => {
+                let Some(outside) = hello.address.filter(|address| address.ip() == remote.ip()) else { return };
+                let links = &self.sessions.links;
+                for mate in housemates::of(links, &links[&id]).map(|(mate, _)| mate).collect::<Vec<_>>() {
+                    self.tell(mate, Whereabouts::Housemate { outside, inside });
+                }
+            }
+            Whereabouts::Housemate { outside, inside } => {
+                if outside.ip() == hello.seen.ip() {
+                    self.shortcuts.learn(outside, inside);
+                }
+            }
+        }
+    }
+
+    /// If the peer on this link shares its router with others, asks the dialable ones among them where they are.
+    pub(super) fn introduce_housemates(&mut self, id: ConnectionId) {
+        let Some(link) = self.sessions.links.get(&id) else { return };
+        let mut house: Vec<_> = housemates::of(&self.sessions.links, link).collect();
+        house.extend((!house.is_empty()).then_some((id, link)));
+        house.retain(|(_, link)| link.hello.as_ref().is_some_and(|hello| hello.address.is_some()));
+        for dialable in house.into_iter().map(|(id, _)| id).collect::<Vec<_>>() {
+            self.tell(dialable, Whereabouts::HasHousemate);
+        }
+    }
+
+    pub(super) fn tell(&mut self, link: ConnectionId, word: Whereabouts) {
+        self.sessions.signal(link, Signal::Whereabouts(word));
+    }
+}
+
+/// Waits until the router has opened another port, or closed one. Without UPnP that is never.
+pub(super) async fn port_changed(upnp: &mut Option<Upnp>) -> Option<()> {
+    upnp.as_mut()?.port.changed().await.ok()
+}
