@@ -1,0 +1,70 @@
+"""Train one model on a swarm of volunteers' machines, with no central server.
+
+`Optimizer` joins a run from a PyTorch loop, and `Peer` from plain numpy. See docs/python.md.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING, Any
+
+from .errors import (
+    DataSetError,
+    FolderError,
+    InvitationError,
+    LinkTooSlowError,
+    ListenError,
+    ModelMismatchError,
+    MonthlyCapError,
+    NoRouteError,
+    ProtocolVersionError,
+    RevokedError,
+    StoppedError,
+    SwarmstepError,
+)
+
+if TYPE_CHECKING:
+    from .optimizer import Optimizer as Optimizer
+    from .peer import Peer as Peer
+    from .records import Batch as Batch
+    from .records import Contribution as Contribution
+    from .records import Run as Run
+    from .records import Seal as Seal
+    from .records import Span as Span
+    from .records import Tensor as Tensor
+    from .sampler import Sampler as Sampler
+    from .weights import save_weights as save_weights
+
+# Imported when first asked for: torch may not be installed, and the command should not wait for numpy.
+_MODULES = {
+    "Optimizer": "optimizer",
+    "Peer": "peer",
+    "Sampler": "sampler",
+    "save_weights": "weights",
+    **dict.fromkeys(["Batch", "Contribution", "Run", "Seal", "Span", "Tensor"], "records"),
+}
+
+__all__ = [
+    "DataSetError",
+    "FolderError",
+    "InvitationError",
+    "LinkTooSlowError",
+    "ListenError",
+    "ModelMismatchError",
+    "MonthlyCapError",
+    "NoRouteError",
+    "Peer",
+    "ProtocolVersionError",
+    "RevokedError",
+    "StoppedError",
+    "SwarmstepError",
+]
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> Any:
+        if name not in _MODULES:
+            raise AttributeError(f"module 'swarmstep' has no attribute {name!r}")
+        try:
+            return getattr(import_module(f".{_MODULES[name]}", __name__), name)
+        except ModuleNotFoundError as missing:
+            advice = f"swarmstep.{name} needs {missing.name}: install swarmstep with its extra, swarmstep[torch]"
+            raise ModuleNotFoundError(advice, name=missing.name) from missing

@@ -1,0 +1,49 @@
+"""What can go wrong. Each message is one line that says what to do."""
+
+
+class SwarmstepError(Exception):
+    """The base of them all."""
+
+
+class NoRouteError(SwarmstepError):
+    """No peer of the run can be reached."""
+
+
+class InvitationError(SwarmstepError):
+    """The invitation is damaged, forged, or for another run."""
+
+
+class RevokedError(InvitationError):
+    """The organiser has revoked the invitation."""
+
+
+class ProtocolVersionError(SwarmstepError):
+    """The swarm speaks another version of the protocol."""
+
+
+class ModelMismatchError(SwarmstepError):
+    """The model, or a gradient, does not have the run's tensors."""
+
+
+class DataSetError(SwarmstepError):
+    """The data set is too small for distinct rows, is not the run's, or its batches are being miscounted."""
+
+
+class LinkTooSlowError(SwarmstepError):
+    """The link cannot carry one update an epoch, so the peer has left."""
+
+
+class MonthlyCapError(SwarmstepError):
+    """This month's data is used up, so the peer has left."""
+
+
+class FolderError(SwarmstepError):
+    """The peer's folder is in use, belongs to another run, or cannot be written."""
+
+
+class ListenError(SwarmstepError):
+    """The address to listen at is taken, or is not this machine's."""
+
+
+class StoppedError(SwarmstepError):
+    """The peer has been closed, has failed, or belongs to the process that this one was forked from."""

@@ -1,0 +1,174 @@
+"""What `Peer` and `Optimizer` share: a running node, from joining to leaving."""
+
+import json
+import os
+import weakref
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from types import TracebackType
+from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
+
+from . import _core
+from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+_Member = TypeVar("_Member", bound="Member")
+
+
+class Settings(TypedDict, total=False):
+    """How a peer joins. All are optional."""
+
+    folder: str | os.PathLike[str] | None
+    """Where it keeps its key and its state. Each peer on a machine needs its own. The default is `swarmstep join`'s."""
+    listen: str | None
+    """The `ip:port` to listen at."""
+    public_address: str | None
+    """The `ip:port` at which others can dial it. Without this it finds out for itself."""
+    peers: Sequence[str]
+    """More `host:port`s at which to look for the swarm, beside the invitation's."""
+    max_upload_bytes_per_s: int | None
+    max_monthly_bytes: int | None
+    """Sent and received together. When it is used up the peer leaves, with `MonthlyCapError`."""
+    patience_s: float | None
+    """How long it looks for the swarm before `NoRouteError`, or falls behind before `LinkTooSlowError`."""
+    show_progress: bool
+    """Whether it says on standard error what it is doing. The default is that it does."""
+
+
+class Member:
+    """One peer of a run, on threads of its own. Use it from one thread, except for `status` and `close`."""
+
+    run: Run
+    """What the run's charter says."""
+
+    def _join(self, invitation: str, keep_parameters: bool, **settings: "Unpack[Settings]") -> None:
+        self._node = _core.Node(invitation, keep_parameters, **settings)
+        # This runs when the interpreter exits, too.
+        self._leave = weakref.finalize(self, self._node.close)
+        self.run = _run(self._node.run())
+        self._turn: _core.Turn | None = None
+        self._loaded: _core.Turn | None = None
+        try:
+            self._check(self.run)
+            self._take_turn()
+        except BaseException:
+            self.close()
+            raise
+
+    def _check(self, run: Run) -> None:
+        """Raises if the user's model cannot take part. Called before anything is waited for."""
+
+    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+        """Makes a state's values the user's."""
+        raise NotImplementedError
+
+    def _take_turn(self, reload: bool = False) -> None:
+        """Waits until a batch is wanted, and loads the state that it must be computed on."""
+        turn = self._node.wait()
+        planes = turn.take_planes()
+        if reload or self._loaded is None or self._loaded.state != turn.state:
+            # An interrupt may leave the user with half of each state, on which nothing may be computed.
+            self._loaded = None
+            self._load(*planes)
+        self._turn = self._loaded = turn
+
+    def _hand_in(
+        self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
+    ) -> None:
+        """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
+        # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
+        turn, self._turn = self._turn, None
+        if turn is None:
+            return
+        if isinstance(batches, int):
+            self._node.hand_in(parts, scale, batches, loss)
+        else:
+            ids = [(ids.start, ids.stop) for batch in batches for ids in batch.ids]
+            self._node.hand_in(parts, scale, ids, loss)
+
+    def _pass(self) -> None:
+        """Ends the turn with nothing."""
+        self._hand_in([], 1.0, [], None)
+
+    def _current(self) -> _core.Turn:
+        if self._loaded is None:
+            self._take_turn()
+        assert self._loaded is not None
+        return self._loaded
+
+    @property
+    def epoch(self) -> int:
+        """The epoch whose parameters the user has: 0 at the start of a run. It never goes down."""
+        return self._current().epoch
+
+    @property
+    def state_hash(self) -> str:
+        """The hash of that epoch's state, as its seal names it."""
+        return self._current().state
+
+    @property
+    def tag(self) -> int:
+        """The epoch that the next gradient counts toward, if it is in time, and otherwise toward none."""
+        return self._current().tag
+
+    @property
+    def key(self) -> str:
+        """This peer's public key in hex, as seals name it."""
+        return self._node.key
+
+    @property
+    def address(self) -> str:
+        """The `ip:port` at which it listens."""
+        return self._node.address
+
+    @property
+    def folder(self) -> Path:
+        """Its folder, which `swarmstep status` and `swarmstep dashboard` take."""
+        return Path(self._node.folder)
+
+    def status(self) -> dict[str, Any]:
+        """What `swarmstep status --json` shows: what the peer is doing, its samples counted, its traffic."""
+        status: dict[str, Any] = json.loads(self._node.status())
+        return status
+
+    def seals(self) -> list[Seal]:
+        """The seals that this peer has applied since the last call, oldest first. Does not wait.
+
+        Epochs that it jumped over while catching up are not among them, and only the newest thousand or so are kept.
+        """
+        return [_seal(json.loads(text), parameters) for text, parameters in self._node.take_seals()]
+
+    def rows_of(self, ids: Iterable[int]) -> list[int]:
+        """The rows of the data set that these sample ids stand for, whichever peer drew them."""
+        return self._node.rows_of(list(ids))
+
+    def _draw(self, count: int) -> Batch:
+        ids = tuple(range(*ends) for ends in self._node.draw(count))
+        return Batch(self.rows_of(sample for run in ids for sample in run), ids)
+
+    def close(self) -> None:
+        """Stores the state and leaves the swarm. This also happens when the interpreter exits."""
+        self._leave()
+
+    def __enter__(self: _Member) -> _Member:
+        return self
+
+    def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
+        self.close()
+
+
+def _run(text: str) -> Run:
+    facts = json.loads(text)
+    for plane in ("tensors", "fixed"):
+        facts[plane] = tuple(Tensor(name, tuple(shape), offset, group) for name, shape, offset, group in facts[plane])
+    return Run(**facts | {"groups": tuple(facts["groups"])})
+
+
+def _seal(facts: dict[str, Any], parameters: Values | None) -> Seal:
+    contributions = tuple(
+        Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss)
+        for peer, spans, loss in facts.pop("contributions")
+    )
+    return Seal(**facts, contributions=contributions, parameters=parameters)

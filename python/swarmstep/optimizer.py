@@ -1,0 +1,175 @@
+"""The PyTorch optimizer whose steps are the swarm's epochs."""
+
+import math
+import warnings
+from collections.abc import Callable, Sequence, Sized
+from typing import TYPE_CHECKING, Any
+
+import torch
+from torch import nn
+
+from . import _core, weights
+from .errors import DataSetError
+from .member import Member, Settings
+from .records import Batch, Run, Values
+from .sampler import Sampler
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+
+class Optimizer(Member, torch.optim.Optimizer):
+    """Joins a run from a PyTorch loop.
+
+        optimizer = swarmstep.Optimizer(model, invitation)
+        for batch in DataLoader(data, batch_sampler=optimizer.sampler(data, batch_size=8), num_workers=2):
+            loss = model.loss(batch)
+            loss.backward()
+            optimizer.step(loss=loss)
+
+    The constructor returns once `model` has the swarm's state. From then on its parameters change only inside `step`
+    and `skip`. The rule, its settings and the schedule are the run's: `param_groups` shows them, and cannot set them.
+    """
+
+    # GradScaler then calls `step` even after an overflow, so that the batch can be struck off.
+    _step_supports_amp_scaling = True
+
+    def __init__(self, model: nn.Module, invitation: str, **settings: "Unpack[Settings]") -> None:
+        self._model = model
+        self._sampler: Sampler | None = None
+        self._versions: list[int] = []
+        self._join(invitation, False, **settings)
+
+    def _check(self, run: Run) -> None:
+        named = weights.match(self._model, run)
+        self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
+        self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
+        self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
+        groups = [
+            {"params": [ours for tensor, ours in self._trained if tensor.group == index], **group}
+            for index, group in enumerate(run.groups)
+        ]
+        torch.optim.Optimizer.__init__(self, groups, {})
+        self._shown_groups: list[dict[str, object]] = []
+
+    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+        # Buffers are loaded once, and are the model's own from then on.
+        first, edited = not self._versions, self._is_edited()
+        for plane, pairs in [(parameters, self._trained), (fixed, self._fixed if first else self._frozen * edited)]:
+            for tensor, ours in pairs:
+                _copy(plane, tensor.offset, ours)
+        self._versions = self._current_versions()
+        self.zero_grad()
+        # A step inside an autocast region would otherwise leave it computing on casts of the old parameters.
+        torch.clear_autocast_cache()
+
+    def _take_turn(self, reload: bool = False) -> None:
+        super()._take_turn(reload)
+        self._show_groups()
+
+    def sampler(self, data: Sized, batch_size: int | Sequence[int], *, batches: int | None = None) -> Sampler:
+        """A `batch_sampler` for a DataLoader over `data`, which gives this peer rows that no other is using.
+
+        Every peer must have the same data in the same order. A sequence of sizes is gone through over and over. The
+        sampler has no end, unless `batches` gives it a length. It replaces any that was made before.
+        """
+        self._node.use_rows(len(data))
+        self._sampler = Sampler(self._draw, batch_size, batches)
+        return self._sampler
+
+    def step(  # type: ignore[override]
+        self,
+        closure: Callable[[], torch.Tensor | float] | None = None,
+        *,
+        loss: torch.Tensor | float | None = None,
+        batches: int = 1,
+        samples: int | None = None,
+    ) -> torch.Tensor | float | None:
+        """Hands in the gradients and clears them, waits while the swarm wants no batch, and loads any new state.
+
+        The gradients must be of the *mean* loss over the rows since the last step: one of the sampler's batches, or
+        `batches` of them if they were accumulated. A loop without the sampler gives their number as `samples`.
+        `loss` is that mean, for the run's loss curve.
+        """
+        if closure is not None:
+            with torch.enable_grad():
+                loss = closure()
+        used = self._used(batches, samples)
+        mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
+        # These two are GradScaler's.
+        overflowed, scale = getattr(self, "found_inf", None), getattr(self, "grad_scale", None)
+        parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
+        edited = self._is_edited()
+        if edited:
+            warnings.warn("the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=3)
+        try:
+            if edited or overflowed or not parts or not math.isfinite(mean_loss or 0.0):
+                self._pass()
+            else:
+                self._hand_in(parts, 1.0 if scale is None else 1.0 / float(scale), used, mean_loss)
+        finally:
+            del parts
+            self.zero_grad()
+        self._take_turn(reload=edited)
+        return loss
+
+    def skip(self, batches: int = 1) -> None:
+        """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
+        if self._sampler is not None:
+            self._sampler.take(batches)
+        self.zero_grad()
+        self._pass()
+        self._take_turn(reload=self._is_edited())
+
+    def zero_grad(self, set_to_none: bool = True) -> None:
+        super().zero_grad(set_to_none)
+        for _, ours in self._frozen:
+            ours.grad = None
+
+    def add_param_group(self, param_group: dict[str, Any]) -> None:
+        if hasattr(self, "_shown_groups"):
+            raise TypeError("the parameter groups are the run's, and are set by its organiser")
+        super().add_param_group(param_group)
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        """Does nothing: the optimizer's state is the swarm's."""
+
+    def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
+        if self._sampler is not None and samples is None:
+            return self._sampler.take(batches)
+        if self._sampler is None and samples is not None and samples > 0:
+            return samples
+        raise DataSetError("step() must know the rows: either use optimizer.sampler(), or call step(samples=N)")
+
+    def _current_versions(self) -> list[int]:
+        return [ours._version for _, ours in self._trained + self._frozen]
+
+    def _is_edited(self) -> bool:
+        return self._current_versions() != self._versions
+
+    def _show_groups(self) -> None:
+        """Writes the settings of the run's next step into `param_groups`, over any of the loop's own."""
+        for group, shown in zip(self.param_groups, self._shown_groups, strict=False):
+            if any(group.get(name) != value for name, value in shown.items()):
+                warnings.warn("the run's schedule applies: an LR scheduler or param_groups has no effect", stacklevel=5)
+        rate = self._current().rate
+        self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
+        for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
+            group.update(shown)
+
+
+def _flat(gradient: torch.Tensor) -> Values:
+    """The same memory if it is dense f32 on the CPU, and otherwise a copy that is."""
+    dense = gradient.detach() if gradient.layout == torch.strided else gradient.detach().to_dense()
+    return dense.to("cpu", torch.float32).contiguous().view(-1).numpy()
+
+
+def _copy(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:
+    if tensor.device.type == "cpu" and tensor.dtype == torch.float32 and tensor.is_contiguous():
+        plane.read(offset, tensor.detach().view(-1).numpy())
+        # So that autograd refuses a graph that was built on the old values.
+        torch.autograd.graph.increment_version(tensor)
+    else:
+        staged = torch.empty(tensor.numel(), dtype=torch.float32, device="cpu")
+        plane.read(offset, staged.numpy())
+        tensor.detach().copy_(staged.view(tensor.shape))

@@ -1,0 +1,79 @@
+"""A peer over flat numpy arrays."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _core
+from .errors import ModelMismatchError
+from .member import Member, Settings
+from .records import Batch, Values
+
+if TYPE_CHECKING:
+    from typing_extensions import Unpack
+
+
+class Peer(Member):
+    """Joins a run without PyTorch: hand in gradients, get back each epoch's parameters.
+
+        with swarmstep.Peer(invitation) as peer:
+            while peer.epoch < 100:
+                batch = peer.draw(32)
+                peer.step(mean_gradient(peer.parameters, data[batch.rows]), batch)
+
+    The constructor returns once the peer has the swarm's state. With `keep_parameters`, each of `seals()` comes with
+    its epoch's parameters, even if the loop was too slow to compute on them; they take memory until they are read.
+    """
+
+    parameters: Values
+    """What the next gradient must be computed on, laid out as `run.tensors` says. Read-only; new with each state."""
+    fixed: Values
+    """The frozen parameters and buffers, laid out as `run.fixed` says."""
+
+    def __init__(self, invitation: str, *, keep_parameters: bool = False, **settings: "Unpack[Settings]") -> None:
+        self._join(invitation, keep_parameters, **settings)
+
+    def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
+        if not hasattr(self, "fixed"):
+            self.fixed = _read(fixed, sum(tensor.size for tensor in self.run.fixed))
+        self.parameters = _read(parameters, self.run.size)
+
+    def draw(self, count: int, *, rows: int | None = None) -> Batch:
+        """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
+
+        `rows` is the size of the data set, which is needed only if the run's charter does not name it.
+        """
+        self._node.use_rows(rows)
+        return self._draw(count)
+
+    def step(self, gradient: ArrayLike, batch: Batch | Sequence[Batch] | int, *, loss: float | None = None) -> Values:
+        """Hands in the *mean* gradient of a batch at `parameters`, and returns the parameters for the next.
+
+        `batch` is what `draw` gave, or several of those. A loop with data of its own gives the number of samples
+        instead, and must itself see to it that they are distinct. Waits while the swarm wants no batch.
+        """
+        values = np.ascontiguousarray(gradient, dtype=np.float32)
+        if values.shape != (self.run.size,):
+            raise ModelMismatchError(f"the gradient's shape is {values.shape}, and must be ({self.run.size},)")
+        if isinstance(batch, int | np.integer):
+            batch = int(batch)
+            if batch < 1:
+                raise ValueError("a batch has at least one sample")
+        self._hand_in([(0, values)], 1.0, [batch] if isinstance(batch, Batch) else batch, loss)
+        self._take_turn()
+        return self.parameters
+
+    def skip(self) -> Values:
+        """As `step`, but hands in nothing."""
+        self._pass()
+        self._take_turn()
+        return self.parameters
+
+
+def _read(plane: _core.Plane, size: int) -> Values:
+    values = np.empty(size, dtype=np.float32)
+    plane.read(0, values)
+    values.flags.writeable = False
+    return values

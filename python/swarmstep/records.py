@@ -1,0 +1,123 @@
+"""The plain data that a peer hands to its user."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+Values = NDArray[np.float32]
+
+
+@dataclass(frozen=True)
+class Tensor:
+    """Where one tensor lies in a flat array, in row-major order."""
+
+    name: str
+    shape: tuple[int, ...]
+    offset: int
+    group: int | None
+    """An index into `Run.groups`; `None` for a fixed tensor."""
+
+    @property
+    def size(self) -> int:
+        return math.prod(self.shape)
+
+    def of(self, flat: Values) -> Values:
+        """This tensor's part of a flat array, in its own shape. A view, not a copy."""
+        return flat[self.offset : self.offset + self.size].reshape(self.shape)
+
+
+@dataclass(frozen=True)
+class Run:
+    """What the run's charter says."""
+
+    name: str
+    id: str
+    target: int
+    """No epoch closes with fewer distinct samples."""
+    staleness: int
+    """0 if gradients are computed on the newest state, 1 if the one before it will do."""
+    rows: int | None
+    """The size of the data set, if the organiser has named one."""
+    tensors: tuple[Tensor, ...]
+    """The layout of the parameters, and of a gradient."""
+    fixed: tuple[Tensor, ...]
+    """The layout of the frozen parameters and buffers, which no step changes."""
+    tied: Mapping[str, str]
+    """The other names of tied tensors, each with the name that its tensor is listed under."""
+    groups: tuple[Mapping[str, Any], ...]
+    """The settings of each parameter group, under PyTorch's names for them."""
+
+    @property
+    def size(self) -> int:
+        """How many values the parameters have."""
+        return sum(tensor.size for tensor in self.tensors)
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Rows of the data set that this peer has drawn."""
+
+    rows: list[int]
+    """Indices into the data set."""
+    ids: tuple[range, ...]
+    """The sample ids under which a seal will list them."""
+
+    def __len__(self) -> int:
+        return len(self.rows)
+
+
+@dataclass(frozen=True)
+class Span:
+    """Samples with consecutive ids, whose gradients were computed on one state."""
+
+    ids: range
+    state: str
+
+
+@dataclass(frozen=True)
+class Contribution:
+    """One peer's summed gradient, as a seal describes it."""
+
+    peer: str
+    """Its contributor's public key, in hex."""
+    spans: tuple[Span, ...]
+    loss: float | None
+
+    @property
+    def ids(self) -> list[int]:
+        return [sample for span in self.spans for sample in span.ids]
+
+    @property
+    def samples(self) -> int:
+        return sum(len(span.ids) for span in self.spans)
+
+
+@dataclass(frozen=True)
+class Seal:
+    """The verified record that ended an epoch."""
+
+    epoch: int
+    steps: int
+    """How many updates lead to its state. Less than `epoch` once a seal has skipped numbers."""
+    hash: str
+    parent: str
+    state: str
+    """The hash of the state after it: parameters, the optimizer's slots and fixed tensors."""
+    contributions: tuple[Contribution, ...]
+    """What its update is the mean of. Empty at epoch 0, and in a seal that only moves the number up."""
+    loss: float | None
+    """The mean loss of those samples, as far as their peers reported one."""
+    peers: int
+    """The size of the next roster."""
+    saved: int | None
+    """The epoch of the newest checkpoint that three peers are known to hold."""
+    parameters: Values | None = field(default=None, compare=False, repr=False)
+    """The parameters after it, if the peer was asked to keep them."""
+
+    @property
+    def samples(self) -> int:
+        return sum(contribution.samples for contribution in self.contributions)

@@ -1,0 +1,78 @@
+"""A PyTorch model's tensors under the run's names: writing the first weights, and matching a model to a run."""
+
+import json
+import os
+from collections.abc import Iterator
+
+import torch
+from torch import nn
+
+from .errors import ModelMismatchError
+from .records import Run
+
+MOST_DIFFERENCES_NAMED = 6
+
+
+def save_weights(model: nn.Module, path: str | os.PathLike[str]) -> None:
+    """Writes a model's first weights for `swarmstep init`.
+
+    The file is safetensors. Its metadata says which tensors are tied, and which are fixed: buffers, and parameters
+    that do not require a gradient.
+    """
+    from safetensors.torch import save_file
+
+    tensors, tied = _inventory(model)
+    fixed = [name for name, tensor in tensors.items() if not tensor.requires_grad]
+    # Copies, as safetensors refuses tensors that are views of one storage.
+    copies = {
+        name: tensor.detach().to("cpu", copy=True, memory_format=torch.contiguous_format)
+        for name, tensor in tensors.items()
+    }
+    metadata = {"format": "pt", "swarmstep.tied": json.dumps(tied), "swarmstep.fixed": json.dumps(fixed)}
+    save_file(copies, os.fspath(path), metadata)
+
+
+def match(model: nn.Module, run: Run) -> dict[str, torch.Tensor]:
+    """The model's tensors under the run's names. Raises `ModelMismatchError`, naming those that differ."""
+    named = _named(model)
+    differences = list(_differences(named, run))
+    if differences:
+        shown, more = differences[:MOST_DIFFERENCES_NAMED], len(differences) - MOST_DIFFERENCES_NAMED
+        listed = "; ".join(shown) + (f"; and {more} more" if more > 0 else "")
+        raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. Ask the organiser for its code")
+    return named
+
+
+def _named(model: nn.Module) -> dict[str, torch.Tensor]:
+    """Its state dict, as it would be without torch.compile's wrappers."""
+    state = model.state_dict(keep_vars=True)
+    return {name.replace("_orig_mod.", ""): value for name, value in state.items() if isinstance(value, torch.Tensor)}
+
+
+def _inventory(model: nn.Module) -> tuple[dict[str, torch.Tensor], dict[str, str]]:
+    """Each tensor under its first name, and each later name with the first."""
+    tensors, tied, first_names = {}, {}, dict[int, str]()
+    for name, tensor in _named(model).items():
+        if (first := first_names.setdefault(id(tensor), name)) == name:
+            tensors[name] = tensor
+        else:
+            tied[name] = first
+    return tensors, tied
+
+
+def _differences(named: dict[str, torch.Tensor], run: Run) -> Iterator[str]:
+    listed = {tensor.name: tensor for tensor in run.tensors + run.fixed}
+    first_names: dict[int, str] = {}
+    for name, theirs in listed.items():
+        if (ours := named.get(name)) is None:
+            yield f"{name} is missing"
+        elif tuple(ours.shape) != theirs.shape:
+            yield f"{name} is {list(ours.shape)} here and {list(theirs.shape)} in the run"
+        elif theirs.group is not None and not ours.requires_grad:
+            yield f"{name} is frozen here and trained in the run"
+        elif (first := first_names.setdefault(id(ours), name)) != name:
+            yield f"{name} is tied to {first} here and not in the run"
+    for alias, name in run.tied.items():
+        if name in named and named.get(alias) is not named[name]:
+            yield f"{alias} is tied to {name} in the run and not here"
+    yield from (f"{name} is not in the run" for name in named if name not in listed and name not in run.tied)
