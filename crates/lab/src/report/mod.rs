@@ -2,6 +2,7 @@
 
 mod attendance;
 mod epochs;
+mod healings;
 mod measurements;
 mod spread;
 mod summary;
@@ -15,6 +16,7 @@ use std::path::Path;
 
 use attendance::{Attendance, Attendee};
 use epochs::Epochs;
+pub use healings::Healing;
 pub use measurements::{Machine, Measurements, PeerMeasurements};
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
@@ -47,6 +49,9 @@ pub struct Report {
     pub in_sync_share: f64,
     /// From a start, waking or healing until that peer is within one epoch.
     pub catch_up_s: Spread,
+    /// The rate of epochs around each partition that healed.
+    #[serde(default)]
+    pub healings: Vec<Healing>,
     /// Over epochs, the largest first-round group's size over the smallest's.
     pub group_imbalance: Spread,
     /// The share of rostered, in-sync peers that found no group in time.
@@ -130,6 +135,7 @@ impl Report {
             samples_per_epoch: epochs.samples(),
             in_sync_share: ratio(attendance.in_sync_s, attendance.connected_s),
             catch_up_s: attendance.catch_ups_s.iter().copied().collect(),
+            healings: healings::healings(lines, &epochs, scenario.duration_s),
             group_imbalance: epochs.group_imbalance(lines),
             ungrouped_share: ungrouped_share(lines, &epochs),
             dht_requests_per_s: peers.iter().map(|peer| peer.measured.dht_requests_per_s as f64).collect(),

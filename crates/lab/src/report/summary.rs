@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::Report;
+use super::healings::AFTER_S;
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -50,6 +51,16 @@ impl Report {
             write!(f, "; catching up took {:.1} s, at most {:.1} s", self.catch_up_s.p50, self.catch_up_s.max)?;
         }
         writeln!(f, "\nSent         {:.2} gradients a peer and epoch", self.sent_per_payload)?;
+        if let [healing] = self.healings[..]
+            && let Some(before) = healing.epochs_per_hour_before
+        {
+            let (after, most_mb) = (healing.epochs_per_hour_after, self.state_sent_mb.max);
+            write!(
+                f,
+                "Healing      {before:.1} epochs an hour before the cut, {after:.1} in the {AFTER_S} s after it healed"
+            )?;
+            writeln!(f, "; a donor sent at most {most_mb:.0} MB")?;
+        }
         if let Some(rss_mb) = self.peak_rss_mb {
             writeln!(f, "Memory       median {:.0} MB a peer, at most {:.0} MB", rss_mb.p50, rss_mb.max)?;
         }

@@ -115,6 +115,26 @@ fn time_behind_counts_from_the_healing_and_not_while_cut_off() {
 }
 
 #[test]
+fn the_rate_after_a_healing_counts_epochs_by_their_share_of_its_90_seconds() {
+    let mut script = steady(3);
+    script.add(25.0, "slow-0", Entry::Cut { partition: 0, island: 0, one_way: false });
+    script.close(40.0, "a4", "a3", FAST);
+    script.add(50.0, "slow-0", Entry::Healed { partition: 0 });
+    script.close(60.0, "a5", "a4", FAST);
+    script.close(220.0, "a6", "a5", FAST);
+    let healing = Healing {
+        cut_at_s: 25.0,
+        healed_at_s: 50.0,
+        epochs_per_hour_before: Some(360.0),
+        epochs_per_hour_during: 3600.0 * (0.75 + 0.5) / 25.0,
+        epochs_per_hour_after: 3600.0 * (0.5 + 0.5) / 90.0,
+    };
+    assert_eq!(report(&script, 230.0).healings, [healing]);
+    // Had the last epoch never closed, its half would not count.
+    assert_eq!(report(&script, 200.0).healings[0].epochs_per_hour_after, 3600.0 * 0.5 / 90.0);
+}
+
+#[test]
 fn a_peer_that_never_catches_up_counts_until_the_end() {
     let mut script = steady(4);
     script.add(12.0, "fast-2", Entry::Online);
