@@ -1,13 +1,11 @@
 //! Follows a peer on its network thread: keeps its status and its month's account, and says when it should leave.
 
-use std::mem::discriminant;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{Activity, Charter, Peer, PeerKey, Seal, Snapshot, Time};
-use tracing::warn;
 
 use super::board::{Board, Present};
 use super::ledger::Ledger;
@@ -149,11 +147,6 @@ impl Watcher {
             Progress { fraction, due_in_s: due_in.as_secs_f64() }
         });
         let warning = self.rhythm.uncounted(peer.uplink, self.gradient_bytes).filter(|_| self.settings.trains);
-        if let Some(new) =
-            warning.filter(|new| self.present.warning.as_ref().map(discriminant) != Some(discriminant(new)))
-        {
-            warn!("{new}");
-        }
         self.present = Present {
             phase,
             epoch: peer.tip.epoch.0,

@@ -1,0 +1,142 @@
+// Fetches the peer's status and fills in the page. Names are other people's, so all text goes in as text, never as markup.
+
+import { drawChart } from "./chart.js";
+
+const REFRESH_MS = 1000;
+const PHASES = {
+  searching: "looking for the swarm",
+  catching_up: "catching up",
+  guest: "waiting for a seat",
+  training: "training",
+  helping: "helping",
+  averaging: "averaging",
+  leaving: "leaving",
+  stopped: "not running",
+};
+const WARNINGS = {
+  uplink_too_slow: (warning) =>
+    `Your samples are not being counted: this peer uploads ${bytes(warning.bytes_per_s)}/s, and a gradient an epoch takes ` +
+    `more than ${bytes(warning.needed_bytes_per_s)}/s. Raise its upload cap, use a faster link, or help without training.`,
+  not_counted: () =>
+    "Your samples are not being counted: epochs close before this peer has computed and sent a sound batch. " +
+    "Use smaller batches, and check that the loss is finite.",
+};
+
+const byId = (id) => document.getElementById(id);
+const say = (id, text) => { if (byId(id).textContent !== text) byId(id).textContent = text; };
+const number = (value) => value.toLocaleString("en");
+const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
+const percent = (part, whole) => `${((100 * part) / (whole || 1)).toFixed(1)}%`;
+const seconds = (value) => (value < 120 ? `${value.toFixed(value < 10 ? 1 : 0)} s` : `${Math.round(value / 60)} min`);
+const sentence = (...parts) => parts.filter(Boolean).join(", ");
+
+function bytes(value) {
+  const power = Math.min(5, Math.floor(Math.log10(Math.max(value, 1)) / 3));
+  return `${(value / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+function element(name, className, ...children) {
+  const made = Object.assign(document.createElement(name), { className });
+  made.append(...children);
+  return made;
+}
+
+function fillTable(id, rows, empty) {
+  const nothing = element("tr", "", Object.assign(element("td", "faint empty", empty), { colSpan: 5 }));
+  byId(id).tBodies[0].replaceChildren(...(rows.length ? rows : [nothing]));
+}
+
+function showProgress({ catch_up, progress, run, phase }) {
+  let [fraction, note] = [0, phase === "stopped" ? "when this peer last ran" : "no forecast for the next yet"];
+  if (catch_up) {
+    fraction = catch_up.done_bytes / (catch_up.total_bytes || 1);
+    note = `catching up: ${bytes(catch_up.done_bytes)} of ${bytes(catch_up.total_bytes)}`;
+  } else if (progress) {
+    fraction = progress.fraction;
+    note = progress.due_in_s > 0 ? `${count(run.target_samples, "sample")} in about ${seconds(progress.due_in_s)}` : "the next is closing";
+  }
+  byId("progress").value = fraction;
+  say("epoch-note", note);
+}
+
+function showTiles(status) {
+  const { traffic, history } = status;
+  const losses = history.filter((record) => record.loss !== null);
+  const running = status.phase !== "stopped";
+  say("epoch", number(status.epoch));
+  showProgress(status);
+  say("loss", losses.at(-1)?.loss.toFixed(3) ?? "–");
+  say("loss-note", losses.length ? `${losses[0].loss.toFixed(3)} at epoch ${number(losses[0].epoch)}` : "none reported yet");
+  say("peers", running ? number(status.peers_online) : "–");
+  say("peers-note", !running ? "" : status.dialable_at ? `they can dial you at ${status.dialable_at}` : "they cannot dial you");
+  say("own", number(status.samples_counted));
+  say("own-note", running && !status.trains ? "this peer helps without training" : `${percent(status.samples_counted, status.samples_seen)} of all that it has seen`);
+  say("traffic", bytes(traffic.month_bytes));
+  say("traffic-note", sentence(
+    traffic.max_monthly_bytes !== null && `capped at ${bytes(traffic.max_monthly_bytes)}`,
+    traffic.expected_monthly_bytes !== null && `${bytes(traffic.expected_monthly_bytes)} a month at this pace`,
+  ));
+}
+
+function showCharts({ history }) {
+  const waiting = "No epoch yet";
+  drawChart(byId("loss-chart"), history, {
+    value: (record) => record.loss, format: (loss) => loss.toFixed(4), empty: history.length ? "The trainers report no loss" : waiting,
+  });
+  drawChart(byId("time-chart"), history, { value: (record) => record.duration_s, format: seconds, empty: waiting, fromZero: true });
+  drawChart(byId("peers-chart"), history, { value: (record) => record.peers, format: number, empty: waiting, fromZero: true, leastStep: 1 });
+}
+
+function showTables({ contributors, contributor_count, samples_seen, checkpoints, peer }) {
+  say("contributor-count", `${number(contributor_count)} in all`);
+  fillTable("contributors", contributors.map((contributor, index) => {
+    const name = contributor.name ?? `peer ${contributor.peer.slice(0, 8)}`;
+    const own = contributor.peer === peer;
+    return element("tr", own ? "own" : "",
+      element("td", "faint", String(index + 1)),
+      Object.assign(element("td", "name", element("bdi", "", name), own ? " (you)" : ""), { title: name }),
+      element("td", "share", Object.assign(element("progress", ""), { value: contributor.samples / contributors[0].samples })),
+      element("td", "number", number(contributor.samples)),
+      element("td", "number", percent(contributor.samples, samples_seen)));
+  }), "Nobody yet.");
+  fillTable("checkpoints", [...checkpoints].reverse().map((saved, index) => element("tr", index ? "faint" : "",
+    element("td", "", number(saved.epoch)),
+    Object.assign(element("td", "hash", saved.state.slice(0, 20)), { title: saved.state }),
+    element("td", "number", index ? "replaced" : count(saved.holders, "peer")),
+  )), "None yet. A checkpoint is saved once three peers hold it.");
+}
+
+function showNotices(texts) {
+  if (byId("notices").textContent !== texts.join("")) byId("notices").replaceChildren(...texts.map((text) => element("p", "", text)));
+}
+
+function showPhase(text, well) {
+  say("phase", text);
+  byId("phase").className = well ? "well" : "";
+}
+
+function show(status) {
+  document.title = `${status.run.name} · epoch ${status.epoch}`;
+  say("run", status.run.name);
+  showPhase(`This peer is ${PHASES[status.phase]}`, ["training", "helping", "averaging"].includes(status.phase));
+  const stopped = status.phase === "stopped" ? ["This peer is not running, so the page shows what it last saw. The swarm may have gone on."] : [];
+  showNotices([...stopped, ...status.warnings.map((warning) => WARNINGS[warning.kind](warning))]);
+  showTiles(status);
+  showCharts(status);
+  showTables(status);
+  say("seen", status.epochs_seen >= status.epochs_closed
+    ? `Peer ${status.peer.slice(0, 8)} has seen every one of the run's ${count(status.epochs_closed, "epoch")}.`
+    : `Peer ${status.peer.slice(0, 8)} has seen ${number(status.epochs_seen)} of the run's ${count(status.epochs_closed, "epoch")}. ` +
+      "The charts and the ranking cover only those; shaded stretches are epochs that it missed.");
+}
+
+async function refresh() {
+  const response = await fetch("status.json", { signal: AbortSignal.timeout(10 * REFRESH_MS) }).catch(() => null);
+  const status = response?.ok ? await response.json().catch(() => null) : null;
+  setTimeout(refresh, REFRESH_MS);
+  if (status) return show(status);
+  showPhase("No answer", false);
+  showNotices(["The program that serves this page does not answer, so nothing below is up to date."]);
+}
+
+refresh();

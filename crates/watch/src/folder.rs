@@ -1,0 +1,63 @@
+//! How another process gets at a peer's status: the peer serves it on loopback, and leaves the port in its folder.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use swarmstep_node::{Handle, Status};
+
+use crate::server::Server;
+
+/// Holds the port and the peer's key. A killed peer leaves it behind, and the port may by now be another peer's.
+const PORT_FILE: &str = "status.port";
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A peer's status is served until this is dropped.
+pub struct Published {
+    server: Server,
+    file: PathBuf,
+}
+
+/// Serves the status of the `peer` that runs in `folder`, at any free port if `port` is 0.
+pub fn publish(peer: Handle, folder: &Path, port: u16) -> io::Result<Published> {
+    let (key, file) = (peer.status().peer, folder.join(PORT_FILE));
+    let server = Server::start(port, move || Some(peer.status()))?;
+    fs::write(&file, format!("{} {key}\n", server.address().port()))?;
+    Ok(Published { server, file })
+}
+
+impl Published {
+    /// The dashboard's address.
+    pub fn url(&self) -> String {
+        format!("http://{}/", self.server.address())
+    }
+}
+
+impl Drop for Published {
+    fn drop(&mut self) {
+        // The folder may have a new peer already.
+        let ours = format!("{} ", self.server.address().port());
+        if fs::read_to_string(&self.file).is_ok_and(|line| line.starts_with(&ours)) {
+            let _ = fs::remove_file(&self.file);
+        }
+    }
+}
+
+/// A folder with nothing to show.
+#[derive(Debug, thiserror::Error)]
+#[error("no peer has run in {0}: start one there, or name its folder with --dir")]
+pub struct NoPeer(PathBuf);
+
+/// The status of the peer in `folder`: its own word if it answers, and otherwise what it last wrote down.
+pub fn find(folder: &Path) -> Result<Status, NoPeer> {
+    ask(folder).or_else(|| Status::from_folder(folder)).ok_or_else(|| NoPeer(folder.into()))
+}
+
+fn ask(folder: &Path) -> Option<Status> {
+    let line = fs::read_to_string(folder.join(PORT_FILE)).ok()?;
+    let (port, key) = line.trim_end().split_once(' ')?;
+    let url = format!("http://127.0.0.1:{}/status.json", port.parse::<u16>().ok()?);
+    let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0).timeout_global(Some(PATIENCE)).build();
+    let body = agent.new_agent().get(url).call().ok()?.body_mut().read_to_vec().ok()?;
+    serde_json::from_slice(&body).ok().filter(|status: &Status| status.peer == key)
+}

@@ -1,0 +1,17 @@
+//! Shows a peer's [`Status`](swarmstep_node::Status): in a terminal, on a page, and to Prometheus.
+//!
+//! A program that runs a peer for a person starts a [`Terminal`], and calls [`publish`] so that `swarmstep status` and
+//! `swarmstep dashboard` can [`find`] the peer from another process.
+
+mod folder;
+mod metrics;
+mod narrator;
+mod server;
+mod summary;
+mod terminal;
+mod words;
+
+pub use folder::{NoPeer, Published, find, publish};
+pub use server::Server;
+pub use summary::Summary;
+pub use terminal::{AboveBar, Style, Terminal};

@@ -1,0 +1,58 @@
+//! A status as Prometheus scrapes it. What is not known is left out, and never given as zero.
+
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use swarmstep_node::Status;
+use swarmstep_node::status::Phase;
+
+pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// No label holds a name that somebody chose, so none needs escaping, and there are only so many series.
+pub(crate) fn encode(status: &Status) -> String {
+    let labels = [("run", &status.run.id), ("peer", &status.peer)];
+    let labels = labels.into_iter().map(|(label, hex)| (label.into(), format!("{hex:.8}").into()));
+    let mut registry = Registry::with_prefix_and_labels("swarmstep", labels);
+    for (name, help, value) in gauges(status) {
+        value.into_iter().for_each(|value| registry.register(name, help, ConstGauge::new(value)));
+    }
+    let traffic = &status.traffic;
+    registry.register("sent_bytes", "Bytes sent since the peer started", ConstCounter::new(traffic.sent_bytes));
+    registry.register("received_bytes", "Bytes received since then", ConstCounter::new(traffic.received_bytes));
+    let phases = Family::<[(&str, String); 1], Gauge>::default();
+    for phase in Phase::ALL {
+        let name = serde_json::json!(phase).as_str().unwrap_or_default().to_owned();
+        phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
+    }
+    registry.register("phase", "1 for what the peer is doing", phases);
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes anything");
+    text
+}
+
+fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static str, Option<f64>)> {
+    let (last, saved, traffic) = (status.history.last(), status.checkpoints.last(), &status.traffic);
+    let number = |value: u64| Some(value as f64);
+    let lacking = status.catch_up.map_or(0, |catch_up| catch_up.total_bytes.saturating_sub(catch_up.done_bytes));
+    [
+        ("up", "Whether the peer is running", number((status.phase != Phase::Stopped).into())),
+        ("epoch", "The newest epoch known to be sealed", number(status.epoch)),
+        ("epochs_seen", "How many closed epochs the peer has seen", number(status.epochs_seen)),
+        ("epoch_progress_ratio", "The next epoch's way to its target", status.progress.map(|next| next.fraction)),
+        ("epoch_loss", "The last seen epoch's mean loss", last.and_then(|last| last.loss)),
+        ("epoch_duration_seconds", "How long that epoch took", last.and_then(|last| last.duration_s)),
+        ("epoch_samples", "The samples in that epoch", last.and_then(|last| number(last.samples))),
+        ("peers_online", "The peers in this peer's round", number(status.peers_online.into())),
+        ("dialable", "Whether others can dial the peer", number(status.dialable_at.is_some().into())),
+        ("catch_up_remaining_bytes", "What it has yet to download to catch up", number(lacking)),
+        ("samples_counted", "Its own samples in the epochs that it has seen", number(status.samples_counted)),
+        ("saved_checkpoint_epoch", "The newest saved checkpoint", saved.and_then(|saved| number(saved.epoch))),
+        ("saved_checkpoint_holders", "The peers online that hold it", saved.map(|saved| saved.holders.into())),
+        ("uplink_bytes_per_second", "Its measured uplink", traffic.uplink_bytes_per_s.and_then(number)),
+        ("month_bytes", "Bytes sent and received in this calendar month", number(traffic.month_bytes)),
+        ("month_cap_bytes", "Its cap on those", traffic.max_monthly_bytes.and_then(number)),
+        ("month_expected_bytes", "What thirty days at this pace move", traffic.expected_monthly_bytes.and_then(number)),
+        ("warnings", "How many warnings it has for its user", number(status.warnings.len() as u64)),
+    ]
+}

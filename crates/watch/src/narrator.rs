@@ -1,0 +1,157 @@
+//! Turns a peer's statuses into the lines that its user is told, each once.
+
+use std::mem::discriminant;
+use std::time::Duration;
+
+use swarmstep_node::Status;
+use swarmstep_node::status::{CatchUp, Phase};
+
+use crate::words::{bytes, count, harmless, seconds};
+
+/// Lines that stand in for a progress bar come no more often than this.
+const GAP: Duration = Duration::from_secs(5);
+/// A round that is lost for less than this is not worth a word.
+const SEARCH_GRACE: Duration = Duration::from_secs(5);
+/// Monthly traffic is forecast again if it changes by this factor.
+const FORECAST_CHANGE: u64 = 2;
+
+#[derive(Default)]
+pub(crate) struct Narrator {
+    /// Whether to tell of the download, and of epochs, for want of a bar that does.
+    tells_download: bool,
+    tells_epochs: bool,
+    last: Option<Status>,
+    in_swarm: bool,
+    searching_since: Option<Duration>,
+    dialable: Option<bool>,
+    forecast_bytes: Option<u64>,
+    told_epoch: u64,
+    told_at: Option<Duration>,
+}
+
+impl Narrator {
+    pub(crate) fn new(tells_download: bool, tells_epochs: bool) -> Self {
+        Self { tells_download, tells_epochs, ..Self::default() }
+    }
+
+    /// What is new in `status`, which was taken `now`.
+    pub(crate) fn news(&mut self, now: Duration, status: &Status) -> Vec<String> {
+        let mut lines = Vec::new();
+        if self.last.is_none() {
+            lines.push(introduction(status));
+        }
+        lines.extend(self.membership(now, status));
+        if self.told_at.is_none_or(|at| now - at >= GAP) {
+            let download = status.catch_up.filter(|_| self.tells_download).map(|catch_up| download(status, catch_up));
+            let sealed = self.tells_epochs && self.in_swarm && status.epoch > self.told_epoch;
+            if let Some(line) = download.or_else(|| sealed.then(|| headline(status))) {
+                (self.told_at, self.told_epoch) = (Some(now), status.epoch);
+                lines.push(line);
+            }
+        }
+        lines.extend(self.forecast(status));
+        let before = self.last.as_ref().map_or(&[][..], |last| &last.warnings);
+        let new = status.warnings.iter().filter(|new| before.iter().all(|old| discriminant(old) != discriminant(new)));
+        lines.extend(new.map(|warning| format!("Warning: {warning}.")));
+        self.last = Some(status.clone());
+        lines
+    }
+
+    fn membership(&mut self, now: Duration, status: &Status) -> Option<String> {
+        if status.phase == Phase::Searching {
+            let lost =
+                now - *self.searching_since.get_or_insert(now) >= SEARCH_GRACE && std::mem::take(&mut self.in_swarm);
+            return lost.then(|| "Lost touch with the swarm, and looking for it again.".into());
+        }
+        self.searching_since = None;
+        if !matches!(status.phase, Phase::Training | Phase::Helping | Phase::Averaging) {
+            return None;
+        }
+        if !std::mem::replace(&mut self.in_swarm, true) {
+            let online = count(status.peers_online.into(), "peer");
+            return Some(format!("In step with the swarm at epoch {}, with {online} online.", status.epoch));
+        }
+        // Alone, a peer has nobody to try its door.
+        let dialable = status.dialable_at.is_some();
+        let news = (dialable || status.peers_online > 1) && self.dialable.replace(dialable) != Some(dialable);
+        news.then(|| match status.dialable_at {
+            Some(address) => format!("Others can dial this peer at {address}, so it sums and serves for them too."),
+            None if status.trains => "Others cannot dial this peer. It trains all the same.".into(),
+            None => "Others cannot dial this peer, so it can help very little: forward its port on your router.".into(),
+        })
+    }
+
+    fn forecast(&mut self, status: &Status) -> Option<String> {
+        let expected = status.traffic.expected_monthly_bytes?;
+        if self.forecast_bytes.is_some_and(|told| told.max(expected) / FORECAST_CHANGE <= told.min(expected)) {
+            return None;
+        }
+        self.forecast_bytes = Some(expected);
+        let limit = match status.traffic.max_monthly_bytes {
+            None => "There is no monthly cap.".into(),
+            Some(cap) if cap >= expected => format!("That is within your cap of {}.", bytes(cap)),
+            Some(cap) => {
+                let left_s = cap.saturating_sub(status.traffic.month_bytes) as f64 / expected as f64 * 30.0 * 86_400.0;
+                format!("It will leave at your cap of {}, in about {}.", bytes(cap), seconds(left_s))
+            }
+        };
+        Some(format!("Around the clock, this peer would move about {} a month. {limit}", bytes(expected)))
+    }
+}
+
+fn introduction(status: &Status) -> String {
+    format!(
+        "Peer {:.8} of the run \"{}\". Catching up downloads {}; after that, each epoch downloads at least {}{}.",
+        status.peer,
+        harmless(&status.run.name),
+        bytes(status.run.state_bytes),
+        bytes(status.run.update_bytes),
+        if status.trains { " and uploads as much" } else { "" },
+    )
+}
+
+fn download(status: &Status, catch_up: CatchUp) -> String {
+    format!(
+        "Catching up with epoch {}: {} of {}.",
+        status.epoch,
+        bytes(catch_up.done_bytes),
+        bytes(catch_up.total_bytes)
+    )
+}
+
+/// The newest epoch, and this peer's part so far, on one line.
+pub(crate) fn headline(status: &Status) -> String {
+    let mut parts = vec![format!("epoch {}", status.epoch)];
+    parts.extend(status.history.last().and_then(|record| record.loss).map(|loss| format!("loss {loss:.3}")));
+    parts.push(count(status.peers_online.into(), "peer"));
+    parts.extend(status.trains.then(|| format!("{} counted", count(status.samples_counted, "sample"))));
+    parts.push(format!("{} up, {} down", bytes(status.traffic.sent_bytes), bytes(status.traffic.received_bytes)));
+    parts.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_node::status::{Traffic, Warning};
+
+    use super::*;
+
+    #[test]
+    fn a_lasting_warning_and_a_steady_forecast_are_each_told_once() {
+        let mut narrator = Narrator::new(true, false);
+        let status = |second: u64| Status {
+            warnings: vec![Warning::UplinkTooSlow { bytes_per_s: 1000 + second, needed_bytes_per_s: 9000 }],
+            traffic: Traffic { expected_monthly_bytes: Some(3_000_000_000_000 + second), ..Traffic::default() },
+            ..Status::default()
+        };
+        let lines: Vec<String> = (0..60).flat_map(|at| narrator.news(Duration::from_secs(at), &status(at))).collect();
+        assert_eq!(lines.len(), 3, "{lines:?}");
+        assert!(lines[1].contains("about 3.0 TB a month") && lines[2].contains("not being counted"), "{lines:?}");
+    }
+
+    #[test]
+    fn a_runs_name_cannot_steer_the_terminal() {
+        let mut status = Status::default();
+        status.run.name = "\x1b[2Jx\r".into();
+        assert!(!introduction(&status).contains(char::is_control));
+    }
+}

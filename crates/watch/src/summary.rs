@@ -1,0 +1,72 @@
+//! A status as `swarmstep status` prints it.
+
+use std::fmt;
+
+use swarmstep_node::Status;
+use swarmstep_node::status::{Phase, Traffic};
+
+use crate::words::{bytes, count, harmless, seconds};
+
+const SHOWN_CONTRIBUTORS: usize = 5;
+
+/// Prints a status in a dozen lines.
+pub struct Summary<'a>(pub &'a Status);
+
+impl fmt::Display for Summary<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = self.0;
+        let mut row = |label: &str, text: String| writeln!(f, "{label:<12}{text}");
+        row("run", format!("{} ({:.8})", harmless(&status.run.name), status.run.id))?;
+        row("this peer", format!("{:.8}, {}", status.peer, doing(status)))?;
+        row("epoch", epoch(status))?;
+        if status.phase != Phase::Stopped {
+            row("online", count(status.peers_online.into(), "peer"))?;
+            row("dialable", status.dialable_at.map_or("no".into(), |address| format!("at {address}")))?;
+        }
+        let saved = status.checkpoints.last();
+        let saved =
+            saved.map(|saved| format!("epoch {}, held by {}", saved.epoch, count(saved.holders.into(), "peer")));
+        row("checkpoint", saved.unwrap_or("none is saved yet".into()))?;
+        row("traffic", traffic(&status.traffic))?;
+        row("seen", format!("{} of {}", status.epochs_seen, count(status.epochs_closed, "epoch")))?;
+        row("counted", format!("{} of this peer's in those", count(status.samples_counted, "sample")))?;
+        for (place, contributor) in status.contributors.iter().take(SHOWN_CONTRIBUTORS).enumerate() {
+            let name = contributor.name.as_deref().map_or_else(|| format!("peer {:.8}", contributor.peer), harmless);
+            let label = if place == 0 { "most from" } else { "" };
+            row(label, format!("{name}, {}", count(contributor.samples, "sample")))?;
+        }
+        status.warnings.iter().try_for_each(|warning| row("warning", warning.to_string()))
+    }
+}
+
+fn doing(status: &Status) -> String {
+    match status.catch_up {
+        Some(catch_up) => {
+            format!("{}: {} of {}", status.phase, bytes(catch_up.done_bytes), bytes(catch_up.total_bytes))
+        }
+        None => status.phase.to_string(),
+    }
+}
+
+fn epoch(status: &Status) -> String {
+    let last = status.history.last().filter(|record| record.epoch == status.epoch);
+    let mut parts = vec![status.epoch.to_string()];
+    parts.extend(last.and_then(|record| record.loss).map(|loss| format!("loss {loss:.4}")));
+    parts.extend(last.and_then(|record| record.duration_s).map(|took_s| format!("took {}", seconds(took_s))));
+    parts.extend(status.progress.map(|progress| {
+        format!(
+            "the next is about {:.0}% of the way to {}",
+            100.0 * progress.fraction,
+            count(status.run.target_samples, "sample")
+        )
+    }));
+    parts.join(", ")
+}
+
+fn traffic(traffic: &Traffic) -> String {
+    let cap = traffic.max_monthly_bytes.map(|cap| format!(" of {}", bytes(cap))).unwrap_or_default();
+    let mut parts = vec![format!("{}{cap} this month", bytes(traffic.month_bytes))];
+    parts.extend(traffic.expected_monthly_bytes.map(|expected| format!("{} a month at this pace", bytes(expected))));
+    parts.extend(traffic.max_upload_bytes_per_s.map(|cap| format!("upload capped at {}/s", bytes(cap))));
+    parts.join(", ")
+}

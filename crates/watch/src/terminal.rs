@@ -1,0 +1,99 @@
+//! Shows a running peer on standard error: with a bar if that is a terminal, and in plain lines if not.
+
+use std::io::{self, Write};
+use std::sync::LazyLock;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use swarmstep_node::{Handle, Status};
+
+use crate::narrator::{Narrator, headline};
+
+const REFRESH: Duration = Duration::from_millis(200);
+const DOWNLOAD: &str = "{prefix:>18.bold} [{bar:20.cyan/blue}] {decimal_bytes} of {decimal_total_bytes}, {eta} left";
+const EPOCH: &str = "{prefix:>18.bold} [{bar:20.green/blue}] {percent:>3}% of the next epoch\n{wide_msg}";
+const UNFORECAST: &str = "{prefix:>18.bold} {spinner}\n{wide_msg}";
+const EPOCH_STEPS: u64 = 1000;
+
+/// There is one standard error, however many peers a process runs.
+static SCREEN: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+
+/// How much of the screen the peer may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Style {
+    /// The screen is the peer's, and it shows every epoch.
+    Full,
+    /// A training loop prints there too. The peer tells its news, and has a bar only while it catches up.
+    Brief,
+}
+
+/// Shows a peer from a thread of its own, until this is dropped.
+pub struct Terminal {
+    stop: mpsc::Sender<()>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Terminal {
+    /// Starts showing `peer`.
+    pub fn start(peer: Handle, style: Style) -> io::Result<Self> {
+        let (stop, stopped) = mpsc::channel();
+        let show = move || {
+            let (began, plain) = (Instant::now(), SCREEN.is_hidden());
+            let (mut narrator, mut bar) = (Narrator::new(plain, plain && style == Style::Full), None);
+            loop {
+                let status = peer.status();
+                for line in narrator.news(began.elapsed(), &status) {
+                    // A peer goes on even if nobody reads what it says.
+                    let _ = AboveBar.write_all(format!("{line}\n").as_bytes());
+                }
+                draw(&mut bar, &status, style);
+                if stopped.recv_timeout(REFRESH) != Err(RecvTimeoutError::Timeout) {
+                    break;
+                }
+            }
+        };
+        Ok(Self { stop, thread: Some(thread::Builder::new().name("terminal".into()).spawn(show)?) })
+    }
+}
+
+impl Drop for Terminal {
+    fn drop(&mut self) {
+        let _ = self.stop.send(());
+        self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Keeps `bar` as the status wants it. A bar that is dropped clears itself.
+fn draw(bar: &mut Option<(&'static str, ProgressBar)>, status: &Status, style: Style) {
+    let (template, position, length) = match (status.catch_up, status.progress) {
+        (Some(catch_up), _) => (DOWNLOAD, catch_up.done_bytes, catch_up.total_bytes),
+        _ if style == Style::Brief => return *bar = None,
+        (_, Some(progress)) => (EPOCH, (progress.fraction * EPOCH_STEPS as f64) as u64, EPOCH_STEPS),
+        (_, None) => (UNFORECAST, 0, 0),
+    };
+    bar.take_if(|(drawn, _)| *drawn != template);
+    let (_, bar) = bar.get_or_insert_with(|| {
+        let look = ProgressStyle::with_template(template).expect("the templates are sound").progress_chars("=> ");
+        (template, SCREEN.add(ProgressBar::new(length).with_style(look).with_position(position)))
+    });
+    bar.set_prefix(status.phase.to_string());
+    bar.set_message(headline(status));
+    bar.set_length(length);
+    bar.set_position(position);
+    bar.tick();
+}
+
+/// Standard error, for whole lines that must not tear a bar.
+pub struct AboveBar;
+
+impl Write for AboveBar {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        SCREEN.suspend(|| io::stderr().write_all(lines)).map(|()| lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

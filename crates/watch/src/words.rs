@@ -1,0 +1,27 @@
+//! Quantities as people read them.
+
+use bytesize::ByteSize;
+use indicatif::{HumanCount, HumanDuration};
+
+/// In powers of a thousand, as links and data plans are sold.
+pub(crate) fn bytes(bytes: u64) -> String {
+    ByteSize(bytes).display().si().to_string()
+}
+
+/// `1 peer`, `1,200 peers`.
+pub(crate) fn count(count: u64, noun: &str) -> String {
+    format!("{} {noun}{}", HumanCount(count), if count == 1 { "" } else { "s" })
+}
+
+pub(crate) fn seconds(seconds: f64) -> String {
+    match seconds {
+        ..10.0 => format!("{seconds:.1} s"),
+        ..120.0 => format!("{seconds:.0} s"),
+        _ => HumanDuration(std::time::Duration::try_from_secs_f64(seconds).unwrap_or_default()).to_string(),
+    }
+}
+
+/// Somebody else's text, without the characters that would steer a terminal.
+pub(crate) fn harmless(text: &str) -> String {
+    text.chars().map(|letter| if letter.is_control() { char::REPLACEMENT_CHARACTER } else { letter }).collect()
+}
