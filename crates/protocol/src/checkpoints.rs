@@ -106,6 +106,19 @@ impl Checkpoints {
             .collect()
     }
 
+    /// The seal of a state that is synced and verified.
+    pub fn seal_of(&self, rank: Rank) -> Option<&Seal> {
+        self.stored.get(&rank).filter(|stored| stored.condition == Condition::Verified).map(|stored| &stored.seal)
+    }
+
+    /// Gives up a state that did not read back as its seal says.
+    pub fn discard_damaged(&mut self, cx: &mut Context, rank: Rank) {
+        if self.stored.remove(&rank).is_some() {
+            cx.refuse(None, Refusal::DamagedState);
+            cx.act(Action::Delete(rank.seal));
+        }
+    }
+
     fn store(&mut self, cx: &mut Context, seal: &Seal, state: &Arc<[Payload]>, checkpoint: bool) {
         if self.stored.get(&seal.rank()).is_none_or(|stored| checkpoint && !stored.checkpoint) {
             let job = cx.run(Work::Store { seal: seal.clone(), state: state.clone(), checkpoint });
@@ -147,10 +160,7 @@ impl Checkpoints {
     fn attend(&mut self, cx: &mut Context, Held { seal, state, .. }: &Held) {
         let is_checkpoint = seal.update.is_some() && seal.closed.is_multiple_of(cx.charter.checkpoint_every);
         let has_room = self.stored.values().filter(|stored| stored.is_savable()).count() < MAX_HELD;
-        if is_checkpoint
-            && has_room
-            && chosen(seal, seal.hash()).take(HOLDERS).any(|member| member.card.contact.id == cx.me.id)
-        {
+        if is_checkpoint && has_room && first_holders(seal).any(|member| member.card.contact.id == cx.me.id) {
             self.store(cx, seal, state, true);
         }
         if let Some(saved) = seal.saved {
@@ -240,9 +250,7 @@ impl Checkpoints {
         let recruits = self.passing.take_if(|(passing, _)| *passing == rank).map(|(_, recruits)| recruits);
         let Some(stored) = self.stored.get_mut(&rank) else { return };
         let Some(state) = output.filter(|state| Manifest::of(state) == stored.seal.state) else {
-            self.stored.remove(&rank);
-            cx.refuse(None, Refusal::DamagedState);
-            return cx.act(Action::Delete(rank.seal));
+            return self.discard_damaged(cx, rank);
         };
         let seal = &stored.seal;
         if stored.condition == Condition::Unread {
@@ -259,6 +267,11 @@ impl Checkpoints {
             self.serving = Some((seal.clone(), cx.now));
         }
     }
+}
+
+/// Those who store the state of `seal`, if it is a checkpoint.
+pub(crate) fn first_holders(seal: &Seal) -> impl Iterator<Item = &Member> {
+    chosen(seal, seal.hash()).take(HOLDERS)
 }
 
 /// The members of `seal`'s roster in the order in which they are asked to hold the checkpoint whose seal is `key`:

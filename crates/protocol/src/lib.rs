@@ -37,6 +37,7 @@ mod tests;
 mod time;
 mod training;
 mod transfer;
+mod visit;
 
 pub use action::{Action, JobId, PileId, Work};
 pub use branch::{Checkpoint, Lineage, Rank};
@@ -56,3 +57,4 @@ pub use seal::{Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, Unche
 pub use start::{Start, StoredState};
 pub use time::Time;
 pub use transfer::Download;
+pub use visit::{StateCopy, VisitError, Visitor, Wish};

@@ -3,12 +3,14 @@
 mod lobby;
 mod round;
 mod transfer;
+mod visit;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::lobby::*;
 pub use self::round::*;
 pub use self::transfer::*;
+pub use self::visit::*;
 use crate::branch::Rank;
 use crate::ids::RoundId;
 use crate::seal::UncheckedSeal;
@@ -39,6 +41,8 @@ pub enum Message {
     Request(Request),
     /// The sender is too busy for these chunks, or no longer has them.
     Decline(Request),
+    /// To or from one who is no peer, and only wants a copy of a state.
+    Visit(Box<Visit>),
 }
 
 /// What a message's bytes are spent on.

@@ -40,6 +40,10 @@ impl Peer {
             (Message::Hail(hail), None) => self.on_hail(from, *hail),
             (Message::AskPapers(theirs), None) => self.on_ask_papers(from, theirs),
             (Message::Papers(papers), None) => self.on_papers(from, papers),
+            (Message::Visit(visit), None) => {
+                let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
+                self.lender.on_visit(cx, (&self.replica, &self.checkpoints, plan), from, *visit);
+            }
             (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, &*cx.signer) {
                 Ok(seal) => self.checkpoints.on_copy(cx, self.replica.tip(), &mut self.exchange, from, seal),
                 Err(error) => cx.refuse(Some(from), error),

@@ -31,6 +31,7 @@ use crate::start::Start;
 use crate::time::{Time, ms};
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
+use crate::visit::Lender;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
 const CUT_MARGIN: Duration = ms(150);
@@ -50,6 +51,7 @@ pub struct Peer {
     desk: Desk,
     uplink: Uplink,
     exchange: Exchange,
+    lender: Lender,
     /// Messages for a round that this peer is not in, kept a moment in case it is about to be.
     strays: VecDeque<(Time, PeerId, RoundId, RoundMessage)>,
     doing: [bool; Activity::ALL.len()],
@@ -81,6 +83,7 @@ impl Peer {
             desk: Desk::default(),
             uplink: Uplink::default(),
             exchange: Exchange::default(),
+            lender: Lender::default(),
             strays: VecDeque::new(),
             doing: Default::default(),
             life: Life::Running,
@@ -150,6 +153,7 @@ impl Peer {
         self.training.on_finished(cx, job, output);
         self.replica.on_finished(cx, job, output);
         self.checkpoints.on_finished(cx, &mut self.replica, &mut self.exchange, job, output);
+        self.lender.on_finished(cx, &mut self.checkpoints, job, output);
         self.round.iter_mut().for_each(|round| round.on_finished(cx, job, output));
         cx.wake_soon();
     }
@@ -158,6 +162,7 @@ impl Peer {
         self.cx.lost(peer);
         self.uplink.lost(&self.cx, peer);
         self.exchange.lost(peer);
+        self.lender.lost(peer);
         self.round.iter_mut().for_each(|round| round.lost(self.cx.now, peer));
         self.cx.wake_soon();
     }
@@ -186,6 +191,7 @@ impl Peer {
         self.look_around();
 
         let cx = &mut self.cx;
+        self.lender.advance(cx);
         self.checkpoints.advance(cx, &self.replica, &mut self.exchange);
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
@@ -256,6 +262,7 @@ impl Peer {
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
             || exchange.serve(cx, uplink, false)
             || exchange.serve(cx, uplink, true)
+            || self.lender.serve(cx, uplink)
             || self.send_filler().is_some()
     }
 

@@ -1,0 +1,13 @@
+//! Taking a copy of a state out of a swarm without joining it.
+//!
+//! A [`Visitor`] is no peer: it never hails and never checks in, so no roster, group or vote can include it. The peers
+//! that it calls on lend it a state, and send the chunks only when their uplinks have nothing else to do.
+
+mod download;
+mod lender;
+#[cfg(test)]
+mod tests;
+mod visitor;
+
+pub(crate) use lender::Lender;
+pub use visitor::{StateCopy, VisitError, Visitor, Wish};
