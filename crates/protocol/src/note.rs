@@ -49,6 +49,20 @@ impl Activity {
     ];
 }
 
+/// The stages of an epoch's close, before its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The groups' owners hold enough samples.
+    Uploaded,
+    /// The second round's owners hold the groups' sums.
+    Gathered,
+    /// The update exists.
+    Drafted,
+    /// The proposer has fetched it, and has asked the deciders for their votes.
+    Proposed,
+}
+
 /// One piece of news.
 #[derive(Clone, Debug)]
 pub enum Note {
@@ -126,6 +140,13 @@ pub enum Note {
         epoch: Epoch,
         /// How many they are.
         size: u32,
+    },
+    /// The round for which this peer proposes has come to a stage, or fallen back to it.
+    Reached {
+        /// The epoch being closed.
+        epoch: Epoch,
+        /// The stage.
+        stage: Stage,
     },
     /// An activity has begun, or ended.
     Doing(Activity, bool),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use swarmstep_protocol::Stage;
 
 use super::Digest;
 use crate::scenario::{Activity, Deed};
@@ -67,7 +68,9 @@ pub enum Entry {
     Grouped { epoch: u64, group: Digest, size: u32 },
     /// A rostered peer that is in sync has found its group, or has not in time.
     Matched { epoch: u64, found: bool },
-    /// The peer begins or ends an activity.
+    /// The round for which the peer proposes has come to a stage of its close.
+Reached { epoch: u64, stage: Stage },
+/// The peer begins or ends an activity.
     Doing { activity: Activity, on: bool },
     /// The peer gains or loses a say in closing the current epoch.
     Decider { on: bool },

@@ -37,7 +37,8 @@ impl Entry {
             Note::Grouped { epoch, key, size } => Self::Grouped { epoch: epoch.0, group: key.into(), size },
             Note::Matched { epoch, found } => Self::Matched { epoch: epoch.0, found },
             Note::Mustered { epoch, size } => Self::Mustered { epoch: epoch.0, size },
-            Note::Doing(activity, on) => doing(activity, on),
+            Note::Reached { epoch, stage } => Self::Reached { epoch: epoch.0, stage },
+Note::Doing(activity, on) => doing(activity, on),
             Note::Refused { reason, .. } => Self::Refused { reason: reason.to_string() },
         }
     }

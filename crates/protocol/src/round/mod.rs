@@ -36,7 +36,7 @@ use crate::branch::Checkpoint;
 use crate::context::{Context, Pulse};
 use crate::ids::{Contact, Seat};
 use crate::message::Turnout;
-use crate::note::{Activity, Note};
+use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
 use crate::plan::{Key, Plan};
 use crate::progress::Outlook;
@@ -82,6 +82,8 @@ pub(crate) struct Round {
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
     saved: Option<Checkpoint>,
+/// As last told to the user.
+ stage: Option<Stage>,
 }
 
 impl Round {
@@ -103,7 +105,7 @@ impl Round {
             swarm_host: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             draft: None,
-            saved: parent.saved,
+            saved: parent.saved, stage: None,
             plan,
             parent,
         }
@@ -197,8 +199,19 @@ impl Round {
             }
         }
         self.fetch_updates(cx, exchange);
-        self.decide(cx, status, replica)
+        let outcome = self.decide(cx, status, replica);
+self.note_stage(cx);
+outcome
+}
+
+fn note_stage(&mut self, cx: &mut Context) {
+    let proposed = self.decider.as_ref().is_some_and(Decider::is_proposing);
+    let stage = self.swarm_host.as_ref().and_then(SwarmHost::stage);
+    let stage = stage.map(|stage| if proposed { Stage::Proposed } else { stage });
+    if std::mem::replace(&mut self.stage, stage) != stage && let Some(stage) = stage {
+        cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
     }
+}
 
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
     fn fetch_updates(&self, cx: &Context, exchange: &mut Exchange) {

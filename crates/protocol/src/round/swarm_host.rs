@@ -14,7 +14,7 @@ use crate::contribution::SampleSet;
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Orders, RoundMessage, Tally};
-use crate::note::Refusal;
+use crate::note::{Refusal, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::progress::Outlook;
@@ -374,7 +374,16 @@ impl SwarmHost {
         cx.since(self.since)
     }
 
-    pub fn is_proposing(&self) -> bool {
+    pub fn stage(&self) -> Option<Stage> {
+    match self.outlook {
+        Outlook::Drafted => Some(Stage::Drafted),
+        Outlook::Closing if self.is_proposing() => Some(Stage::Gathered),
+        Outlook::Closing => Some(Stage::Uploaded),
+        Outlook::Unknown | Outlook::Due { .. } => None,
+    }
+}
+
+pub fn is_proposing(&self) -> bool {
         self.reducer.orders().set.is_some()
     }
 
