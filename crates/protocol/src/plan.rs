@@ -10,7 +10,7 @@ use crate::roster::{Card, Roster};
 pub const MAX_DECIDERS: usize = 7;
 /// How many peers stand in line to host a group's key, before its members go to the next group's.
 const HOSTS_PER_KEY: usize = 4;
-/// The second round has an owner for every group, and at least this many where there are enough strong peers.
+/// The second round has two owners for every group, and at least this many where there are enough strong peers.
 const MIN_SWARM_OWNERS: usize = 12;
 
 /// A key of the round, under which peers check in.
@@ -73,7 +73,7 @@ impl Plan {
             // An even number survives no more deaths than the odd number below it.
             deciders.pop();
         }
-        let owners = groups.len().max(MIN_SWARM_OWNERS);
+        let owners = (2 * groups.len()).max(MIN_SWARM_OWNERS);
         let swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
         Self { id, term, roster, groups, deciders, swarm_owners }
     }

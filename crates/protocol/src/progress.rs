@@ -16,8 +16,10 @@ use crate::time::{Millis, ms};
 const MAX_STEPS: usize = 128;
 /// The most future batches of one peer that are forecast one by one.
 const MAX_BATCHES: u32 = 128;
-/// A top-up costs each peer a whole upload, so the forecast aims this much over the target.
-const OVERSHOOT: f64 = 0.03;
+/// A top-up costs a whole upload, so the forecast aims over the target by so many peers' shares of it. Little is needed:
+/// those who cut last are the quickest to upload, and make up for whatever was lost before.
+const OVERSHOOT_SHARES: f64 = 1.0;
+const MAX_OVERSHOOT: f64 = 0.03;
 /// The overshoot is given up if it takes this much longer.
 const OVERSHOOT_PATIENCE: Duration = ms(3000);
 /// Top-ups are asked for only if they save a quarter of the time, and this much besides.
@@ -106,8 +108,13 @@ pub enum Outlook {
 
 impl Outlook {
     /// The forecast from the arrivals of first contributions, and of the top-ups that could be asked for.
-    pub fn forecast(target: Samples, mut first: Vec<(Duration, Samples)>, extra: Vec<(Duration, Samples)>) -> Self {
-        let goal = target + Samples((target.0 as f64 * OVERSHOOT) as u64);
+    pub fn forecast(
+        target: Samples,
+        heads: usize,
+        mut first: Vec<(Duration, Samples)>,
+        extra: Vec<(Duration, Samples)>,
+    ) -> Self {
+        let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
         let plain = due(&mut first, target, goal);
         let topped_up = if extra.is_empty() { None } else { due(&mut [first, extra].concat(), target, goal) };
         match (plain, topped_up) {

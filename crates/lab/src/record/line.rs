@@ -69,8 +69,8 @@ pub enum Entry {
     /// A rostered peer that is in sync has found its group, or has not in time.
     Matched { epoch: u64, found: bool },
     /// The round for which the peer proposes has come to a stage of its close.
-Reached { epoch: u64, stage: Stage },
-/// The peer begins or ends an activity.
+    Reached { epoch: u64, stage: Stage },
+    /// The peer begins or ends an activity.
     Doing { activity: Activity, on: bool },
     /// The peer gains or loses a say in closing the current epoch.
     Decider { on: bool },

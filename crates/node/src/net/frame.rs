@@ -12,7 +12,7 @@ use swarmstep_protocol::MAX_MESSAGE_BYTES;
 use swarmstep_tensor::{Chunk, ChunkBuffer, Hash};
 
 /// Raise this with any change to the frames or to the protocol's messages.
-pub(super) const VERSION: u32 = 2;
+pub(super) const VERSION: u32 = 3;
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 256;

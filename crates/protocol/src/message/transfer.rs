@@ -78,6 +78,25 @@ pub struct Request {
     pub root: Hash,
     /// Which chunks.
     pub chunks: Vec<u32>,
+    /// Where it goes in the queue.
+    pub urgency: Urgency,
     /// Whether a running round should go first.
     pub catching_up: bool,
+}
+
+/// What waits for a chunk of an update, the most urgent first. Uplinks that can be dialled are scarce, so the order in
+/// which they serve decides how long the swarm idles.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// The seal does: the asker is a decider.
+    Deciding,
+    /// The asker's group does: it is a strong server, and knows of no other copy.
+    Seeding,
+    /// The asker's trainer does.
+    #[default]
+    Computing,
+    /// The same, but the asker could also be served by peers that cannot be dialled, whose uplinks are less in demand.
+    Choosy,
+    /// Next to nothing does: the asker adds few samples or none.
+    Following,
 }

@@ -35,7 +35,7 @@ impl Peer {
                 let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);
                 self.exchange.on_request(cx, &self.uplink, from, request, busy);
             }
-            (Message::Decline(request), None) => self.exchange.on_decline(cx, from, request),
+            (Message::Decline(request), None) => self.exchange.on_decline(cx, &self.uplink, from, request),
             (Message::Round(round, message), None) => self.on_round_message(from, round, *message),
             (Message::Hail(hail), None) => self.on_hail(from, *hail),
             (Message::AskPapers(theirs), None) => self.on_ask_papers(from, theirs),

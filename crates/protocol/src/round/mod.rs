@@ -35,7 +35,7 @@ use self::verdict::Ending;
 use crate::branch::Checkpoint;
 use crate::context::{Context, Pulse};
 use crate::ids::{Contact, Seat};
-use crate::message::Turnout;
+use crate::message::{Turnout, Urgency};
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
 use crate::plan::{Key, Plan};
@@ -82,8 +82,8 @@ pub(crate) struct Round {
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
     saved: Option<Checkpoint>,
-/// As last told to the user.
- stage: Option<Stage>,
+    /// As last told to the user.
+    stage: Option<Stage>,
 }
 
 impl Round {
@@ -105,7 +105,8 @@ impl Round {
             swarm_host: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             draft: None,
-            saved: parent.saved, stage: None,
+            saved: parent.saved,
+            stage: None,
             plan,
             parent,
         }
@@ -198,23 +199,41 @@ impl Round {
                 }
             }
         }
-        self.fetch_updates(cx, exchange);
+        self.fetch_updates(cx, status, exchange);
         let outcome = self.decide(cx, status, replica);
-self.note_stage(cx);
-outcome
-}
-
-fn note_stage(&mut self, cx: &mut Context) {
-    let proposed = self.decider.as_ref().is_some_and(Decider::is_proposing);
-    let stage = self.swarm_host.as_ref().and_then(SwarmHost::stage);
-    let stage = stage.map(|stage| if proposed { Stage::Proposed } else { stage });
-    if std::mem::replace(&mut self.stage, stage) != stage && let Some(stage) = stage {
-        cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
+        self.note_stage(cx);
+        outcome
     }
-}
+
+    fn note_stage(&mut self, cx: &mut Context) {
+        let proposed = self.decider.as_ref().is_some_and(Decider::is_proposing);
+        let stage = self.swarm_host.as_ref().and_then(SwarmHost::stage);
+        let stage = stage.map(|stage| if proposed { Stage::Proposed } else { stage });
+        if std::mem::replace(&mut self.stage, stage) != stage
+            && let Some(stage) = stage
+        {
+            cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
+        }
+    }
+
+    /// What will wait for this peer to have the update.
+    fn urgency(&self, cx: &Context, status: &Status) -> Urgency {
+        let plan = &*self.plan;
+        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
+        let best = mates.filter(|mate| mate.contact.address.is_some()).map(|mate| mate.uplink.0).max();
+        let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
+        let matters = samples * 4 * plan.roster.0.len() as u64 >= cx.charter.target.0;
+        match cx.me.address {
+            _ if self.decider.is_some() => Urgency::Deciding,
+            Some(_) if best.is_none_or(|best| status.card.uplink.0 >= best / 2) => Urgency::Seeding,
+            _ if !matters => Urgency::Following,
+            Some(_) => Urgency::Choosy,
+            None => Urgency::Computing,
+        }
+    }
 
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
-    fn fetch_updates(&self, cx: &Context, exchange: &mut Exchange) {
+    fn fetch_updates(&self, cx: &Context, status: &Status, exchange: &mut Exchange) {
         let plan = &*self.plan;
         let drafted = |outlook| outlook == Outlook::Drafted;
         let live = drafted(self.outlook(cx.now)) || self.delegate.as_ref().is_some_and(|d| drafted(d.outlook(cx.now)));
@@ -226,12 +245,12 @@ fn note_stage(&mut self, cx: &mut Context) {
             if !exchange.want(cx, root, manifest, false) {
                 continue;
             }
+            exchange.urgency = self.urgency(cx, status);
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
-            // Each chunk enters a group through the member that owned it there, the way that its sum left.
-            let layout = self.member.sums.layout();
-            let mut seeds: Vec<Seat> =
-                self.member.owner.slice().iter().filter_map(|&at| Some(layout?.owner(at))).collect();
+            // The update enters a group through its strongest servers.
+            let layout = self.member.sums.layout().filter(|_| exchange.urgency <= Urgency::Seeding);
+            let mut seeds: Vec<Seat> = layout.iter().flat_map(|layout| layout.owners()).collect();
             if let (Some(_), Some(delegate)) = (&self.decider, &self.delegate) {
                 seeds.extend(delegate.layout.iter().flat_map(|layout| layout.owners()).chain(plan.deciders.clone()));
             }

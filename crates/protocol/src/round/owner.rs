@@ -127,6 +127,7 @@ impl Owner {
         self.holding.clone()
     }
 
+    #[cfg(test)]
     pub fn slice(&self) -> &[u32] {
         &self.slice
     }

@@ -169,7 +169,7 @@ impl SwarmHost {
         self.outlook = match (&self.draft, pledged) {
             (Some(_), _) => Outlook::Drafted,
             (None, true) => Outlook::Closing,
-            (None, false) => self.forecast(cx),
+            (None, false) => self.forecast(cx, plan),
         };
         if self.outlook != Outlook::Unknown {
             self.forecast_at = cx.now;
@@ -297,14 +297,14 @@ impl SwarmHost {
         true
     }
 
-    fn forecast(&mut self, cx: &Context) -> Outlook {
+    fn forecast(&mut self, cx: &Context, plan: &Plan) -> Outlook {
         let (mut first, mut extra) = (Vec::new(), Vec::new());
         // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
         for group in self.entries.values().filter_map(|entry| entry.group.as_ref()) {
             first.extend(group.first.steps());
             extra.extend(group.extra.steps());
         }
-        let outlook = Outlook::forecast(cx.charter.target, first, extra);
+        let outlook = Outlook::forecast(cx.charter.target, plan.roster.0.len(), first, extra);
         match outlook.within() {
             Some(within) => self.horizon = (within + within / 2 + ms(6000), cx.now),
             None if cx.now - self.horizon.1 >= HEARTBEAT => {
@@ -375,15 +375,15 @@ impl SwarmHost {
     }
 
     pub fn stage(&self) -> Option<Stage> {
-    match self.outlook {
-        Outlook::Drafted => Some(Stage::Drafted),
-        Outlook::Closing if self.is_proposing() => Some(Stage::Gathered),
-        Outlook::Closing => Some(Stage::Uploaded),
-        Outlook::Unknown | Outlook::Due { .. } => None,
+        match self.outlook {
+            Outlook::Drafted => Some(Stage::Drafted),
+            Outlook::Closing if self.is_proposing() => Some(Stage::Gathered),
+            Outlook::Closing => Some(Stage::Uploaded),
+            Outlook::Unknown | Outlook::Due { .. } => None,
+        }
     }
-}
 
-pub fn is_proposing(&self) -> bool {
+    pub fn is_proposing(&self) -> bool {
         self.reducer.orders().set.is_some()
     }
 

@@ -11,7 +11,7 @@ use swarmstep_tensor::Hash;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Have, Message, Request};
+use crate::message::{Have, Message, Request, Urgency};
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
 
@@ -21,6 +21,8 @@ const ENOUGH_NEIGHBOURS: usize = 14;
 const HINTS: usize = 3;
 /// The most chunks on order from one neighbour.
 const MAX_ALLOWANCE: usize = 48;
+/// What a decider may order from each before it has seen any delivered.
+const DECIDERS_ALLOWANCE: usize = 8;
 /// An order is taken back after this long if the neighbour is silent, and after four times as long in any case.
 const ORDER_TIMEOUT: Duration = ms(1200);
 /// A neighbour that has declined is left alone for this long.
@@ -224,12 +226,14 @@ impl Blob {
     }
 
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
-    pub fn order(&mut self, cx: &mut Context, room: usize) -> usize {
-        let mut requests = BTreeMap::<PeerId, Vec<u32>>::new();
+    pub fn order(&mut self, cx: &mut Context, room: usize, urgency: Urgency) -> usize {
+        let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
+        let least_allowance = if urgency == Urgency::Deciding && !self.catching_up { DECIDERS_ALLOWANCE } else { 0 };
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
-                let free = neighbour.orders.len() < neighbour.allowance && neighbour.rests_until <= now;
+                let free =
+                    neighbour.orders.len() < neighbour.allowance.max(least_allowance) && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
                     && neighbour.has.iter().any(|has| has.without(covered).next().is_some())
             });
@@ -240,13 +244,19 @@ impl Blob {
             let rarity = |&index: &u32| (self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt));
             let Some(index) = has.without(covered).min_by_key(rarity) else { break };
             orders.push((index, now));
-            requests.entry(contact.id).or_default().push(index);
+            let urgency = match urgency {
+                _ if self.catching_up => Urgency::default(),
+                Urgency::Seeding if self.copies[index as usize] > 1 => Urgency::Computing,
+                Urgency::Choosy if contact.address.is_none() => Urgency::Computing,
+                urgency => urgency,
+            };
+            requests.entry((contact.id, urgency)).or_default().push(index);
             self.covered.set(index, true);
         }
         let ordered = requests.values().map(Vec::len).sum();
-        for (peer, chunks) in requests {
+        for ((peer, urgency), chunks) in requests {
             self.ordered_at = cx.now;
-            let request = Request { root: self.root, chunks, catching_up: self.catching_up };
+            let request = Request { root: self.root, chunks, urgency, catching_up: self.catching_up };
             cx.send(self.neighbours[&peer].contact, Message::Request(request));
         }
         ordered

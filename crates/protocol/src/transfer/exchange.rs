@@ -15,7 +15,7 @@ use super::download::Download;
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
-use crate::message::{Have, Label, Message, Request};
+use crate::message::{Have, Label, Message, Request, Urgency};
 use crate::note::Refusal;
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
@@ -27,10 +27,12 @@ const MAX_LINGERING: usize = 3;
 const EARLY_FOR: Duration = ms(3000);
 const MAX_EARLY: usize = 256;
 /// A peer keeps on order what it received in this long, and a few chunks more.
-const ORDER_TIME: Duration = ms(300);
+const ORDER_TIME: Duration = ms(600);
 const MIN_ON_ORDER: usize = 6;
 /// Orders wait for the uplink for about this long at most.
 const QUEUE_TIME: Duration = ms(150);
+/// Deciders fetch from the few owners, and have nowhere else to go.
+const MAX_DECIDERS_ORDERS: usize = 128;
 /// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
 const CATCH_UP_TURN: u64 = 8;
 
@@ -38,6 +40,7 @@ struct Order {
     from: PeerId,
     root: Hash,
     index: u32,
+    urgency: Urgency,
     at: Time,
 }
 
@@ -54,6 +57,8 @@ pub(crate) struct Exchange {
     queues: [VecDeque<Order>; 2],
     turn: u64,
     served_state_at: Option<Time>,
+    /// What waits for the updates that this peer fetches.
+    pub urgency: Urgency,
 }
 
 impl Exchange {
@@ -164,24 +169,28 @@ impl Exchange {
             blob.tell(cx, uplink.advertised());
         }
         for (queue, catching_up) in self.queues.iter_mut().zip([false, true]) {
-            while let Some(order) = queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME) {
-                let request = Request { root: order.root, chunks: vec![order.index], catching_up };
-                cx.send(order.from.into(), Message::Decline(request));
+            while let Some(Order { from, root, index, urgency, .. }) =
+                queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
+            {
+                cx.send(from.into(), Message::Decline(Request { root, chunks: vec![index], urgency, catching_up }));
             }
         }
-        self.order(cx);
+        self.order(cx, uplink);
     }
 
     /// Orders as much as the downlink has lately carried.
-    fn order(&mut self, cx: &mut Context) {
+    fn order(&mut self, cx: &mut Context, uplink: &Uplink) {
         while self.arrivals.pop_front_if(|at| cx.now - *at > ORDER_TIME).is_some() {}
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
-        let mut room = (MIN_ON_ORDER + self.arrivals.len()).saturating_sub(on_order);
+        // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
+        let eager = if self.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
+        let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes()) as usize);
+        let mut room = (least + self.arrivals.len()).saturating_sub(on_order);
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
                 // Each gets a trickle at least, so that its donors keep it.
                 let trickle = usize::from(blob.on_order() == 0 && cx.now - blob.ordered_at > LINGER / 2);
-                room = room.saturating_sub(blob.order(cx, room.max(trickle)));
+                room = room.saturating_sub(blob.order(cx, room.max(trickle), self.urgency));
                 // Where donors are scarce, what is less urgent would only take their time from this.
                 if blob.declined_at.is_some_and(|at| cx.now - at < LINGER / 3) {
                     room = 0;
@@ -206,7 +215,7 @@ impl Exchange {
         if asks {
             blob.tell(cx, uplink.advertised());
         }
-        self.order(cx);
+        self.order(cx, uplink);
     }
 
     /// `busy` says that the round's own parts will fill the uplink for a while.
@@ -222,23 +231,23 @@ impl Exchange {
         let room =
             spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / cx.charter.chunk_bytes()) as usize };
         request.chunks.truncate(256);
-        request.chunks.retain(|&index| {
-            let taken = queue.len() < room;
-            queue.extend(taken.then_some(Order { from, root: request.root, index, at: cx.now }));
-            !taken
-        });
+        let Request { root, urgency, .. } = request;
+        let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
+        let ahead = queue.iter().filter(|order| order.urgency <= urgency).count();
+        let taken = request.chunks.drain(..room.saturating_sub(ahead).min(request.chunks.len()));
+        queue.extend(taken.map(|index| Order { from, root, index, urgency, at: cx.now }));
         if !request.chunks.is_empty() {
             cx.send(from.into(), Message::Decline(request));
         }
     }
 
-    pub fn on_decline(&mut self, cx: &mut Context, from: PeerId, request: Request) {
+    pub fn on_decline(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, request: Request) {
         match self.blobs.get_mut(&request.root) {
             Some(blob) if request.chunks.is_empty() => blob.forget(from),
             Some(blob) => blob.on_decline(cx, from, &request.chunks),
             None => return,
         }
-        self.order(cx);
+        self.order(cx, uplink);
     }
 
     pub fn on_piece(
@@ -260,7 +269,7 @@ impl Exchange {
             cx.wake_soon();
         }
         blob.tell(cx, uplink.advertised());
-        self.order(cx);
+        self.order(cx, uplink);
     }
 
     pub fn lost(&mut self, peer: PeerId) {
@@ -277,7 +286,8 @@ impl Exchange {
     /// Sends one ordered chunk, if there is one whose receiver is taking them.
     pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
-        let next = queue.iter().position(|order| uplink.load_on(cx, order.from).is_some());
+        let taking = (0..queue.len()).filter(|&at| uplink.load_on(cx, queue[at].from).is_some());
+        let next = taking.min_by_key(|&at| queue[at].urgency);
         let Some(Order { from, root, index, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
         if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
             uplink.send(cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
