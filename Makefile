@@ -14,6 +14,7 @@ demo:
 
 test:
 	@.ci/toolchain fmt clippy
+	@.ci/routers
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo test --locked --workspace

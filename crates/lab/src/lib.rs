@@ -9,6 +9,8 @@ mod home_router;
 pub mod launch;
 #[cfg(target_os = "linux")]
 pub mod link;
+#[cfg(target_os = "linux")]
+pub mod netns;
 pub mod recompute;
 pub mod record;
 pub mod report;

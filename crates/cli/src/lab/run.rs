@@ -20,22 +20,28 @@ pub struct Run {
     /// The port that the peers listen on, each at a loopback address of its own [default: any free one]
     #[arg(long)]
     port: Option<u16>,
+    /// Put each peer behind the kernel's own NAT and queues, in network namespaces, and emulate nothing. Needs root
+    #[arg(long)]
+    kernel_links: bool,
 }
 
 impl Run {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         // This goes on naming the running program even if a rebuild replaces its file in mid-run.
         let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
-        let setting = Setting { program: &program, out: &self.out, port: self.port };
+        let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links: self.kernel_links };
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.
         let _ = self.summarise(&finished);
         Ok(if finished.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    fn summarise(&self, Finished { report, checkpoint }: &Finished) -> io::Result<()> {
+    fn summarise(&self, Finished { report, checkpoint, overrun_packets }: &Finished) -> io::Result<()> {
         let mut output = io::stdout().lock();
         writeln!(output, "\n{report}\n")?;
+        if *overrun_packets > 0 {
+            writeln!(output, "The machine was too busy to carry {overrun_packets} packets, which no link lost")?;
+        }
         writeln!(output, "The report, the record and each peer's log are in {}", self.out.display())?;
         if let Some((epoch, file)) = checkpoint {
             writeln!(output, "The checkpoint saved at epoch {epoch} is {}", file.display())?;

@@ -7,6 +7,7 @@ use super::capacity::Shortage;
 use super::port::PortError;
 use crate::folder::FolderError;
 use crate::link::TooManyCuts;
+use crate::scenario::Deed;
 
 /// Why a run was not played to its end. The first three come before anything is changed.
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +27,9 @@ pub enum LaunchError {
     /// The scenario asks more of the links than they can do.
     #[error(transparent)]
     Partitions(#[from] TooManyCuts),
+    /// The kernel's links stay as they were built.
+    #[error("`{0}` can only be played on emulated links")]
+    NeedsEmulation(Deed),
     /// Ctrl-C, or SIGTERM.
     #[error("interrupted; every peer is stopped, and the record so far is in {}", .0.display())]
     Interrupted(PathBuf),

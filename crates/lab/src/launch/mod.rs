@@ -4,6 +4,7 @@ mod capacity;
 mod clock;
 mod disks;
 mod error;
+mod homes;
 mod kernel;
 mod load;
 mod peer;
@@ -16,11 +17,13 @@ mod troupe;
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
 use std::{fs, io};
 
 pub use capacity::Shortage;
 use clock::Clock;
 pub use error::LaunchError;
+use homes::Homes;
 pub use peer::{PeerError, peer};
 use port::Port;
 pub use port::PortError;
@@ -43,6 +46,8 @@ pub struct Setting<'a> {
     pub out: &'a Path,
     /// The port for the peers to listen on, or any free one.
     pub port: Option<u16>,
+    /// Whether the links are the kernel's, in network namespaces, and not emulated.
+    pub kernel_links: bool,
 }
 
 /// A run that was played to its end, well or badly.
@@ -52,14 +57,20 @@ pub struct Finished {
     pub report: Report,
     /// The epoch and the file of the newest saved checkpoint, if there was one.
     pub checkpoint: Option<(u64, PathBuf)>,
+    /// On the kernel's links, how many packets the machine was too busy to carry.
+    pub overrun_packets: u64,
 }
 
 /// Plays a scenario, showing its progress on standard output, and writes report.json and record.jsonl.
 ///
 /// The peers die with the thread that calls this, however that ends.
-pub fn run(scenario: &Scenario, Setting { program, out, port }: Setting) -> Result<Finished, LaunchError> {
+pub fn run(
+    scenario: &Scenario,
+    Setting { program, out, port, kernel_links }: Setting,
+) -> Result<Finished, LaunchError> {
     capacity::check(scenario, out)?;
     let port = Port::reserve(port)?;
+    let homes = kernel_links.then(|| Homes::build(scenario, port.number)).transpose()?.map(Rc::new);
     let folder = Folder::claim(out, &scenario.to_toml())?;
     folder.make_room_for_peers()?;
     let enrolled = scenario.enrol();
@@ -70,7 +81,13 @@ pub fn run(scenario: &Scenario, Setting { program, out, port }: Setting) -> Resu
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let Played { mut merger, outcome, measurements, interrupted } = runtime.block_on(async {
         let clock = Clock::start();
-        stage::play(scenario, &folder, clock, Troupe::new(scenario, program, &folder, port.number, clock)?).await
+        stage::play(
+            scenario,
+            &folder,
+            clock,
+            Troupe::new(scenario, program, &folder, port.number, homes.as_ref(), clock)?,
+        )
+        .await
     })?;
     merger.push(Line { t: 0.0, entry: start, peer: None });
     let lines = merger.finish(outcome.zero());
@@ -83,7 +100,8 @@ pub fn run(scenario: &Scenario, Setting { program, out, port }: Setting) -> Resu
     }
     let report = Report::new(scenario, &lines, &outcome, &measurements);
     report.write(out, &lines)?;
-    Ok(Finished { report, checkpoint })
+    let overrun_packets = homes.map_or(Ok(0), |homes| homes.internet.overruns())?;
+    Ok(Finished { report, checkpoint, overrun_packets })
 }
 
 /// Takes the newest checkpoint that was saved on the final history from the disk of one of its holders.

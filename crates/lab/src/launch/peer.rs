@@ -142,7 +142,7 @@ impl Peer {
         controls.poison(briefing.poisoned);
 
         let links = Table::open(&assignment.links)?;
-        let own_address = SocketAddr::from((links.ip(index), port));
+        let own_address = SocketAddr::from((assignment.home_ip.unwrap_or(links.ip(index)), port));
         let router = Router::new(Arc::new(links), index);
         let link = router.clone();
         let config = Config {
@@ -152,7 +152,10 @@ impl Peer {
             // Nobody looks at a lab peer's status, and its link is the scenario's affair.
             keeps_status: false,
             slow_link_patience: None,
-            transport: Box::new(|| transport::boxed(LinkTransport::new(link))),
+            transport: match assignment.home_ip {
+                Some(_) => Box::new(transport::tcp),
+                None => Box::new(|| transport::boxed(LinkTransport::new(link))),
+            },
             ..Config::new(&assignment.folder, Arc::new(stand_in.charter(run, &state)))
         };
         let config = Config { initial_state: Some(state), ..config };

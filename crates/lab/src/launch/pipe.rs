@@ -1,6 +1,6 @@
 //! What the launcher and a peer's process tell each other, as lines of JSON on its standard input and output.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ pub(super) struct Assignment {
     pub names: PathBuf,
     pub invitation: Vec<SocketAddr>,
     pub port: u16,
+    /// On the kernel's links, its router's public address.
+    pub home_ip: Option<Ipv4Addr>,
     pub index: usize,
     pub folder: PathBuf,
     pub batch: u32,

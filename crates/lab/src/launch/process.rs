@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -19,6 +20,7 @@ use super::disks::{self, Backup};
 use super::kernel;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
 use crate::director::Order;
+use crate::netns::Host;
 use crate::record::{Line, Name};
 use crate::report::PeerMeasurements;
 
@@ -61,6 +63,8 @@ pub(super) enum Crash {
 /// One peer, and the channels by which the launcher steers it.
 pub(super) struct Keeper {
     pub program: PathBuf,
+    /// On the kernel's links, the machine to run it on.
+    pub host: Option<Arc<Host>>,
     pub name: Name,
     pub log: PathBuf,
     pub assignment: Assignment,
@@ -143,7 +147,8 @@ impl Keeper {
     /// In a process group of its own, so that Ctrl-C reaches the launcher alone.
     fn spawn(&self) -> io::Result<Child> {
         let log = File::options().create(true).append(true).open(&self.log)?;
-        let mut command = Command::new(&self.program);
+        let mut command =
+            self.host.as_ref().map_or_else(|| Command::new(&self.program), |host| host.command(&self.program).into());
         command.args(["lab", "peer", &self.name]).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
         command.process_group(0).kill_on_drop(true).spawn()
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use swarmstep_node::disk;
@@ -11,6 +12,7 @@ use tokio::task::JoinHandle;
 use super::clock::Clock;
 use super::disks::Backup;
 use super::error::LaunchError;
+use super::homes::Homes;
 use super::pipe::{Assignment, Briefing};
 use super::process::{Keeper, News, Phase};
 use crate::director::{Conditions, Order, Partitions};
@@ -24,6 +26,7 @@ const NEWS_MAX: usize = 4096;
 
 pub(super) struct Troupe {
     pub links: Table,
+    homes: Option<Rc<Homes>>,
     members: Vec<Member>,
     phase: watch::Sender<Phase>,
 }
@@ -52,12 +55,14 @@ impl Troupe {
         program: &Path,
         folder: &Folder,
         port: u16,
+        homes: Option<&Rc<Homes>>,
         clock: Clock,
     ) -> std::io::Result<(Self, mpsc::Receiver<(usize, News)>)> {
         let enrolled = scenario.enrol();
         let links = Table::create(enrolled.len())?;
         let bootstrap = enrolled.iter().filter(|peer| peer.bootstrap);
-        let invitation: Vec<_> = bootstrap.map(|peer| (links.ip(peer.index), port).into()).collect();
+        let ip_of = |peer| homes.map_or_else(|| links.ip(peer), |homes| homes.public_ip(peer));
+        let invitation: Vec<_> = bootstrap.map(|peer| (ip_of(peer.index), port).into()).collect();
         let ((news, heard), phase) = (mpsc::channel(NEWS_MAX), watch::Sender::new(Phase::Opening));
         let member = |peer: &Enrolled| {
             links.rows()[peer.index].set_link(peer.link);
@@ -72,12 +77,14 @@ impl Troupe {
                 names: folder.names(),
                 invitation: invitation.clone(),
                 port,
+                home_ip: homes.map(|homes| homes.public_ip(peer.index)),
                 index: peer.index,
                 folder: folder.peer(&peer.name),
                 batch: peer.batch,
             };
             let keeper = Keeper {
                 program: program.into(),
+                host: homes.map(|homes| homes.host(peer.index)),
                 name: peer.name.clone(),
                 log: folder.log(&peer.name),
                 assignment,
@@ -92,7 +99,7 @@ impl Troupe {
             Member { orders, briefing, keeper, sent_bytes_at_first_close: 0, sent_bytes_told: 0 }
         };
         let members = enrolled.iter().map(member).collect();
-        Ok((Self { links, members, phase }, heard))
+        Ok((Self { links, homes: homes.cloned(), members, phase }, heard))
     }
 
     pub(super) fn carry_out(&self, peer: usize, order: Order) {
@@ -136,6 +143,7 @@ impl Troupe {
 
     /// What each peer has sent since the last call.
     pub(super) fn newly_sent_bytes(&mut self) -> impl Iterator<Item = u64> {
+        self.read_meters();
         self.members.iter_mut().zip(self.links.rows()).map(|(member, row)| {
             let sent_bytes = row.counters.sent_bytes.load(Relaxed);
             sent_bytes - std::mem::replace(&mut member.sent_bytes_told, sent_bytes)
@@ -143,6 +151,7 @@ impl Troupe {
     }
 
     pub(super) fn begin_measuring(&mut self) {
+        self.read_meters();
         self.phase.send_replace(Phase::Measuring);
         for (member, row) in self.members.iter_mut().zip(self.links.rows()) {
             member.sent_bytes_at_first_close = row.counters.sent_bytes.load(Relaxed);
@@ -151,6 +160,7 @@ impl Troupe {
 
     /// Kills every process, frozen ones too. The news must be read meanwhile.
     pub(super) async fn dismiss(self) -> Vec<PeerMeasurements> {
+        self.read_meters();
         self.phase.send_replace(Phase::Over);
         let mut measurements = Vec::new();
         for (member, row) in self.members.into_iter().zip(self.links.rows()) {
@@ -160,6 +170,15 @@ impl Troupe {
             measurements.push(PeerMeasurements { sent_bytes, ..usage });
         }
         measurements
+    }
+
+    /// An emulated link counts its own bytes.
+    fn read_meters(&self) {
+        for (peer, row) in self.links.rows().iter().enumerate() {
+            if let Some(bytes) = self.homes.as_ref().and_then(|homes| homes.sent_bytes(peer)) {
+                row.counters.sent_bytes.store(bytes, Relaxed);
+            }
+        }
     }
 
     fn refresh_links(&self) {

@@ -1,0 +1,43 @@
+//! Peers and routers that run miniupnpd.
+
+use swarmstep_lab::netns::{Nat, Router};
+
+use crate::swarm::{PORT, Swarm, Way, at};
+
+const UPNP: Way = Way { upnp: true, port: PORT, also_knows: None };
+
+#[test]
+fn each_peer_in_a_house_has_a_port_opened_unless_forbidden_and_closes_it_on_leaving() {
+    let Some(mut swarm) = Swarm::found() else { return };
+    let mut home = swarm.home(Nat::Symmetric);
+    home.serve_upnp(swarm.folder()).unwrap();
+    let [first, second, forbidden] = [(); 3].map(|()| home.host().unwrap());
+    swarm.join("forbidden", &forbidden, Way { upnp: false, ..UPNP }, None);
+    swarm.join("first", &first, UPNP, Some(at(&home.outside)));
+    swarm.train_together();
+    swarm.join("second", &second, UPNP, Some((home.outside.ip, PORT + 1).into()));
+    swarm.train_together();
+    assert_eq!(home.upnp_forwards().unwrap(), 2);
+    swarm.leave("first");
+    assert_eq!(home.upnp_forwards().unwrap(), 1);
+    swarm.leave("second");
+    assert_eq!(home.upnp_forwards().unwrap(), 0);
+}
+
+#[test]
+fn a_port_that_the_router_grants_is_not_believed_if_no_call_comes_through_it() {
+    let Some(mut swarm) = Swarm::found() else { return };
+    let mut walled = swarm.home(Nat::PortPreserving);
+    walled.outside.run("nft add rule inet router passing iif wan ct state new counter drop").unwrap();
+    let mut carrier = Router::carrier(swarm.internet.host().unwrap(), Nat::PortPreserving).unwrap();
+    let mut nested = Router::home(carrier.host().unwrap(), Nat::PortPreserving).unwrap();
+    let [behind_wall, behind_two] = [&mut walled, &mut nested].map(|home| {
+        home.serve_upnp(swarm.folder()).unwrap();
+        home.host().unwrap()
+    });
+    swarm.join("walled", &behind_wall, UPNP, None);
+    swarm.join("double", &behind_two, UPNP, None);
+    swarm.train_until(|| !walled.outside.run("nft list chain inet router passing").unwrap().contains("packets 0"));
+    swarm.train_together();
+    assert_eq!((walled.upnp_forwards().unwrap(), nested.upnp_forwards().unwrap()), (1, 0));
+}

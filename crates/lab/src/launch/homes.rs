@@ -1,0 +1,46 @@
+//! Puts each peer in a home of its own, behind the kernel's NAT and queues, in place of the emulated links.
+
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+
+use super::error::LaunchError;
+use crate::netns::{Host, Internet, Nat, Router};
+use crate::scenario::{Deed, Scenario};
+
+/// By the peers' indices.
+pub(super) struct Homes {
+    homes: Vec<(Router, Arc<Host>)>,
+    pub internet: Internet,
+}
+
+impl Homes {
+    /// Refuses a scenario that changes the network as it goes.
+    pub(super) fn build(scenario: &Scenario, port: u16) -> Result<Self, LaunchError> {
+        let mut deeds = scenario.events.iter().map(|event| event.deed);
+        if let Some(deed) = deeds.find(|deed| matches!(deed, Deed::Partition | Deed::Readdress | Deed::Throttle)) {
+            return Err(LaunchError::NeedsEmulation(deed));
+        }
+        let (mut internet, mut homes) = (Internet::new()?, Vec::new());
+        for peer in scenario.enrol() {
+            let mut router = internet.home(Nat::PortPreserving, peer.link)?;
+            let host = router.host()?;
+            if peer.reachable {
+                router.forward(port, &host)?;
+            }
+            homes.push((router, Arc::new(host)));
+        }
+        Ok(Self { homes, internet })
+    }
+
+    pub(super) fn public_ip(&self, peer: usize) -> Ipv4Addr {
+        self.homes[peer].0.outside.ip
+    }
+
+    pub(super) fn sent_bytes(&self, peer: usize) -> Option<u64> {
+        self.homes[peer].0.outside.sent_bytes()
+    }
+
+    pub(super) fn host(&self, peer: usize) -> Arc<Host> {
+        self.homes[peer].1.clone()
+    }
+}
