@@ -4,6 +4,7 @@ mod event;
 mod frame;
 mod housemates;
 mod link;
+mod quic;
 mod reach;
 mod reachability;
 mod route;
