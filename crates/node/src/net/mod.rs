@@ -4,7 +4,6 @@ mod event;
 mod frame;
 mod housemates;
 mod link;
-mod quic;
 mod reach;
 mod reachability;
 mod route;

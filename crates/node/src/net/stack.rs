@@ -45,8 +45,6 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, run: Hash) -> Swarm<
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
         .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Abrupt(muxer))));
-    let over_quic = std::env::var_os("SWARMSTEP_QUIC").is_some();
-    let transport = if over_quic { super::quic::transport(&keypair) } else { Transport::boxed(transport) };
     let limits = ConnectionLimits::default()
         .with_max_established(Some(MAX_CONNECTIONS))
         .with_max_established_incoming(Some(MAX_INBOUND_CONNECTIONS))
@@ -61,7 +59,7 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, run: Hash) -> Swarm<
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(Duration::from_secs(SPARE_CONNECTION_SECONDS.into()));
-    Swarm::new(transport, behaviour, local, config)
+    Swarm::new(Transport::boxed(transport), behaviour, local, config)
 }
 
 /// A multiplexer that closes by dropping its socket. yamux would first flush, which never ends if the other side is
