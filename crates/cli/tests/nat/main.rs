@@ -5,6 +5,7 @@ mod peer;
 mod swarm;
 mod upnp;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use swarmstep_lab::netns::{Nat, Router};
@@ -48,14 +49,14 @@ fn peers_that_meet_behind_one_nat_keep_its_addresses_from_the_world() {
     let stranger = other.host().unwrap();
     home.forward(PORT + 1, &attic).unwrap();
     swarm.leave("attic");
-    let door = Some((home.outside.ip, PORT + 1).into());
-    swarm.join("attic", &attic, Way { port: PORT + 1, also_knows: Some(at(&cellar)), ..Way::default() }, door);
+    let door = SocketAddr::from((home.outside.ip, PORT + 1));
+    swarm.join("attic", &attic, Way { port: PORT + 1, also_knows: Some(at(&cellar)), ..Way::default() }, Some(door));
     swarm.train_together();
     swarm.leave("founder");
-    swarm.join("stranger", &stranger, Way { also_knows: door, ..Way::default() }, None);
+    swarm.join("stranger", &stranger, Way { also_knows: Some(door), ..Way::default() }, None);
     swarm.train_together();
     let remembered = swarm.remembered_by("stranger");
-    assert!(remembered.contains(&door.unwrap().to_string()) && !remembered.contains("192.168."), "{remembered}");
+    assert!(remembered.contains(&door.to_string()) && !remembered.contains("192.168."), "{remembered}");
 }
 
 #[test]

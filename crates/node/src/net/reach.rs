@@ -10,7 +10,7 @@ use swarmstep_protocol::Scope;
 const FIRST_WAIT_SECONDS: u32 = 2;
 const LONGEST_WAIT_SECONDS: u32 = 300;
 /// An address that nobody has dialled for this long is tested again: routers restart, and forget what they forwarded.
-const PROOF_LASTS_SECONDS: u32 = 30;
+const PROOF_LASTS_SECONDS: u32 = 20;
 /// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
 const FAILURES_TO_GIVE_UP: u32 = 2;
 
@@ -84,7 +84,9 @@ impl Reach {
 
     /// Notes that a call back is being asked for, and says how many were before it.
     pub(super) fn ask(&mut self) -> u32 {
-        self.wait_seconds = (FIRST_WAIT_SECONDS << self.attempts.min(16)).min(LONGEST_WAIT_SECONDS);
+        // An address that is announced and dead keeps others out of the round, so that doubt cannot be left to stand.
+        let doublings = if self.address.is_some() { 0 } else { self.attempts.min(16) };
+        self.wait_seconds = (FIRST_WAIT_SECONDS << doublings).min(LONGEST_WAIT_SECONDS);
         self.attempts += 1;
         self.attempts - 1
     }

@@ -34,7 +34,9 @@ impl Network {
             // A housemate's call may be turned round by the router, and so would prove nothing.
             let is_outside = |link: &Link| link.remote.ip() != ip || Scope::of(ip) < Scope::World;
             let sees_us = |link: &Link| link.hello.as_ref().is_some_and(|hello| hello.seen.ip() == ip);
-            let helpers: Vec<_> = self.sessions.links.iter().filter(|(_, it)| is_outside(it) && sees_us(it)).collect();
+            // The newest first, since an old link may have died unnoticed.
+            let helpers: Vec<_> =
+                self.sessions.links.iter().rev().filter(|(_, it)| is_outside(it) && sees_us(it)).collect();
             if !helpers.is_empty() {
                 let helper = *helpers[self.reach.ask() as usize % helpers.len()].0;
                 let forwarded = self.upnp.as_ref().and_then(|upnp| *upnp.port.borrow());
