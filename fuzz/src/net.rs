@@ -7,15 +7,14 @@ mod frame;
 use futures::executor::block_on;
 use swarmstep_tensor::Chunk;
 
-use self::frame::{Frame, Hello, Reader, Signal, write_version};
+use self::frame::{Frame, Hello, Reader, Signal};
 use crate::Seeds;
 use crate::protocol::real_letters;
 use crate::swarm::{CHUNK_LEN, charter};
 
-/// Reads a version, a hello and whatever frames follow.
+/// Reads a hello and whatever frames follow.
 pub fn frames(bytes: &[u8]) {
     let mut reader = Reader { stream: bytes, max_chunk_values: CHUNK_LEN, on_progress: || () };
-    _ = block_on(reader.check_version());
     while let Ok(frame) = block_on(reader.next()) {
         assert!(frame.weight_bytes() <= (size_of::<Frame>() + bytes.len()) as u64);
     }
@@ -23,10 +22,9 @@ pub fn frames(bytes: &[u8]) {
 
 pub fn seeds() -> Seeds {
     let seen = ([127, 0, 0, 1], 4000).into();
-    let hello = Hello { run: charter().id(), incarnation: 1, address: Some(seen), seen };
+    let hello = Hello { revocations: charter().id(), incarnation: 1, address: Some(seen), seen };
     let stream = |message: Frame| {
         let mut bytes = Vec::new();
-        block_on(write_version(&mut bytes)).expect("memory takes anything");
         for frame in [Frame::Signal(Signal::Hello(hello)), Frame::Signal(Signal::Keep), message] {
             block_on(frame.write(&mut bytes)).expect("memory takes anything");
         }

@@ -2,7 +2,9 @@
 
 mod allocator;
 mod audit;
+mod invite;
 mod lab;
+mod revoke;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -19,6 +21,10 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Make a volunteer's invitation: one string to paste, good for all of their machines
+    Invite(invite::Command),
+    /// Expel a volunteer from the running swarm
+    Revoke(revoke::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
     /// Play a scenario, and check the promises
@@ -40,6 +46,8 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
         allocator::share_one_pool();
     }
     let result = match command {
+        Command::Invite(command) => command.execute(),
+        Command::Revoke(command) => command.execute(),
         Command::Audit(command) => command.execute(),
         Command::Lab(command) => command.execute(),
     };

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 const SCENARIO: &str = "scenario.toml";
 const NAMES: &str = "names.json";
+const CHARTER: &str = "charter";
 const PEERS: &str = "peers";
 const LOGS: &str = "logs";
 const RECORD: &str = "record.jsonl";
@@ -72,7 +73,7 @@ impl Folder {
             self.path.join(SCENARIO),
             format!("{MARK}`. A later run in this folder replaces this one's files.\n\n{scenario_toml}"),
         )?;
-        for file in [REPORT, RECORD, CHECKPOINT, NAMES] {
+        for file in [REPORT, RECORD, CHECKPOINT, NAMES, CHARTER] {
             unless_absent(fs::remove_file(self.path.join(file)))?;
         }
         [PEERS, LOGS].iter().try_for_each(|folder| unless_absent(fs::remove_dir_all(self.path.join(folder))))
@@ -86,6 +87,11 @@ impl Folder {
     /// Each peer's public key, with its name in the record.
     pub fn names(&self) -> PathBuf {
         self.path.join(NAMES)
+    }
+
+    /// The signed charter.
+    pub fn charter(&self) -> PathBuf {
+        self.path.join(CHARTER)
     }
 
     /// A peer's own folder.

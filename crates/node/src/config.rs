@@ -3,11 +3,10 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU64;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::Charter;
 use swarmstep_tensor::Chunk;
+use swarmstep_trust::{Invitation, SignedCharter};
 
 use crate::transport::{self, RawTransport};
 
@@ -15,8 +14,10 @@ use crate::transport::{self, RawTransport};
 pub struct Config {
     /// Where it keeps its identity, its mark and its states. Made if it is missing.
     pub folder: PathBuf,
-    /// The run.
-    pub charter: Arc<Charter>,
+    /// Its right to be in the run, which the folder then keeps. `None` uses the one that is kept there.
+    pub invitation: Option<Invitation>,
+    /// The run's charter, for a peer that neither has it in its folder nor can fetch it from the swarm.
+    pub charter: Option<SignedCharter>,
     /// The state at epoch 0, if this peer has it.
     pub initial_state: Option<Vec<Chunk>>,
     /// Where to listen. Port 0 takes the one that it had last time, or else any free one.
@@ -26,7 +27,7 @@ pub struct Config {
     pub public_address: Option<SocketAddr>,
     /// Whether to ask the home router to forward a port. `SWARMSTEP_UPNP=0` in the environment overrules this.
     pub upnp: bool,
-    /// Where to look for the swarm.
+    /// Where to look for the swarm, besides the invitation's peers and the remembered ones.
     pub bootstrap: Vec<SocketAddr>,
     /// The most that it sends in a second, over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
@@ -38,16 +39,17 @@ pub struct Config {
     pub slow_link_patience: Option<Duration>,
     /// Whether it keeps a [`Status`](crate::Status) up to date, and the run's history in its folder.
     pub keeps_status: bool,
-    /// Makes the transport beneath encryption. Called once, inside the node's tokio runtime.
-    pub transport: Box<dyn FnOnce() -> RawTransport + Send>,
+    /// Makes the transport beneath encryption. Called inside a tokio runtime.
+    pub transport: Box<dyn Fn() -> RawTransport + Send>,
 }
 
 impl Config {
-    /// A peer that listens on any free TCP port and knows nobody.
-    pub fn new(folder: impl Into<PathBuf>, charter: Arc<Charter>) -> Self {
+    /// A peer that listens on any free TCP port and knows only what its invitation and its folder tell it.
+    pub fn new(folder: impl Into<PathBuf>, invitation: impl Into<Option<Invitation>>) -> Self {
         Self {
             folder: folder.into(),
-            charter,
+            invitation: invitation.into(),
+            charter: None,
             initial_state: None,
             listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
             public_address: None,

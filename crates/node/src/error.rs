@@ -2,12 +2,51 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use swarmstep_tensor::ModelError;
+use swarmstep_trust::{Name, Place, TextError};
 
 use crate::caps::MonthlyCap;
 use crate::disk::FolderError;
 use crate::status::SlowLink;
+
+/// Why a peer cannot be part of the swarm. Each message is one line that tells the user what to do.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum JoinError {
+    #[error("no invitation was given, and {0} holds none: ask the run's organiser for one")]
+    NoInvitation(PathBuf),
+    #[error(transparent)]
+    Unreadable(#[from] TextError),
+    #[error("the invitation is for another run than the charter: ask the organiser for an invitation to this one")]
+    AnotherCharter,
+    #[error(
+        "no peer of the swarm answers (tried: {}): check this machine's connection and firewall, or ask the \
+         organiser for an invitation that names peers who are online",
+        listed(.0)
+    )]
+    NoRoute(Vec<Place>),
+    #[error("the peers that answer are not in the run that this invitation is for: ask the organiser for a new one")]
+    WrongInvitation,
+    /// Only ever on the organiser's signature.
+    #[error("the organiser has revoked {0}'s invitation: ask for a new one if you think that this is a mistake")]
+    Revoked(Name),
+    #[error(
+        "the swarm speaks version {theirs} of the protocol, and this program version {ours}: install {} swarmstep, \
+         the one that the organiser uses",
+        if .theirs > .ours { "a newer" } else { "an older" }
+    )]
+    Version { ours: u32, theirs: u32 },
+}
+
+fn listed(places: &[Place]) -> String {
+    if places.is_empty() {
+        "none is named".into()
+    } else {
+        places.iter().map(Place::as_str).collect::<Vec<_>>().join(", ")
+    }
+}
 
 /// Why a node did not start. Each message is one line for the user.
 #[derive(Debug, thiserror::Error)]
@@ -15,6 +54,8 @@ use crate::status::SlowLink;
 pub enum StartError {
     #[error(transparent)]
     Folder(#[from] FolderError),
+    #[error(transparent)]
+    Join(#[from] JoinError),
     #[error("cannot listen at {address}: {cause}")]
     Listen { address: SocketAddr, cause: io::Error },
     #[error("the run's model cannot be trained: {0}")]
@@ -31,6 +72,9 @@ pub enum StartError {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)] // The messages say it.
 pub enum StopError {
+    /// It has left in good order.
+    #[error(transparent)]
+    Join(#[from] JoinError),
     #[error("the peer's {0} thread panicked")]
     Panicked(&'static str),
     #[error("the peer's {0} thread has stopped keeping up with its work")]

@@ -3,29 +3,38 @@
 //! One thread runs the protocol and all connections. Whatever blocks (the trainer, sums and steps, the disk) has a
 //! thread of its own and reports back.
 
+mod admission;
 pub mod audit;
 mod caps;
 mod clock;
 mod config;
 mod counters;
+mod courier;
 pub mod disk;
 mod driver;
 mod error;
+mod join;
 mod keys;
 mod net;
 mod node;
 mod observer;
+pub mod office;
+mod places;
 pub mod status;
 mod trainer;
 pub mod transport;
 
+pub use admission::errand::ErrandError;
 pub use caps::MonthlyCap;
 pub use config::Config;
 pub use counters::Counters;
-pub use error::{StartError, StopError};
+pub use courier::deliver;
+pub use error::{JoinError, StartError, StopError};
+pub use join::{INVITATION_VARIABLE, find_invitation, text_or_file};
 pub use keys::Ed25519Verifier;
 pub use node::{Handle, Node};
 pub use observer::Observer;
 pub use status::Status;
 pub use swarmstep_protocol::{Computed, Loss};
+pub use swarmstep_trust::{self as trust, Invitation};
 pub use trainer::{Batch, Gradient, Trainer};

@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use swarmstep_protocol::PeerId;
+use swarmstep_protocol::{Charter, PeerId, PeerKey};
+use swarmstep_trust::Volunteer;
 use tokio::sync::watch;
 
+use crate::admission::Admission;
 use crate::driver::{Driver, Wishes};
 use crate::status::Board;
-use crate::{Config, Counters, Observer, StartError, Status, StopError, Trainer};
+use crate::{Config, Counters, Observer, StartError, Status, StopError, Trainer, join};
 
 const THREAD: &str = "network";
 
@@ -26,16 +28,32 @@ pub struct Node {
 pub struct Handle {
     wishes: watch::Sender<Wishes>,
     counters: Arc<Counters>,
+    admission: Arc<Admission>,
     board: Arc<Board>,
 }
 
 impl Node {
-    /// Starts a peer. It is listening when this returns. A peer that is refused leaves the disk as it was.
+    /// The charter that a peer with these settings will run on, for a user who needs it to make a trainer. If it has
+    /// to be fetched from the swarm, that takes bounded time, and `config` keeps it for [`Self::start`].
+    pub fn charter(config: &mut Config) -> Result<Arc<Charter>, StartError> {
+        let fetch = move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let (_, signed) = runtime.map_err(StartError::Threads)?.block_on(join::papers(config))?;
+            Ok(config.charter.insert(signed).charter().clone())
+        };
+        // The caller's own thread may be inside another runtime.
+        thread::scope(|scope| {
+            let fetching = thread::Builder::new().spawn_scoped(scope, fetch).map_err(StartError::Threads)?;
+            fetching.join().expect("the thread that fetches the charter panicked")
+        })
+    }
+
+    /// Starts a peer, which first fetches the charter if it has none. It is listening when this returns. A peer that is
+    /// refused leaves the disk as it was.
     pub fn start(config: Config, trainer: Option<impl Trainer>, observer: impl Observer) -> Result<Self, StartError> {
         let (wishes, wished) = watch::channel(Wishes::default());
-        let handle = Handle { wishes, counters: Arc::default(), board: Arc::default() };
-        let starting =
-            Driver::start(config, trainer, Box::new(observer), handle.counters.clone(), handle.board.clone(), wished);
+        let (counters, board) = (Arc::<Counters>::default(), Arc::<Board>::default());
+        let starting = Driver::start(config, trainer, Box::new(observer), counters.clone(), board.clone(), wished);
         let (tell, told) = mpsc::sync_channel(1);
         let life = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -43,7 +61,7 @@ impl Node {
                 runtime.map_err(StartError::Threads).and_then(|runtime| Ok((runtime.block_on(starting)?, runtime)));
             match started {
                 Ok((driver, runtime)) => {
-                    let _ = tell.send(Ok((driver.id, driver.network.listen_address())));
+                    let _ = tell.send(Ok((driver.id, driver.network.listen_address(), driver.admission.clone())));
                     runtime.block_on(driver.run())
                 }
                 Err(error) => {
@@ -53,8 +71,8 @@ impl Node {
             }
         };
         let thread = thread::Builder::new().name(THREAD.into()).spawn(life).map_err(StartError::Threads)?;
-        let (id, listen_address) = told.recv().expect("the network thread panicked as it started")?;
-        Ok(Self { id, listen_address, handle, thread })
+        let (id, listen_address, admission) = told.recv().expect("the network thread panicked as it started")?;
+        Ok(Self { id, listen_address, handle: Handle { wishes, counters, board, admission }, thread })
     }
 
     /// This life of the peer.
@@ -87,6 +105,17 @@ impl Handle {
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
     pub fn status(&self) -> Status {
         self.board.status()
+    }
+
+    /// Whose peer this is.
+    pub fn volunteer(&self) -> &Volunteer {
+        self.admission.volunteer()
+    }
+
+    /// Whose peer `key` is, as the organiser named them. Returns at once. A peer that this one has never met is `None`
+    /// at first: others are then asked for the proof, so try again later.
+    pub fn volunteer_of(&self, key: &PeerKey) -> Option<Volunteer> {
+        self.admission.volunteer_of(key)
     }
 
     /// What it has counted so far.

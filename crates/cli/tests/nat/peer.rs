@@ -3,11 +3,11 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_lab::scenario::{Codec, PaddingOptimizer, Run};
 use swarmstep_lab::standin::StandIn;
+use swarmstep_node::trust::Organiser;
 use swarmstep_node::{Config, Node, Observer};
 use swarmstep_protocol::{Note, PeerKey, Seal};
 use swarmstep_tensor::{Chunk, Hash};
@@ -81,13 +81,15 @@ fn process() {
     };
     let stand_in = StandIn::new(1, run.padding_mb, padding_optimizer);
     let state = stand_in.initial_state();
+    let organiser = Organiser::with_secret([1; 32], stand_in.charter(&run, &state));
     let config = Config {
         listen: (Ipv4Addr::UNSPECIFIED, port).into(),
         public_address,
         bootstrap,
         upnp: true,
         initial_state: public_address.map(|_| state.clone()),
-        ..Config::new(folder, Arc::new(stand_in.charter(&run, &state)))
+        charter: Some(organiser.charter().clone()),
+        ..Config::new(folder, organiser.invite(&"ada".parse().unwrap(), 0))
     };
     let node = Node::start(config, Some(stand_in.trainer(40.0, 4)), Teller).unwrap();
     io::copy(&mut io::stdin(), &mut io::sink()).unwrap();

@@ -28,6 +28,7 @@ pub use peer::{PeerError, peer};
 use port::Port;
 pub use port::PortError;
 use stage::Played;
+use swarmstep_node::trust::Organiser;
 use swarmstep_tensor::Model;
 use troupe::Troupe;
 
@@ -76,7 +77,9 @@ pub fn run(
     let enrolled = scenario.enrol();
     troupe::enrol(&enrolled, &folder)?;
     let stand_in = StandIn::of(scenario);
-    let start = Entry::start(&stand_in.charter(&scenario.run, &stand_in.initial_state()));
+    let organiser = Organiser::new(stand_in.charter(&scenario.run, &stand_in.initial_state()));
+    fs::write(folder.charter(), organiser.charter().encode())?;
+    let start = Entry::start(organiser.charter().charter());
 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let Played { mut merger, outcome, measurements, interrupted } = runtime.block_on(async {
@@ -85,7 +88,7 @@ pub fn run(
             scenario,
             &folder,
             clock,
-            Troupe::new(scenario, program, &folder, port.number, homes.as_ref(), clock)?,
+            Troupe::new(scenario, &organiser, program, &folder, port.number, homes.as_ref(), clock)?,
         )
         .await
     })?;

@@ -13,7 +13,8 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use serde::de::DeserializeOwned;
-use swarmstep_node::{Config, Handle, Node, Observer, StartError, StopError, transport};
+use swarmstep_node::trust::SignedCharter;
+use swarmstep_node::{Config, Handle, Invitation, Node, Observer, StartError, StopError, transport};
 use swarmstep_protocol::{Note, PeerKey, Seal, Traffic};
 use swarmstep_tensor::Chunk;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
@@ -147,16 +148,17 @@ impl Peer {
         let link = router.clone();
         let config = Config {
             listen: (Ipv4Addr::UNSPECIFIED, port).into(),
-            public_address: assignment.invitation.contains(&own_address).then_some(own_address),
-            bootstrap: assignment.invitation.clone(),
+            public_address: assignment.bootstrap.contains(&own_address).then_some(own_address),
+            bootstrap: assignment.bootstrap.clone(),
+            charter: Some(SignedCharter::decode(&std::fs::read(&assignment.charter)?).map_err(io::Error::other)?),
             // Nobody looks at a lab peer's status, and its link is the scenario's affair.
             keeps_status: false,
             slow_link_patience: None,
             transport: match assignment.home_ip {
                 Some(_) => Box::new(transport::tcp),
-                None => Box::new(|| transport::boxed(LinkTransport::new(link))),
+                None => Box::new(move || transport::boxed(LinkTransport::new(link.clone()))),
             },
-            ..Config::new(&assignment.folder, Arc::new(stand_in.charter(run, &state)))
+            ..Config::new(&assignment.folder, assignment.invitation.parse::<Invitation>().map_err(io::Error::other)?)
         };
         let config = Config { initial_state: Some(state), ..config };
         let node = Node::start(config, Some(trainer), Scribe { clock, names, adopt })?;

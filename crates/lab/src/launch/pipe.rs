@@ -9,16 +9,19 @@ use super::clock::Clock;
 use crate::record::Line;
 use crate::scenario::Run;
 
-/// The first line in. Of all this, the node is told only what a volunteer's would be: its folder, the charter, the
-/// invitation's addresses, its port and, if the invitation names it, its own address.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The first line in. Of all this, the node is told only what a volunteer's would be: its folder, the charter, its
+/// invitation, its port and, if it is among the bootstrap peers, its own address.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Assignment {
     pub seed: u64,
     pub run: Run,
     pub clock: Clock,
     pub links: PathBuf,
     pub names: PathBuf,
-    pub invitation: Vec<SocketAddr>,
+    pub charter: PathBuf,
+    pub invitation: String,
+    /// An invitation has room for only a few peers, and a scenario may name any number.
+    pub bootstrap: Vec<SocketAddr>,
     pub port: u16,
     /// On the kernel's links, its router's public address.
     pub home_ip: Option<Ipv4Addr>,

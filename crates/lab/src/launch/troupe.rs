@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use swarmstep_node::disk;
+use swarmstep_node::trust::Organiser;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 
@@ -52,6 +53,7 @@ impl Troupe {
     /// No process is started yet. The news ends once the troupe is dismissed and its last process is gone.
     pub(super) fn new(
         scenario: &Scenario,
+        organiser: &Organiser,
         program: &Path,
         folder: &Folder,
         port: u16,
@@ -62,20 +64,24 @@ impl Troupe {
         let links = Table::create(enrolled.len())?;
         let bootstrap = enrolled.iter().filter(|peer| peer.bootstrap);
         let ip_of = |peer| homes.map_or_else(|| links.ip(peer), |homes| homes.public_ip(peer));
-        let invitation: Vec<_> = bootstrap.map(|peer| (ip_of(peer.index), port).into()).collect();
+        let bootstrap: Vec<_> = bootstrap.map(|peer| (ip_of(peer.index), port).into()).collect();
         let ((news, heard), phase) = (mpsc::channel(NEWS_MAX), watch::Sender::new(Phase::Opening));
         let member = |peer: &Enrolled| {
             links.rows()[peer.index].set_link(peer.link);
             links.rows()[peer.index].set_dialable(peer.reachable);
             let ((orders, ordered), (briefing, briefed)) =
                 (mpsc::unbounded_channel(), watch::channel(Briefing::default()));
+            let volunteer =
+                peer.name.parse().or_else(|_| format!("peer {}", peer.index).parse()).expect("a plain name");
             let assignment = Assignment {
                 seed: scenario.seed,
                 run: scenario.run.clone(),
                 clock,
                 links: links.path(),
                 names: folder.names(),
-                invitation: invitation.clone(),
+                charter: folder.charter(),
+                invitation: organiser.invite(&volunteer, 0).to_string(),
+                bootstrap: bootstrap.clone(),
                 port,
                 home_ip: homes.map(|homes| homes.public_ip(peer.index)),
                 index: peer.index,

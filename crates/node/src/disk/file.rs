@@ -19,16 +19,18 @@ pub(super) fn replace<E: From<io::Error>>(path: &Path, fill: impl FnOnce(&mut Fi
 }
 
 /// As [`replace`], for a few bytes.
-pub(super) fn write(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     replace(path, |file| file.write_all(bytes)).map_err(FolderError::at(path))
 }
 
-/// As [`write()`], readable by its owner alone. On Windows a file takes its folder's access rights instead.
-pub(super) fn write_secret(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
+/// Replaces a file durably, and makes it readable by its owner alone. On Windows a file takes its folder's access rights instead.
+pub fn write_secret(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     #[cfg_attr(not(unix), allow(unused_mut))]
     let mut options = OpenOptions::new();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    // A fragment that is there already would keep its own mode.
+    let _ = fs::remove_file(path.with_extension(UNFINISHED));
     replace_with(options, path, |file| file.write_all(bytes)).map_err(FolderError::at(path))
 }
 
@@ -52,7 +54,7 @@ fn replace_with<E: From<io::Error>>(
 }
 
 /// Makes a folder if it is missing, durably.
-pub(super) fn create_folder(path: &Path) -> Result<(), FolderError> {
+pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
     if path.is_dir() {
         return Ok(());
     }
@@ -68,7 +70,7 @@ fn sync_name(path: &Path) -> io::Result<()> {
 }
 
 /// A file's bytes, or `None` if there is no such file.
-pub(super) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
+pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(FolderError::at(path)),

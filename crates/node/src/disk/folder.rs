@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use swarmstep_protocol::{Charter, Epoch, PeerKey, StoredState};
+use swarmstep_trust::{Invitation, Run, SignedCharter};
 
 use super::addresses::Addresses;
 use super::error::FolderError;
@@ -16,6 +17,8 @@ use crate::keys::Identity;
 
 /// The file that holds a peer's secret key.
 pub const IDENTITY_FILE: &str = "identity.key";
+/// The file that holds its invitation.
+pub const INVITATION_FILE: &str = "invitation";
 const CHARTER_FILE: &str = "charter";
 const LOCK_FILE: &str = "lock";
 
@@ -31,8 +34,20 @@ pub fn identity(folder: &Path) -> Result<PeerKey, FolderError> {
 
 /// The charter of the run that `folder` belongs to, if it belongs to one.
 pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
+    Ok(read_signed_charter(folder)?.map(|signed| Charter::clone(signed.charter())))
+}
+
+/// As [`read_charter`], with the organiser's signature.
+pub fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
     let path = folder.join(CHARTER_FILE);
-    file::read(&path)?.map(|bytes| file::verified(&bytes).ok_or(FolderError::Damaged(path))).transpose()
+    file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(|_| FolderError::Damaged(path))).transpose()
+}
+
+/// The invitation that the peer in `folder` was last started with.
+pub fn read_invitation(folder: &Path) -> Result<Option<Invitation>, FolderError> {
+    let path = folder.join(INVITATION_FILE);
+    let parse = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).parse();
+    file::read(&path)?.map(|bytes| parse(bytes).map_err(|_| FolderError::Damaged(path))).transpose()
 }
 
 /// A folder that was found fit for a run, and is as yet untouched.
@@ -56,12 +71,12 @@ pub(crate) struct Folder {
 }
 
 impl Survey {
-    pub(crate) fn of(folder: &Path, charter: &Charter) -> Result<Self, FolderError> {
+    pub(crate) fn of(folder: &Path, run: Run) -> Result<Self, FolderError> {
         let lock = match lock(folder, false) {
             Err(FolderError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => None,
             lock => Some(lock?),
         };
-        belongs_to(folder, charter)?;
+        charter_of(folder, run)?;
         Mark::of(folder).read()?;
         let identity = read_identity(folder)?.unwrap_or_else(Identity::generate);
         Ok(Self { identity, path: folder.into(), lock })
@@ -72,7 +87,7 @@ impl Survey {
     }
 
     /// Makes what is missing, and repairs what a crash left behind.
-    pub(crate) fn occupy(self, charter: &Charter) -> Result<Folder, FolderError> {
+    pub(crate) fn occupy(self, charter: &SignedCharter, invitation: &Invitation) -> Result<Folder, FolderError> {
         let folder = &self.path;
         file::create_folder(folder)?;
         let lock = self.lock.map_or_else(|| lock(folder, true), Ok)?;
@@ -80,8 +95,9 @@ impl Survey {
         if settle_identity(folder, &self.identity)? != self.identity.key() {
             return Err(FolderError::InUse(self.path));
         }
-        if !belongs_to(folder, charter)? {
-            file::write(&folder.join(CHARTER_FILE), &file::checksummed(charter))?;
+        keep_charter(folder, charter)?;
+        if read_invitation(folder).ok().flatten().as_ref() != Some(invitation) {
+            file::write_secret(&folder.join(INVITATION_FILE), format!("{invitation}\n").as_bytes())?;
         }
         let mark = Mark::of(folder);
         let marked = mark.read()?;
@@ -104,13 +120,22 @@ fn lock(folder: &Path, create: bool) -> Result<File, FolderError> {
     }
 }
 
-/// True if the folder is this run's, and false if it is no run's yet.
-fn belongs_to(folder: &Path, charter: &Charter) -> Result<bool, FolderError> {
-    match read_charter(folder)? {
-        Some(other) if other.id() != charter.id() => {
-            Err(FolderError::AnotherRun { folder: folder.into(), run: other.id(), name: other.name })
+/// The charter if the folder is this run's, and `None` if it is no run's yet.
+pub(crate) fn charter_of(folder: &Path, run: Run) -> Result<Option<SignedCharter>, FolderError> {
+    match read_signed_charter(folder)? {
+        Some(other) if other.run() != run => {
+            let (run, name) = (other.run().id, other.charter().name.clone());
+            Err(FolderError::AnotherRun { folder: folder.into(), run, name })
         }
-        found => Ok(found.is_some()),
+        found => Ok(found),
+    }
+}
+
+/// Makes the folder this run's, unless it is another's.
+pub(crate) fn keep_charter(folder: &Path, charter: &SignedCharter) -> Result<(), FolderError> {
+    match charter_of(folder, charter.run())? {
+        Some(_) => Ok(()),
+        None => file::write(&folder.join(CHARTER_FILE), &charter.encode()),
     }
 }
 

@@ -4,7 +4,9 @@
 //! | --- | --- |
 //! | `lock` | nothing; locked while a peer runs here |
 //! | `identity.key` | the secret key |
-//! | `charter` | the run that the folder belongs to |
+//! | `charter` | the run that the folder belongs to, signed by its organiser |
+//! | `invitation` | the volunteer's invitation, which is a secret |
+//! | `revocations`, `passes` | who has been expelled, and whose peers are whose |
 //! | `mark.0`, `mark.1` | two copies of the highest epoch that the peer has announced |
 //! | `seals.log` | the chain of seals |
 //! | `addresses` | where the swarm was last seen |
@@ -13,8 +15,9 @@
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 
 mod addresses;
+mod dossier;
 mod error;
-mod file;
+pub(crate) mod file;
 mod folder;
 mod jotting;
 mod mark;
@@ -23,10 +26,11 @@ mod states;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use dossier::Dossier;
 pub use error::FolderError;
-pub use file::UNFINISHED;
-pub(crate) use folder::{Folder, Survey};
-pub use folder::{IDENTITY_FILE, identity, read_charter};
+pub use file::{UNFINISHED, write_secret};
+pub(crate) use folder::{Folder, Survey, charter_of, keep_charter};
+pub use folder::{IDENTITY_FILE, INVITATION_FILE, identity, read_charter, read_invitation, read_signed_charter};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub use seal_log::{SEALS_FILE, read_seals};

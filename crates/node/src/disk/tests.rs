@@ -5,6 +5,7 @@ use std::path::Path;
 
 use swarmstep_protocol::{Ballot, Charter, Epoch, Manifest, Samples, Seal, Staleness, UncheckedSeal};
 use swarmstep_tensor::{Chunk, Model};
+use swarmstep_trust::Organiser;
 use tempfile::tempdir;
 
 use super::*;
@@ -26,8 +27,20 @@ fn charter(name: &str) -> Charter {
     }
 }
 
+fn organiser(run: &str) -> Organiser {
+    Organiser::with_secret([1; 32], charter(run))
+}
+
+fn survey(path: &Path, run: &str) -> Result<Survey, FolderError> {
+    Survey::of(path, organiser(run).charter().run())
+}
+
+fn occupy(survey: Survey) -> Result<Folder, FolderError> {
+    survey.occupy(organiser("ours").charter(), &organiser("ours").invite(&"ada".parse().unwrap(), 0))
+}
+
 fn open(path: &Path) -> Result<Folder, FolderError> {
-    Survey::of(path, &charter("ours"))?.occupy(&charter("ours"))
+    occupy(survey(path, "ours")?)
 }
 
 fn edit(path: &Path, change: impl FnOnce(&mut Vec<u8>)) {
@@ -50,16 +63,16 @@ fn a_folder_serves_one_peer_at_a_time_and_one_run_for_good() {
     let folder = open(home.path()).unwrap();
     assert!(matches!(open(home.path()), Err(FolderError::InUse(_))));
     drop(folder);
-    assert!(matches!(Survey::of(home.path(), &charter("theirs")), Err(FolderError::AnotherRun { .. })));
+    assert!(matches!(survey(home.path(), "theirs"), Err(FolderError::AnotherRun { .. })));
     assert_eq!(read_charter(home.path()).unwrap(), Some(charter("ours")));
 }
 
 #[test]
 fn of_two_peers_that_race_for_a_new_folder_one_is_refused() {
     let home = tempdir().unwrap();
-    let slow = Survey::of(home.path(), &charter("ours")).unwrap();
+    let slow = survey(home.path(), "ours").unwrap();
     drop(open(home.path()).unwrap());
-    assert!(matches!(slow.occupy(&charter("ours")), Err(FolderError::InUse(_))));
+    assert!(matches!(occupy(slow), Err(FolderError::InUse(_))));
 }
 
 #[test]
@@ -67,7 +80,7 @@ fn an_identity_lasts_is_private_and_is_never_replaced() {
     let home = tempdir().unwrap();
     let (path, file) = (home.path().join("new"), home.path().join("new").join(IDENTITY_FILE));
     let key = identity(&path).unwrap();
-    assert_eq!(Survey::of(&path, &charter("ours")).unwrap().identity.key(), key);
+    assert_eq!(survey(&path, "ours").unwrap().identity.key(), key);
     #[cfg(unix)]
     assert_eq!(std::os::unix::fs::MetadataExt::mode(&fs::metadata(&file).unwrap()) & 0o777, 0o600);
     edit(&file, |bytes| bytes[3] ^= 1);

@@ -19,11 +19,12 @@ use tracing::{debug, warn};
 
 use self::storage::Storage;
 use self::worker::{Reports, Worker};
+use crate::admission::Admission;
 use crate::clock::Clock;
-use crate::disk::Survey;
+use crate::disk::{Dossier, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
-use crate::{Batch, Config, Counters, Observer, StartError, StopError, Trainer};
+use crate::{Batch, Config, Counters, JoinError, Observer, StartError, StopError, Trainer, join, places};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -51,6 +52,7 @@ enum Input {
 pub(crate) struct Driver {
     pub id: PeerId,
     pub network: Network,
+    pub admission: Arc<Admission>,
     peer: Peer,
     clock: Clock,
     observer: Box<dyn Observer>,
@@ -70,7 +72,7 @@ pub(crate) struct Driver {
 impl Driver {
     /// Everything that can be refused is checked before the folder is touched.
     pub(crate) async fn start(
-        config: Config,
+        mut config: Config,
         trainer: Option<impl Trainer>,
         observer: Box<dyn Observer>,
         counters: Arc<Counters>,
@@ -78,20 +80,27 @@ impl Driver {
         wishes: watch::Receiver<Wishes>,
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
-        let Config { folder, charter, initial_state, listen, public_address, upnp, bootstrap, transport, .. } = config;
+        let (invitation, signed) = join::papers(&mut config).await?;
+        let Config { folder, initial_state, listen, public_address, upnp, bootstrap, transport, .. } = config;
+        let charter = signed.charter().clone();
         charter.model.validate().map_err(StartError::Model)?;
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
             return Err(StartError::InitialState);
         }
-        let survey = Survey::of(&folder, &charter)?;
+        let survey = Survey::of(&folder, signed.run())?;
         let identity = survey.identity.clone();
+        let admission = Admission::new(net::VERSION, &identity, &invitation, signed.clone(), Dossier::of(&folder));
+        if admission.is_revoked() {
+            return Err(JoinError::Revoked(invitation.volunteer().name).into());
+        }
+        let bootstrap = places::resolve(&join::places_of(&invitation, &bootstrap)).await;
         let id = PeerId { incarnation: rand::random(), key: identity.key() };
         let watcher = Watcher::new(watching, &folder, &charter, id.key, board)?;
         let clock = Clock::start();
         let settings = net::Settings {
             identity: identity.clone(),
             incarnation: id.incarnation,
-            run: charter.id(),
+            admission: admission.clone(),
             listen,
             public_address,
             former_port: survey.former_port(),
@@ -104,7 +113,7 @@ impl Driver {
         let network = Network::start(watcher.meter.wrap(transport()), settings).await;
         let network = network.map_err(|cause| StartError::Listen { address: listen, cause })?;
 
-        let mut folder = survey.occupy(&charter)?;
+        let mut folder = survey.occupy(&signed, &invitation)?;
         folder.addresses.keep_port(network.listen_address().port());
         let remembered = folder.addresses.read().into_iter().filter(|address| !bootstrap.contains(address));
         let start = Start {
@@ -124,6 +133,7 @@ impl Driver {
         Ok(Self {
             id,
             network,
+            admission,
             peer: Peer::new(start, clock.now()),
             clock,
             observer,
@@ -145,6 +155,7 @@ impl Driver {
         self.drive().await?;
         self.network.close().await;
         self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork()));
+        self.admission.save().unwrap_or_else(|error| warn!("{error}"));
         self.storage.close();
         self.cause.map_or(Ok(()), Err)
     }
@@ -245,6 +256,10 @@ impl Driver {
                 let message = decoded.ok()?;
                 self.count(message.traffic());
                 Event::Received { from, message, payload: chunk.map(Payload::new) }
+            }
+            NetEvent::Barred(error) => {
+                self.cause = Some(error.into());
+                Event::Leave
             }
             NetEvent::Heard(peer) => Event::Heard(peer),
             NetEvent::Met(contact) => Event::Met(contact),

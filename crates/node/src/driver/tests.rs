@@ -6,6 +6,7 @@ use std::sync::mpsc::{self, Sender};
 
 use swarmstep_protocol::{Charter, Manifest, Refusal, Samples, Seal, Staleness};
 use swarmstep_tensor::Model;
+use swarmstep_trust::Organiser;
 
 use super::*;
 use crate::{Gradient, Node};
@@ -67,7 +68,10 @@ fn config(folder: &Path, initial_state: Option<Vec<Chunk>>, bootstrap: Vec<Socke
         gradient_limit: 1.0,
     };
     let listen = ([127, 0, 0, 1], 0).into();
-    Config { listen, public_address: Some(listen), initial_state, bootstrap, ..Config::new(folder, Arc::new(charter)) }
+    let organiser = Organiser::with_secret([1; 32], charter);
+    let config = Config::new(folder, organiser.invite(&"ada".parse().unwrap(), 0));
+    let charter = Some(organiser.charter().clone());
+    Config { charter, listen, public_address: Some(listen), initial_state, bootstrap, ..config }
 }
 
 async fn lie(mut driver: Driver) {

@@ -5,13 +5,21 @@ use std::net::SocketAddr;
 use swarmstep_protocol::{Contact, PeerId};
 use swarmstep_tensor::Chunk;
 
+use crate::JoinError;
+
 /// The network's share of the protocol's [`Event`](swarmstep_protocol::Event)s, with messages still encoded.
 #[derive(Debug, PartialEq)]
 pub(crate) enum NetEvent {
-    Received { from: PeerId, body: Vec<u8>, chunk: Option<Chunk> },
+    Received {
+        from: PeerId,
+        body: Vec<u8>,
+        chunk: Option<Chunk>,
+    },
     Heard(PeerId),
     Met(Contact),
     Lost(PeerId),
     Reachable(Option<SocketAddr>),
     Found(Vec<SocketAddr>),
+    /// This peer has no place in the swarm, and should leave.
+    Barred(JoinError),
 }

@@ -1,4 +1,4 @@
-//! The bytes on a stream: a version, and then frames.
+//! The bytes on a stream: frames.
 //!
 //! A frame is a kind (one byte), the length of its body in bytes and of its chunk in values (32 bits each, little
 //! endian), the body, and the chunk.
@@ -8,14 +8,15 @@ use std::net::SocketAddr;
 
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::MAX_MESSAGE_BYTES;
+use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey};
 use swarmstep_tensor::{Chunk, ChunkBuffer, Hash};
+use swarmstep_trust::{Pass, Revocation};
 
-/// Raise this with any change to the frames or to the protocol's messages.
-pub(super) const VERSION: u32 = 3;
+/// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
+pub(crate) const VERSION: u32 = 4;
 
 const HEADER_BYTES: usize = 9;
-const MAX_SIGNAL_BYTES: usize = 256;
+const MAX_SIGNAL_BYTES: usize = 2048;
 /// A body's buffer grows by this much at a time, so that claiming a length costs the reader nothing.
 const BODY_STEP_BYTES: usize = 64 << 10;
 
@@ -34,7 +35,7 @@ pub(super) enum Frame {
 }
 
 /// What the two ends of a connection tell each other without troubling the protocol.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Signal {
     /// The first frame in each direction, and only the first.
     Hello(Hello),
@@ -43,6 +44,11 @@ pub(super) enum Signal {
     /// As `Keep`, and asks for a `Welcome`.
     Greet,
     Welcome,
+    /// One that the receiver may not know.
+    Revocation(Revocation),
+    /// Asks for the `Pass` of each of these that the receiver knows.
+    WhoIs(Vec<PeerKey>),
+    Pass(Box<Pass>),
     Whereabouts(Whereabouts),
 }
 
@@ -69,7 +75,8 @@ pub(super) enum Whereabouts {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {
-    pub run: Hash,
+    /// The summary of those that the sender knows.
+    pub revocations: Hash,
     pub incarnation: u64,
     /// Where the sender can be dialled, if it knows that it can.
     pub address: Option<SocketAddr>,
@@ -79,8 +86,6 @@ pub(super) struct Hello {
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum FrameError {
-    #[error("it speaks version {0} of the protocol, and this peer speaks version {VERSION}")]
-    Version(u32),
     #[error("it sent a frame of the unknown kind {0}")]
     Kind(u8),
     #[error("it sent a frame that is too long: {body_bytes} bytes and {chunk_values} values")]
@@ -95,6 +100,8 @@ impl Frame {
     /// Roughly the memory that it holds on to.
     pub(super) fn weight_bytes(&self) -> u64 {
         let contents = match self {
+            Self::Signal(Signal::WhoIs(peers)) => size_of_val(&peers[..]),
+            Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
             Self::Signal(_) => 0,
             Self::Message { body, chunk } => body.len() + chunk.as_ref().map_or(0, |chunk| size_of_val(chunk.values())),
         };
@@ -122,10 +129,6 @@ impl Frame {
     }
 }
 
-pub(super) async fn write_version(stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-    stream.write_all(&VERSION.to_le_bytes()).await
-}
-
 /// Reads frames from a stream that may say anything.
 pub(super) struct Reader<S, F> {
     pub stream: S,
@@ -135,15 +138,6 @@ pub(super) struct Reader<S, F> {
 }
 
 impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
-    pub(super) async fn check_version(&mut self) -> Result<(), FrameError> {
-        let mut version = [0; 4];
-        self.stream.read_exact(&mut version).await?;
-        match u32::from_le_bytes(version) {
-            VERSION => Ok(()),
-            other => Err(FrameError::Version(other)),
-        }
-    }
-
     pub(super) async fn next(&mut self) -> Result<Frame, FrameError> {
         let mut header = [0; HEADER_BYTES];
         self.stream.read_exact(&mut header).await?;
@@ -264,11 +258,5 @@ mod tests {
             let bytes = encode(&[Frame::Message { body: vec![0; body_bytes], chunk }]);
             assert!(matches!(decode(&bytes[..HEADER_BYTES]).1, FrameError::TooLong { .. }));
         }
-    }
-
-    #[test]
-    fn another_version_is_refused() {
-        let mut reader = Reader { stream: &(VERSION + 1).to_le_bytes()[..], max_chunk_values: 0, on_progress: || () };
-        assert!(matches!(block_on(reader.check_version()), Err(FrameError::Version(_))));
     }
 }

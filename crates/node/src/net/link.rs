@@ -11,12 +11,11 @@ use futures::channel::oneshot;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::{PeerId, PeerKey, Traffic};
-use swarmstep_tensor::Hash;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::frame::{self, Frame, FrameError, Hello, Reader, Signal};
+use super::frame::{Frame, FrameError, Hello, Reader, Signal};
 use super::stack::HANDSHAKE_TIMEOUT;
 use super::streams::{Lease, Opened};
 use crate::Counters;
@@ -46,8 +45,6 @@ pub(super) enum Report {
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum LinkError {
-    #[error("it is in another run, {0:.8}")]
-    AnotherRun(Hash),
     #[error("it did not begin with a hello")]
     NoHello,
     #[error("its hello did not come in time")]
@@ -166,10 +163,6 @@ impl Task {
     async fn run(self, inbound: Opening, outbound: Opening, parcels: mpsc::UnboundedReceiver<Parcel>) {
         let reading = async {
             let Err(error) = self.read(inbound).await;
-            if error.is_refusal() {
-                // Our own hello must get out, so that the other end can tell its user why.
-                sleep(LINGER).await;
-            }
             error
         };
         let writing = async {
@@ -192,10 +185,8 @@ impl Task {
         let opening = async {
             let stream = inbound.await.map_err(never_opened)?;
             let mut reader = Reader { stream, max_chunk_values: self.shared.max_chunk_values, on_progress };
-            reader.check_version().await?;
             match reader.next().await? {
-                Frame::Signal(Signal::Hello(hello)) if hello.run == self.hello.run => Ok((reader, hello)),
-                Frame::Signal(Signal::Hello(hello)) => Err(LinkError::AnotherRun(hello.run)),
+                Frame::Signal(Signal::Hello(hello)) => Ok((reader, hello)),
                 _ => Err(LinkError::NoHello),
             }
         };
@@ -209,7 +200,6 @@ impl Task {
 
     async fn write(&self, outbound: Opening, mut parcels: mpsc::UnboundedReceiver<Parcel>) -> io::Result<()> {
         let mut stream = outbound.await.map_err(never_opened)?;
-        frame::write_version(&mut stream).await?;
         let bytes = Frame::Signal(Signal::Hello(self.hello)).write(&mut stream).await?;
         self.shared.counters.count_sent(Traffic::Control, bytes);
         loop {

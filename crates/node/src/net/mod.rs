@@ -4,6 +4,7 @@ mod event;
 mod frame;
 mod housemates;
 mod link;
+mod members;
 mod reach;
 mod reachability;
 mod route;
@@ -29,20 +30,24 @@ use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
 use libp2p::{Swarm, TransportError};
 use swarmstep_protocol::{Contact, PeerId, Traffic};
 use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_trust::Gate;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 use tracing::{debug, warn};
 
 pub(crate) use self::event::NetEvent;
+pub(crate) use self::frame::VERSION;
 use self::frame::{Frame, Hello, Signal, Whereabouts};
 use self::housemates::Shortcuts;
 use self::link::{Link, Report};
+use self::members::Members;
 use self::reach::Reach;
 use self::sessions::Sessions;
 use self::stack::{Behaviour, BehaviourEvent};
 use self::streams::Opened;
 use self::upnp::Upnp;
 use crate::Counters;
+use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::keys::{Identity, key_of};
 use crate::transport::{RawTransport, multiaddr, socket_address};
@@ -57,7 +62,7 @@ const WITNESSES: usize = 3;
 pub(crate) struct Settings {
     pub identity: Identity,
     pub incarnation: u64,
-    pub run: Hash,
+    pub admission: Arc<Admission>,
     pub listen: SocketAddr,
     pub public_address: Option<SocketAddr>,
     /// The port of its last life, which it takes again if it may choose and that is free.
@@ -82,7 +87,8 @@ struct Dial {
 
 pub(crate) struct Network {
     swarm: Swarm<Behaviour>,
-    run: Hash,
+    admission: Arc<Admission>,
+    members: Members,
     incarnation: u64,
     listener: Option<ListenerId>,
     listen_address: SocketAddr,
@@ -102,13 +108,14 @@ pub(crate) struct Network {
 impl Network {
     /// Fails if it cannot listen.
     pub(crate) async fn start(raw: RawTransport, settings: Settings) -> io::Result<Self> {
-        let Settings { identity, incarnation, run, listen, max_chunk_values, max_queued_bytes, .. } = settings;
+        let Settings { identity, incarnation, admission, listen, max_chunk_values, max_queued_bytes, .. } = settings;
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut network = Self {
-            swarm: stack::swarm(raw, &identity, run),
-            run,
+            swarm: stack::swarm(raw, &identity, &admission),
+            admission,
+            members: Members::default(),
             incarnation,
             listener: None,
             listen_address: listen,
@@ -206,7 +213,9 @@ impl Network {
                 event = self.swarm.select_next_some() => self.on_swarm_event(event),
                 Some((link, report)) = self.reports.recv() => self.on_report(link, report),
                 Some(()) = reachability::port_changed(&mut self.upnp) => self.reach.doubt(),
+                () = self.admission.news.notified() => self.spread_revocations(),
                 _ = self.seconds.tick() => {
+                    self.review_members();
                     self.sessions.pass_second();
                     self.reach.pass_second();
                     self.review_reach();
@@ -299,8 +308,8 @@ impl Network {
             return self.end_dial(connection, None);
         };
         debug!(link = %connection, peer = ?key, remote = %seen, dialled = opened.listener.is_none(), "connected");
-        let (run, incarnation) = (self.run, self.incarnation);
-        let hello = Hello { run, incarnation, address: self.address_for(seen), seen };
+        let (revocations, incarnation) = (self.admission.gate(Gate::summary), self.incarnation);
+        let hello = Hello { revocations, incarnation, address: self.address_for(seen), seen };
         self.sessions.links.insert(connection, Link::start(opened, key, hello, &self.shared));
     }
 
@@ -316,6 +325,7 @@ impl Network {
                     self.reach.dialled_at(hello.seen)
                 }
                 let peer = link.peer();
+                self.compare_revocations(id, hello.revocations);
                 self.review_reach();
                 self.introduce_housemates(id);
                 self.end_dial(id, peer.filter(|_| self.sessions.links.contains_key(&id)));
@@ -349,6 +359,9 @@ impl Network {
                 warn!("refused the peer at {remote}: it said hello twice");
                 self.sessions.close(id);
             }
+            Signal::Revocation(revocation) => self.on_revocation(id, revocation),
+            Signal::WhoIs(peers) => self.on_who_is(id, &peers),
+            Signal::Pass(pass) => self.admission.hear_of(*pass),
             Signal::Keep => self.sessions.receive_on(from, id),
             Signal::Greet => {
                 self.sessions.receive_on(from, id);

@@ -1,6 +1,7 @@
-//! What is laid over the raw transport: Noise, yamux, and the libp2p swarm.
+//! What is laid over the raw transport: Noise, admission, yamux, and the libp2p swarm.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -8,11 +9,11 @@ use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerBox, StreamMuxerEvent, StreamMuxerExt};
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Swarm, Transport, noise, yamux};
-use swarmstep_tensor::Hash;
+use libp2p::{Swarm, Transport, yamux};
 
 use super::routing::{self, Kademlia};
 use super::streams::Streams;
+use crate::admission::{Admission, Doorway};
 use crate::keys::Identity;
 use crate::transport::RawTransport;
 
@@ -35,13 +36,12 @@ pub(super) struct Behaviour {
     pub kademlia: Kademlia,
 }
 
-pub(super) fn swarm(raw: RawTransport, identity: &Identity, run: Hash) -> Swarm<Behaviour> {
-    let keypair = identity.keypair();
-    let local = keypair.public().to_peer_id();
+pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admission>) -> Swarm<Behaviour> {
+    let local = identity.keypair().public().to_peer_id();
     // Each layer has one choice, so the dialler need not wait to hear it confirmed: three round trips saved.
     let transport = raw
         .upgrade(Version::V1Lazy)
-        .authenticate(noise::Config::new(&keypair).expect("an Ed25519 key can sign"))
+        .authenticate(Doorway::new(identity, admission.clone()))
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
         .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Abrupt(muxer))));
@@ -54,7 +54,7 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, run: Hash) -> Swarm<
     let behaviour = Behaviour {
         limits: connection_limits::Behaviour::new(limits),
         streams: Streams::default(),
-        kademlia: routing::kademlia(local, run),
+        kademlia: routing::kademlia(local, admission.run().id),
     };
     let config = swarm::Config::with_tokio_executor()
         .with_substream_upgrade_protocol_override(Version::V1Lazy)

@@ -18,7 +18,7 @@ use libp2p::swarm::{
 };
 use libp2p::{Multiaddr, PeerId, Stream, StreamProtocol};
 
-/// The version and the run are in the hello and not here, so that a refusal can give its reason.
+/// The version and the run are compared at admission and not here, so that a refusal can give its reason.
 const PROTOCOL: StreamProtocol = StreamProtocol::new("/swarmstep");
 
 /// A connection that has just been authenticated.

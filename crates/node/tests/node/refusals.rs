@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use swarmstep_node::{Config, Node, StartError};
 use tempfile::tempdir;
 
-use crate::toy::{Toy, Volunteer, charter, config, founder, model};
+use crate::toy::{Toy, Volunteer, config, founder, invitation, invited, model};
 
 fn refusal(config: Config) -> StartError {
     let error = Node::start(config, None::<Toy>, ()).err().expect("it started");
@@ -40,6 +40,6 @@ fn a_folder_that_is_in_use_or_of_another_run_is_refused() {
     let peer = Volunteer::start(founder(home.path()));
     assert!(refusal(config(home.path())).to_string().contains("in use by another peer"));
     peer.leave();
-    let foreign = Config { charter: charter("other"), ..config(home.path()) };
+    let foreign = invited(home.path(), invitation("other", "ada"));
     assert!(refusal(foreign).to_string().contains("belongs to another run (toy"));
 }

@@ -5,7 +5,8 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use swarmstep_node::{Batch, Config, Gradient, Handle, Node, Observer, Status, Trainer};
+use swarmstep_node::trust::Organiser;
+use swarmstep_node::{Batch, Config, Gradient, Handle, Invitation, Node, Observer, Status, Trainer};
 use swarmstep_protocol::{Charter, Computed, Manifest, Note, Samples, Seal, Staleness};
 use swarmstep_tensor::{Chunk, Model};
 
@@ -36,8 +37,22 @@ pub fn charter(name: &str) -> Arc<Charter> {
     })
 }
 
+pub fn organiser(run: &str) -> Organiser {
+    Organiser::with_secret([1; 32], charter(run))
+}
+
+pub fn invitation(run: &str, name: &str) -> Invitation {
+    organiser(run).invite(&name.parse().unwrap(), 0)
+}
+
+/// A peer that has nothing but what it is given here.
+pub fn invited(folder: &Path, invitation: impl Into<Option<Invitation>>) -> Config {
+    Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(folder, invitation) }
+}
+
+/// A peer that has the charter too.
 pub fn config(folder: &Path) -> Config {
-    Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(folder, charter("toy")) }
+    Config { charter: Some(organiser("toy").charter().clone()), ..invited(folder, invitation("toy", "ada")) }
 }
 
 /// The peer that opens the run: it has the initial state, and knows that it can be dialled.
@@ -46,9 +61,9 @@ pub fn founder(folder: &Path) -> Config {
     Config { initial_state: Some(initial_state()), public_address: Some(config.listen), ..config }
 }
 
-/// A peer that has nothing but an address.
+/// A peer that has nothing but an invitation.
 pub fn newcomer(folder: &Path, swarm: SocketAddr) -> Config {
-    Config { bootstrap: vec![swarm], ..config(folder) }
+    invited(folder, invitation("toy", "ben").with_peers([swarm.into()]))
 }
 
 /// Small whole numbers, so that their sum is the same in any order.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use libp2p::kad::KBucketKey;
 use swarmstep_tensor::Chunk;
 
-use self::rig::{CHUNK_VALUES, FAST, Host, Path, Relay, any_port, full_chunk, settings};
+use self::rig::{CHUNK_VALUES, FAST, Host, Path, Relay, any_port, full_chunk, settings, settings_of};
 use super::NetEvent::{Found, Heard, Lost, Met, Received};
 use super::sessions::IDLE_SECONDS;
 use super::*;
@@ -79,7 +79,7 @@ async fn a_message_that_cannot_be_sent_raises_lost() {
 #[tokio::test]
 async fn a_greeting_is_answered_each_time_but_not_by_oneself_or_by_another_run() {
     let (mut a, b) = (Host::new().await, Host::new().await);
-    let foreign = Host::with(Settings { run: Hash::of(b"another run"), ..settings() }).await;
+    let foreign = Host::with(settings_of(Identity::generate(), "theirs", "ada", VERSION)).await;
     let mirror = Relay::to(a.address, FAST).await;
     for address in [a.address, mirror.address, foreign.address] {
         a.greet(address);
@@ -109,7 +109,7 @@ async fn a_restarted_peer_replaces_its_stale_connection() {
     let identity = first_life.identity.clone();
     let (old, mut b, relay) = relayed(first_life).await;
     relay.cut();
-    let mut new = Host::with(Settings { identity, ..settings() }).await;
+    let mut new = Host::with(settings_of(identity, "ours", "ada", VERSION)).await;
     new.send(b.contact(), 1, None);
     assert_eq!(b.news().await, Lost(old.id));
     b.expect(new.id, 1).await;

@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Contact, PeerId, Traffic};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_protocol::{Charter, Contact, Manifest, PeerId, Samples, Staleness, Traffic};
+use swarmstep_tensor::{Chunk, Hash, Model};
+use swarmstep_trust::{Invitation, Organiser};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket};
@@ -13,9 +14,11 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::admission::Admission;
 use crate::clock::Clock;
+use crate::disk::Dossier;
 use crate::keys::Identity;
-use crate::net::{NetEvent, Network, Settings};
+use crate::net::{NetEvent, Network, Settings, VERSION};
 use crate::transport;
 
 pub const CHUNK_VALUES: usize = 64 << 10;
@@ -26,11 +29,35 @@ pub fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
 }
 
+pub fn organiser(run: &str) -> Organiser {
+    let charter = Charter {
+        name: run.into(),
+        model: Model::flat(1, 0.1),
+        initial_state: Manifest(vec![Hash::default()].into_iter().collect()),
+        target: Samples(1),
+        staleness: Staleness::Zero,
+        checkpoint_every: 1,
+        gradient_limit: 1.0,
+        rows: None,
+    };
+    Organiser::with_secret([1; 32], charter)
+}
+
+pub fn invitation(run: &str, name: &str) -> Invitation {
+    organiser(run).invite(&name.parse().unwrap(), 0)
+}
+
 pub fn settings() -> Settings {
+    settings_of(Identity::generate(), "ours", "ada", VERSION)
+}
+
+/// The host has no folder, so nothing that it would save is kept.
+pub fn settings_of(identity: Identity, run: &str, name: &str, version: u32) -> Settings {
+    let (charter, nowhere) = (organiser(run).charter().clone(), Dossier::of(tempfile::tempdir().unwrap().path()));
     Settings {
-        identity: Identity::generate(),
+        admission: Admission::new(version, &identity, &invitation(run, name), charter, nowhere),
+        identity,
         incarnation: rand::random(),
-        run: Hash::of(b"a run"),
         listen: any_port(),
         public_address: None,
         former_port: None,

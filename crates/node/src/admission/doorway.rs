@@ -1,0 +1,173 @@
+//! Noise, and then a knock and its answer, as one libp2p upgrade.
+//!
+//! The knock travels with the dialler's last handshake message, and the answer with the listener's first data, so
+//! admission adds no round trip. The listener sends nothing but the answer before it has judged the knock. The dialler
+//! may write at once, but reads nothing before it has judged the answer.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, FutureExt};
+use libp2p::core::UpgradeInfo;
+use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
+use libp2p::{PeerId, noise};
+use swarmstep_protocol::PeerKey;
+use swarmstep_trust::Denial;
+use swarmstep_trust::door::{Answer, Knock};
+use tokio::time::timeout;
+use tracing::{debug, warn};
+
+use super::{Admission, Presence, errand, wire};
+use crate::keys::{Identity, key_of};
+use crate::transport::Socket;
+
+/// How long a dialler gets to take a last answer and hang up.
+const LINGER: Duration = Duration::from_secs(2);
+/// More than a dialler sends before it has an answer.
+const MAX_UNREAD_BYTES: u64 = 16 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Doorway {
+    noise: noise::Config,
+    admission: Arc<Admission>,
+}
+
+impl Doorway {
+    pub(crate) fn new(identity: &Identity, admission: Arc<Admission>) -> Self {
+        Self { noise: noise::Config::new(&identity.keypair()).expect("an Ed25519 key can sign"), admission }
+    }
+}
+
+impl UpgradeInfo for Doorway {
+    type Info = <noise::Config as UpgradeInfo>::Info;
+    type InfoIter = <noise::Config as UpgradeInfo>::InfoIter;
+
+    fn protocol_info(&self) -> Self::InfoIter {
+        self.noise.protocol_info()
+    }
+}
+
+impl<S: Socket> InboundConnectionUpgrade<S> for Doorway {
+    type Output = (PeerId, Guarded<noise::Output<S>>);
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Output>>;
+
+    fn upgrade_inbound(self, socket: S, info: Self::Info) -> Self::Future {
+        async move {
+            let (peer, stream) = self.noise.upgrade_inbound(socket, info).await.map_err(io::Error::other)?;
+            let key = key_of(&peer).ok_or(io::ErrorKind::Unsupported)?;
+            Ok((peer, receive(self.admission, key, stream).await?))
+        }
+        .boxed()
+    }
+}
+
+impl<S: Socket> OutboundConnectionUpgrade<S> for Doorway {
+    type Output = (PeerId, Guarded<noise::Output<S>>);
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Output>>;
+
+    fn upgrade_outbound(self, socket: S, info: Self::Info) -> Self::Future {
+        let Self { noise, admission } = self;
+        async move {
+            let (peer, mut stream) = noise.upgrade_outbound(socket, info).await.map_err(io::Error::other)?;
+            let listener = key_of(&peer).ok_or(io::ErrorKind::Unsupported)?;
+            wire::write(&mut stream, admission.version, &Knock::Enter(admission.pass.clone())).await?;
+            Ok((peer, Guarded { stream, standing: Standing::Awaited { admission, listener, answer: Vec::new() } }))
+        }
+        .boxed()
+    }
+}
+
+/// Answers a knock. An error means that the connection is not for the swarm, though an errand may go on with it.
+async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream: S) -> io::Result<Guarded<S>> {
+    let (version, knock) = wire::read(&mut stream).await?;
+    let judged = match &knock {
+        Knock::Enter(pass) | Knock::Charter(pass) => admission.judge(&peer, pass),
+        Knock::Deliver(revocation) => admission.revoke(*revocation).map_err(|_| Denial::NotInvited),
+    };
+    let welcome = Answer::Welcome(admission.pass.clone());
+    match (judged, knock) {
+        (Err(denial), _) => {
+            debug!(?peer, "refused: {denial}");
+            last_word(stream, admission.version, denial.into()).await?;
+        }
+        (Ok(()), Knock::Enter(_) | Knock::Charter(_)) if version != admission.version => {
+            debug!(?peer, "refused: it speaks version {version} of the protocol");
+            last_word(stream, admission.version, welcome).await?;
+        }
+        (Ok(()), Knock::Enter(pass)) => {
+            let presence = admission.enter(pass);
+            wire::write(&mut stream, admission.version, &welcome).await?;
+            return Ok(Guarded { stream, standing: Standing::Admitted { _presence: presence } });
+        }
+        (Ok(()), Knock::Charter(_)) => attend(&admission.clone(), async move {
+            wire::write(&mut stream, admission.version, &welcome).await?;
+            stream.write_all(&admission.charter.encode()).await?;
+            stream.close().await
+        }),
+        (Ok(()), Knock::Deliver(_)) => attend(&admission.clone(), async move {
+            let version = admission.version;
+            let saved = tokio::task::spawn_blocking(move || admission.save_revocations()).await?;
+            saved.inspect_err(|error| warn!("cannot keep a revocation: {error}")).map_err(io::Error::other)?;
+            last_word(stream, version, welcome).await
+        }),
+    }
+    Err(io::ErrorKind::PermissionDenied.into())
+}
+
+/// Sees to an errand outside the handshake's time limit, unless there are too many. The caller will try again.
+fn attend(admission: &Admission, errand: impl Future<Output = io::Result<()>> + Send + 'static) {
+    if let Ok(permit) = admission.errands.clone().try_acquire_owned() {
+        tokio::spawn(timeout(errand::TIME_LIMIT, errand).map(|_| drop(permit)));
+    }
+}
+
+/// Closing a socket that has unread bytes resets it, which could take the answer with it.
+async fn last_word(mut stream: impl Socket, version: u32, answer: Answer) -> io::Result<()> {
+    wire::write(&mut stream, version, &answer).await?;
+    let _ = timeout(LINGER, futures::io::copy(stream.take(MAX_UNREAD_BYTES), &mut futures::io::sink())).await;
+    Ok(())
+}
+
+/// A stream that yields no byte unless its other end has been admitted.
+pub(crate) struct Guarded<S> {
+    stream: S,
+    standing: Standing,
+}
+
+enum Standing {
+    Awaited { admission: Arc<Admission>, listener: PeerKey, answer: Vec<u8> },
+    Admitted { _presence: Presence },
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Guarded<S> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
+        let Self { stream, standing } = self.get_mut();
+        if let Standing::Awaited { admission, listener, answer } = standing {
+            let (version, answer) = ready!(wire::poll_read(stream, answer, cx))?;
+            let accepted = admission.on_answer(listener, version, answer);
+            let accepted = accepted.inspect_err(|rebuff| debug!(peer = ?listener, "no connection: {rebuff}"));
+            *standing = Standing::Admitted { _presence: accepted.map_err(io::Error::other)? };
+        }
+        Pin::new(stream).poll_read(cx, buffer)
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Guarded<S> {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_close(cx)
+    }
+}

@@ -1,0 +1,227 @@
+//! Who gets a connection: the check that lies between encryption and everything else, Kademlia included.
+
+mod doorway;
+pub(crate) mod errand;
+mod wanted;
+mod wire;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use swarmstep_protocol::PeerKey;
+use swarmstep_trust::door::{Answer, Rebuff};
+use swarmstep_trust::{
+    Denial, Forged, Gate, Invitation, Pass, Revocation, Run, SignedCharter, Volunteer, VolunteerKey,
+};
+use tokio::sync::{Notify, Semaphore};
+use tracing::{info, warn};
+
+pub(crate) use self::doorway::Doorway;
+use self::wanted::Wanted;
+use crate::disk::{Dossier, FolderError};
+use crate::keys::Identity;
+
+/// How many newcomers and couriers are attended to at once.
+const MAX_ERRANDS: usize = 64;
+
+/// One peer's view of who belongs, shared by its handshakes, its network and its handle.
+pub(crate) struct Admission {
+    version: u32,
+    pass: Pass,
+    charter: SignedCharter,
+    state: Mutex<State>,
+    /// Woken by each revocation that is news.
+    pub news: Notify,
+    errands: Arc<Semaphore>,
+    /// Held while writing, so that an older list never replaces a newer one.
+    dossier: Mutex<Dossier>,
+}
+
+struct State {
+    gate: Gate,
+    /// How many open connections each pass has admitted. The gate's own list will not do, since it forgets.
+    present: HashMap<(PeerKey, VolunteerKey), usize>,
+    unannounced: Vec<Revocation>,
+    saved_revocations: usize,
+    wanted: Wanted,
+    has_met_anybody: bool,
+    /// What a member that this peer dialled speaks instead.
+    other_version: Option<u32>,
+}
+
+/// Counts a connection as open for as long as it lives.
+struct Presence(Arc<Admission>, (PeerKey, VolunteerKey));
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        let present = &mut self.0.state().present;
+        if let Some(count @ 2..) = present.remove(&self.1) {
+            present.insert(self.1, count - 1);
+        }
+    }
+}
+
+impl Admission {
+    /// Takes up what `dossier` holds from earlier lives. Nothing is written yet.
+    pub(crate) fn new(
+        version: u32,
+        identity: &Identity,
+        invitation: &Invitation,
+        charter: SignedCharter,
+        dossier: Dossier,
+    ) -> Arc<Self> {
+        let (pass, mut gate) = (invitation.pass(identity.key(), identity), Gate::new(charter.run()));
+        dossier.revocations().into_iter().for_each(|revocation| _ = gate.revoke(revocation));
+        dossier.passes().into_iter().chain([pass.clone()]).for_each(|pass| gate.remember(pass));
+        let saved_revocations = gate.revocations().len();
+        let state = State {
+            saved_revocations,
+            gate,
+            present: HashMap::new(),
+            unannounced: Vec::new(),
+            wanted: Wanted::default(),
+            has_met_anybody: false,
+            other_version: None,
+        };
+        let errands = Arc::new(Semaphore::new(MAX_ERRANDS));
+        Arc::new(Self {
+            version,
+            pass,
+            charter,
+            state: state.into(),
+            news: Notify::new(),
+            errands,
+            dossier: dossier.into(),
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds this")
+    }
+
+    pub(crate) fn run(&self) -> Run {
+        self.charter.run()
+    }
+
+    /// Reads the gate.
+    pub(crate) fn gate<T>(&self, read: impl FnOnce(&Gate) -> T) -> T {
+        read(&self.state().gate)
+    }
+
+    /// Whose peer this is.
+    pub(crate) fn volunteer(&self) -> &Volunteer {
+        &self.pass.volunteer
+    }
+
+    fn judge(&self, peer: &PeerKey, pass: &Pass) -> Result<(), Denial> {
+        self.state().gate.judge(peer, pass)
+    }
+
+    /// Lets in the bearer of a pass that has been judged.
+    fn enter(self: &Arc<Self>, pass: Pass) -> Presence {
+        let (mut state, bearer) = (self.state(), (pass.peer, pass.volunteer.key));
+        *state.present.entry(bearer).or_default() += 1;
+        state.has_met_anybody |= pass.peer != self.pass.peer;
+        state.wanted.found(&pass.peer);
+        state.gate.remember(pass);
+        Presence(self.clone(), bearer)
+    }
+
+    /// Acts on the answer to this peer's own knock.
+    fn on_answer(self: &Arc<Self>, listener: &PeerKey, version: u32, answer: Answer) -> Result<Presence, Rebuff> {
+        let accepted = answer.accept(&self.state().gate, listener, &self.volunteer().key);
+        match accepted {
+            Ok(pass) if version == self.version => Ok(self.enter(pass)),
+            Ok(Pass { volunteer: Volunteer { name, .. }, .. }) => {
+                if self.state().other_version.replace(version) != Some(version) {
+                    warn!("{name}'s peer speaks version {version} of the protocol, and this one {}", self.version);
+                }
+                Err(Rebuff::Version(version))
+            }
+            Err(rebuff) => {
+                if let Rebuff::Expelled(proof) = rebuff {
+                    let _ = self.revoke(proof);
+                }
+                Err(rebuff)
+            }
+        }
+    }
+
+    /// The version that members speak, if none has been met that speaks this peer's.
+    pub(crate) fn only_other_version(&self) -> Option<u32> {
+        let state = self.state();
+        state.other_version.filter(|_| !state.has_met_anybody)
+    }
+
+    pub(crate) fn revoke(&self, revocation: Revocation) -> Result<(), Forged> {
+        let mut state = self.state();
+        if state.gate.revoke(revocation)? {
+            info!(volunteer = ?revocation.volunteer, "the organiser has revoked an invitation");
+            state.unannounced.push(revocation);
+            self.news.notify_one();
+        }
+        Ok(())
+    }
+
+    /// The revocations that have been news since the last call.
+    pub(crate) fn take_news(&self) -> Vec<Revocation> {
+        std::mem::take(&mut self.state().unannounced)
+    }
+
+    /// Whether this peer's own invitation is revoked.
+    pub(crate) fn is_revoked(&self) -> bool {
+        self.gate(|gate| gate.revocation_of(&self.volunteer().key).is_some())
+    }
+
+    /// The peers that were let in and have since been revoked, each with the proof.
+    pub(crate) fn outstaying(&self) -> Vec<(PeerKey, Revocation)> {
+        let State { present, gate, .. } = &*self.state();
+        present.keys().filter_map(|(peer, volunteer)| Some((*peer, gate.revocation_of(volunteer)?))).collect()
+    }
+
+    /// Whose peer that is. If it is unknown, other peers will be asked.
+    pub(crate) fn volunteer_of(&self, peer: &PeerKey) -> Option<Volunteer> {
+        let mut state = self.state();
+        let known = state.gate.pass_of(peer).map(|pass| pass.volunteer.clone());
+        if known.is_none() {
+            state.wanted.insert(*peer);
+        }
+        known
+    }
+
+    /// Call each second. Gives the keys to ask about now, if any.
+    pub(crate) fn questions(&self) -> Vec<PeerKey> {
+        self.state().wanted.pass_second()
+    }
+
+    /// Takes a pass that somebody was asked for.
+    pub(crate) fn hear_of(&self, pass: Pass) {
+        let (mut state, peer) = (self.state(), pass.peer);
+        if state.wanted.contains(&peer) && state.gate.hear_of(pass) {
+            state.wanted.found(&peer);
+        }
+    }
+
+    pub(crate) fn has_unsaved_revocations(&self) -> bool {
+        let state = self.state();
+        state.gate.revocations().len() > state.saved_revocations
+    }
+
+    /// Blocks until every revocation known so far is synced.
+    pub(crate) fn save_revocations(&self) -> Result<(), FolderError> {
+        let dossier = self.dossier.lock().expect("nothing panics while it holds this");
+        if self.has_unsaved_revocations() {
+            let revocations: Vec<_> = self.gate(|gate| gate.revocations().collect());
+            dossier.write_revocations(&revocations)?;
+            self.state().saved_revocations = revocations.len();
+        }
+        Ok(())
+    }
+
+    /// Blocks until all that a later life should know is synced.
+    pub(crate) fn save(&self) -> Result<(), FolderError> {
+        self.save_revocations()?;
+        let passes: Vec<_> = self.gate(|gate| gate.passes().cloned().collect());
+        self.dossier.lock().expect("nothing panics while it holds this").write_passes(&passes)
+    }
+}

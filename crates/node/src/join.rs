@@ -1,0 +1,96 @@
+//! From an invitation and a folder to the run's charter: off the disk if it is there, and otherwise from the swarm.
+
+use std::io::Read;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use swarmstep_trust::door::Rebuff;
+use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
+use tokio::time::{Instant, sleep};
+use tracing::debug;
+
+use crate::admission::errand::{self, ErrandError};
+use crate::net::VERSION;
+use crate::transport::RawTransport;
+use crate::{Config, JoinError, StartError, disk, places};
+
+/// The environment variable that may hold an invitation, or the path of a file with one.
+pub const INVITATION_VARIABLE: &str = "SWARMSTEP_INVITATION";
+
+/// No new attempt to reach the swarm is begun after this.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(500);
+const MAX_FILE_BYTES: u64 = 64 << 10;
+
+/// The invitation that a user means by `given`, which is the text itself or the path of a file that holds it.
+/// Without that, [`INVITATION_VARIABLE`] is read in the same way. `None` leaves it to the peer's folder.
+pub fn find_invitation(given: Option<&str>) -> Result<Option<Invitation>, JoinError> {
+    let variable = std::env::var(INVITATION_VARIABLE).ok().filter(|text| !text.is_empty());
+    Ok(given.or(variable.as_deref()).map(text_or_file).transpose()?)
+}
+
+/// Parses `given`, or else the file that it names. No error repeats it: it may be a secret with a letter missing.
+pub fn text_or_file<T: std::str::FromStr<Err = TextError>>(given: &str) -> Result<T, TextError> {
+    given.parse().or_else(|error| {
+        let mut bytes = Vec::new();
+        let read = std::fs::File::open(given).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
+        read.map_err(|_| error)?;
+        // Windows shells write UTF-16, and its editors a byte order mark. The text itself is all ASCII.
+        bytes.retain(u8::is_ascii_graphic);
+        String::from_utf8_lossy(&bytes).parse()
+    })
+}
+
+/// The invitation and the charter that a peer with these settings runs on. Nothing is written.
+pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCharter), StartError> {
+    let invitation = match &config.invitation {
+        Some(invitation) => invitation.clone(),
+        None => disk::read_invitation(&config.folder)?.ok_or_else(|| JoinError::NoInvitation(config.folder.clone()))?,
+    };
+    let charter = match (disk::charter_of(&config.folder, invitation.run())?, &config.charter) {
+        (_, Some(given)) if given.run() != invitation.run() => return Err(JoinError::AnotherCharter.into()),
+        (Some(kept), _) => kept,
+        (None, Some(given)) => given.clone(),
+        (None, None) => fetch((config.transport)(), &invitation, &places_of(&invitation, &config.bootstrap)).await?,
+    };
+    Ok((invitation, charter))
+}
+
+/// Where to look for the swarm, before any remembered address.
+pub(crate) fn places_of(invitation: &Invitation, bootstrap: &[SocketAddr]) -> Vec<Place> {
+    bootstrap.iter().map(|address| Place::from(*address)).chain(invitation.peers().iter().cloned()).collect()
+}
+
+/// Asks all places at once. A refusal that bears no signature counts only if nobody else helps.
+async fn fetch(
+    mut transport: RawTransport,
+    invitation: &Invitation,
+    places: &[Place],
+) -> Result<SignedCharter, JoinError> {
+    let began = Instant::now();
+    loop {
+        let ask = |address| errand::fetch_charter(errand::dial(&mut transport, address), VERSION, invitation);
+        let mut errands: FuturesUnordered<_> = places::resolve(places).await.into_iter().map(ask).collect();
+        let (mut other_version, mut refused, mut silent) = (None, false, false);
+        while let Some(outcome) = errands.next().await {
+            match outcome.inspect_err(|error| debug!(%error, "no charter")) {
+                Ok(charter) => return Ok(charter),
+                Err(ErrandError::Rebuff(Rebuff::Expelled(_))) => {
+                    return Err(JoinError::Revoked(invitation.volunteer().name));
+                }
+                Err(ErrandError::Rebuff(Rebuff::Version(theirs))) => other_version = Some(theirs),
+                Err(ErrandError::Rebuff(Rebuff::Stranger)) => refused = true,
+                Err(ErrandError::Silence(_)) => silent = true,
+            }
+        }
+        let enough = places.is_empty() || began.elapsed() >= PATIENCE;
+        match other_version {
+            Some(theirs) => return Err(JoinError::Version { ours: VERSION, theirs }),
+            None if refused && (enough || !silent) => return Err(JoinError::WrongInvitation),
+            None if enough => return Err(JoinError::NoRoute(places.into())),
+            None => sleep(RETRY_AFTER).await,
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! What peers tell each other about who belongs: revocations, which reach everybody, and passes, which are asked for.
+
+use libp2p::swarm::ConnectionId;
+use rand::seq::IteratorRandom;
+use swarmstep_protocol::{PeerKey, Traffic};
+use swarmstep_tensor::Hash;
+use swarmstep_trust::Revocation;
+use tokio::task::JoinHandle;
+use tracing::warn;
+
+use super::frame::{Frame, Signal};
+use super::link::Link;
+use super::{NetEvent, Network, VERSION, routing};
+use crate::JoinError;
+
+/// How many peers each question about passes goes to.
+const INFORMANTS: usize = 3;
+/// A peer that has met members of another version only, when it has been up for this long, gives up. Later it only
+/// warns, so that one volunteer's upgrade cannot stop a peer that has long been alone.
+const VERSION_VERDICT_SECONDS: std::ops::Range<u32> = 8..60;
+/// How often a full disk is tried again.
+const SAVE_EVERY_SECONDS: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Members {
+    /// Links to expelled peers. Nothing that they say is heard; they stay a second or two for the proof to get out.
+    parting: Vec<Link>,
+    saving: Option<JoinHandle<()>>,
+    up_seconds: u32,
+    told_to_stop: bool,
+}
+
+impl Network {
+    /// Passes on the revocations that are news, and acts on them.
+    pub(super) fn spread_revocations(&mut self) {
+        let news = self.admission.take_news();
+        for link in self.greeted_links().collect::<Vec<_>>() {
+            news.iter().for_each(|revocation| self.sessions.signal(link, Signal::Revocation(*revocation)));
+        }
+        self.expel();
+        self.save_revocations();
+        if self.admission.is_revoked() {
+            self.give_up(JoinError::Revoked(self.admission.volunteer().name.clone()));
+        }
+    }
+
+    /// A link's other end has said hello, and summed up the revocations that it knows.
+    pub(super) fn compare_revocations(&mut self, link: ConnectionId, theirs: Hash) {
+        let ours =
+            self.admission.gate(|gate| (gate.summary() != theirs).then(|| gate.revocations().collect::<Vec<_>>()));
+        ours.into_iter().flatten().for_each(|revocation| self.sessions.signal(link, Signal::Revocation(revocation)));
+        // The revocation may have come between this link's handshake and now.
+        self.expel();
+    }
+
+    pub(super) fn on_revocation(&mut self, link: ConnectionId, revocation: Revocation) {
+        if let Err(error) = self.admission.revoke(revocation) {
+            warn!(%link, "closing a connection: {error}");
+            self.sessions.close(link);
+        }
+    }
+
+    pub(super) fn on_who_is(&mut self, link: ConnectionId, peers: &[PeerKey]) {
+        let known: Vec<_> =
+            self.admission.gate(|gate| peers.iter().filter_map(|peer| gate.pass_of(peer)).cloned().collect());
+        known.into_iter().for_each(|pass| self.sessions.signal(link, Signal::Pass(Box::new(pass))));
+    }
+
+    pub(super) fn review_members(&mut self) {
+        self.members.up_seconds = self.members.up_seconds.saturating_add(1);
+        self.members.parting.retain_mut(|link| std::mem::replace(&mut link.age_seconds, 1) == 0);
+        self.expel();
+        if self.members.up_seconds.is_multiple_of(SAVE_EVERY_SECONDS) {
+            self.save_revocations();
+        }
+        let unknown = self.admission.questions();
+        if !unknown.is_empty() {
+            for link in self.greeted_links().sample(&mut rand::rng(), INFORMANTS) {
+                self.sessions.signal(link, Signal::WhoIs(unknown.clone()));
+            }
+        }
+        if let Some(theirs) = self.admission.only_other_version()
+            && VERSION_VERDICT_SECONDS.contains(&self.members.up_seconds)
+        {
+            self.give_up(JoinError::Version { ours: VERSION, theirs });
+        }
+    }
+
+    /// Only these are known to lead to members.
+    fn greeted_links(&self) -> impl Iterator<Item = ConnectionId> {
+        self.sessions.links.iter().filter(|(_, link)| link.hello.is_some()).map(|(id, _)| *id)
+    }
+
+    fn expel(&mut self) {
+        for (key, proof) in self.admission.outstaying() {
+            let links: Vec<_> = self.sessions.links.extract_if(.., |_, link| link.key == key).collect();
+            for (id, mut link) in links {
+                link.peer().inspect(|peer| self.sessions.hang_up(*peer));
+                routing::learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, None);
+                self.end_dial(id, None);
+                let _ = link.send((Frame::Signal(Signal::Revocation(proof)), Traffic::Control));
+                link.age_seconds = 0;
+                self.members.parting.push(link);
+            }
+        }
+    }
+
+    fn save_revocations(&mut self) {
+        if self.admission.has_unsaved_revocations() && self.members.saving.as_ref().is_none_or(JoinHandle::is_finished)
+        {
+            let admission = self.admission.clone();
+            self.members.saving = Some(tokio::task::spawn_blocking(move || {
+                while admission.has_unsaved_revocations() {
+                    if let Err(error) = admission.save_revocations() {
+                        return warn!("cannot keep a revocation: {error}");
+                    }
+                }
+            }));
+        }
+    }
+
+    fn give_up(&mut self, error: JoinError) {
+        if !std::mem::replace(&mut self.members.told_to_stop, true) {
+            self.sessions.events.push_back(NetEvent::Barred(error));
+        }
+    }
+}

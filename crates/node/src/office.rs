@@ -1,0 +1,166 @@
+//! The organiser's folder, which belongs on a machine that is offline. No peer needs anything in it.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `organiser.key` | the secret key |
+//! | `charter` | the signed charter |
+//! | `peers` | the places that invitations name, one to a line; it may be edited |
+//! | `volunteers` | who has been invited and who revoked, one to a line |
+//! | `office.lock` | nothing; locked while a command works here |
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use swarmstep_protocol::Charter;
+use swarmstep_trust::{Invitation, MAX_PLACES, Name, Notice, Organiser, Place, SignedCharter};
+
+use crate::disk::{self, FolderError, file};
+
+/// The file that holds the organiser's secret key.
+pub const KEY_FILE: &str = "organiser.key";
+const PEERS_FILE: &str = "peers";
+const VOLUNTEERS_FILE: &str = "volunteers";
+const LOCK_FILE: &str = "office.lock";
+
+/// Why the organiser's folder cannot do what was asked.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum OfficeError {
+    #[error("{0} already holds an organiser's key, which must not be lost: give the new run a folder of its own")]
+    Taken(PathBuf),
+    #[error("{0} holds no organiser's key: name the folder in which `swarmstep init` put {KEY_FILE}")]
+    NoKey(PathBuf),
+    #[error("nobody called \"{name}\" has been invited: the names are in {list}")]
+    Unknown { name: Name, list: PathBuf },
+    #[error("line {line} of {file} makes no sense: correct it")]
+    Line { file: PathBuf, line: usize },
+    #[error("an invitation must say where the swarm is: give --peer HOST:PORT, or list some peers in {0}")]
+    NoPeers(PathBuf),
+    #[error("at most {MAX_PLACES} peers can be named")]
+    TooManyPeers,
+    #[error(transparent)]
+    Folder(#[from] FolderError),
+}
+
+/// An organiser, with the list of who has been invited. Others wait to open the folder until this is dropped.
+#[derive(Debug)]
+pub struct Office {
+    folder: PathBuf,
+    organiser: Organiser,
+    _lock: File,
+}
+
+/// One name's lines in the list of volunteers.
+#[derive(Default)]
+struct Standing {
+    revocations: u32,
+    invited: bool,
+}
+
+impl Office {
+    /// Makes a new key in `folder`, and signs `charter` with it. Invitations will name `peers` unless told otherwise.
+    pub fn found(folder: &Path, charter: impl Into<Arc<Charter>>, peers: &[Place]) -> Result<Self, OfficeError> {
+        let peers = bounded(peers.into())?;
+        file::create_folder(folder)?;
+        let lock = lock(folder)?;
+        if file::read(&folder.join(KEY_FILE))?.is_some() {
+            return Err(OfficeError::Taken(folder.into()));
+        }
+        let organiser = Organiser::new(charter);
+        disk::keep_charter(folder, organiser.charter())?;
+        let lines: String = peers.iter().map(|place| format!("{place}\n")).collect();
+        file::write(&folder.join(PEERS_FILE), lines.as_bytes())?;
+        file::write_secret(&folder.join(KEY_FILE), organiser.secret())?;
+        Ok(Self { folder: folder.into(), organiser, _lock: lock })
+    }
+
+    /// Opens what [`Self::found`] made.
+    pub fn open(folder: &Path) -> Result<Self, OfficeError> {
+        let path = folder.join(KEY_FILE);
+        let secret = file::read(&path)?.ok_or_else(|| OfficeError::NoKey(folder.into()))?;
+        let signed = disk::read_signed_charter(folder)?.ok_or_else(|| OfficeError::NoKey(folder.into()))?;
+        let organiser = secret.try_into().ok().map(|secret| Organiser::with_secret(secret, signed.charter().clone()));
+        let organiser = organiser.filter(|it| it.charter().run() == signed.run()).ok_or(FolderError::Damaged(path))?;
+        Ok(Self { folder: folder.into(), organiser, _lock: lock(folder)? })
+    }
+
+    /// The signed charter.
+    pub fn charter(&self) -> &SignedCharter {
+        self.organiser.charter()
+    }
+
+    /// The invitation for `name`, naming `peers` or, if there are none, the usual ones. Asking again gives the same
+    /// volunteer again; after a revocation it gives a new one.
+    pub fn invite(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
+        let (peers, standing) = (self.or_usual(peers)?, self.standing(name)?);
+        if !standing.invited {
+            self.note("invited", name)?;
+        }
+        Ok(self.organiser.invite(name, standing.revocations).with_peers(peers))
+    }
+
+    /// Signs the revocation of `name`'s newest invitation. Asking again gives the same one.
+    pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
+        let (peers, Standing { revocations, invited }) = (self.or_usual(peers)?, self.standing(name)?);
+        let serial = if invited { Some(revocations) } else { revocations.checked_sub(1) };
+        let list = self.folder.join(VOLUNTEERS_FILE);
+        let serial = serial.ok_or_else(|| OfficeError::Unknown { name: name.clone(), list })?;
+        if invited {
+            self.note("revoked", name)?;
+        }
+        let revocation = self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
+        Ok(Notice { run: self.charter().run(), revocation, peers })
+    }
+
+    /// Makes `peer_folder` that of a peer in `name`'s name, which can start from the folder alone although there is no
+    /// swarm yet to give it the charter.
+    pub fn prepare_peer(&self, peer_folder: &Path, name: &Name) -> Result<Invitation, OfficeError> {
+        let invitation = self.invite(name, &[])?;
+        disk::Survey::of(peer_folder, invitation.run())?.occupy(self.charter(), &invitation)?;
+        Ok(invitation)
+    }
+
+    /// `peers` or else the usual ones, for an invitation that must lead somewhere.
+    pub fn peers_or(&self, peers: &[Place]) -> Result<Vec<Place>, OfficeError> {
+        let peers = Some(self.or_usual(peers)?).filter(|peers| !peers.is_empty());
+        peers.ok_or_else(|| OfficeError::NoPeers(self.folder.join(PEERS_FILE)))
+    }
+
+    fn or_usual(&self, peers: &[Place]) -> Result<Vec<Place>, OfficeError> {
+        bounded(if peers.is_empty() { self.lines(PEERS_FILE, |line| line.parse().ok())? } else { peers.into() })
+    }
+
+    fn standing(&self, name: &Name) -> Result<Standing, OfficeError> {
+        let deeds = self.lines(VOLUNTEERS_FILE, |line| match line.split_once(' ')? {
+            (deed @ ("invited" | "revoked"), whom) => Some((deed == "invited", whom.parse::<Name>().ok()?)),
+            _ => None,
+        })?;
+        Ok(deeds.into_iter().filter(|(_, whom)| whom == name).fold(Standing::default(), |so_far, (invited, _)| {
+            Standing { revocations: so_far.revocations + u32::from(!invited), invited }
+        }))
+    }
+
+    fn note(&self, deed: &str, name: &Name) -> Result<(), OfficeError> {
+        let mut lines = self.lines(VOLUNTEERS_FILE, |line| Some(format!("{line}\n")))?;
+        lines.push(format!("{deed} {name}\n"));
+        Ok(file::write(&self.folder.join(VOLUNTEERS_FILE), lines.concat().as_bytes())?)
+    }
+
+    fn lines<T>(&self, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>, OfficeError> {
+        let file = self.folder.join(name);
+        let bytes = file::read(&file)?.unwrap_or_default();
+        let text = String::from_utf8_lossy(&bytes);
+        let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, text)| !text.is_empty());
+        lines.map(|(line, text)| parse(text).ok_or_else(|| OfficeError::Line { file: file.clone(), line })).collect()
+    }
+}
+
+fn bounded(peers: Vec<Place>) -> Result<Vec<Place>, OfficeError> {
+    (peers.len() <= MAX_PLACES).then_some(peers).ok_or(OfficeError::TooManyPeers)
+}
+
+fn lock(folder: &Path) -> Result<File, FolderError> {
+    let path = folder.join(LOCK_FILE);
+    File::create(&path).and_then(|file| file.lock().map(|()| file)).map_err(|cause| FolderError::Io { path, cause })
+}

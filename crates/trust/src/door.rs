@@ -1,0 +1,105 @@
+//! The first thing said in each direction on an encrypted connection: a [`Knock`], and its [`Answer`].
+//!
+//! Each is a version and a length (32 bits each, little endian) and then a body. **This format never changes with the
+//! protocol's version**, so that peers of different versions can prove to each other that this is what divides them.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use swarmstep_protocol::PeerKey;
+
+use crate::gate::{Denial, Gate};
+use crate::key::VolunteerKey;
+use crate::pass::Pass;
+use crate::revocation::Revocation;
+
+const HEADER_BYTES: usize = 8;
+const MAX_BODY_BYTES: usize = 512;
+
+/// What the dialler wants.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Knock {
+    /// To use the connection as a peer.
+    Enter(Pass),
+    /// The signed charter, which follows the answer and ends the connection.
+    Charter(Pass),
+    /// That the listener keep and spread a revocation. Its signature is all the right that the dialler needs.
+    Deliver(Revocation),
+}
+
+/// What the listener says to it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// The listener's own pass. To a delivery, this means that the revocation is on its disk.
+    Welcome(Pass),
+    /// The dialler's pass, or its revocation, is not of the listener's run.
+    NotInvited,
+    /// The dialler has been expelled.
+    Revoked(Revocation),
+}
+
+impl From<Denial> for Answer {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::NotInvited => Self::NotInvited,
+            Denial::Revoked(proof) => Self::Revoked(proof),
+        }
+    }
+}
+
+/// Why a dialler got no further.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum Rebuff {
+    #[error("it is no member of this run")]
+    Stranger,
+    #[error("it is a member, and speaks version {0} of the protocol")]
+    Version(u32),
+    #[error("it has proved that this peer's invitation is revoked")]
+    Expelled(Revocation),
+}
+
+impl Answer {
+    /// The pass of the `listener`, if that is a member in good standing. What is not signed is not believed.
+    pub fn accept(self, gate: &Gate, listener: &PeerKey, own: &VolunteerKey) -> Result<Pass, Rebuff> {
+        match self {
+            Self::Welcome(pass) if gate.judge(listener, &pass).is_ok() => Ok(pass),
+            Self::Revoked(proof) if proof.volunteer == *own && proof.holds_in(gate.run()) => {
+                Err(Rebuff::Expelled(proof))
+            }
+            _ => Err(Rebuff::Stranger),
+        }
+    }
+}
+
+/// Bytes that are no knock, or no answer.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("it does not speak swarmstep")]
+pub struct Gibberish;
+
+/// What the bytes so far amount to.
+#[derive(Debug, PartialEq)]
+pub enum Progress<T> {
+    /// Exactly this many more are needed before more can be said.
+    Needs(usize),
+    /// The sender's version, and what it said.
+    Whole(u32, T),
+}
+
+/// A knock or an answer, as a peer of this version sends it.
+pub fn encode(version: u32, value: &impl Serialize) -> Vec<u8> {
+    let body = postcard::to_stdvec(value).expect("plain data always encodes");
+    [&version.to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+}
+
+/// Reads the beginning of a stream. It never asks for a byte that belongs to what follows.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<Progress<T>, Gibberish> {
+    let Some((header, body)) = bytes.split_first_chunk::<HEADER_BYTES>() else {
+        return Ok(Progress::Needs(HEADER_BYTES - bytes.len()));
+    };
+    let [version, body_bytes] = [0, 1].map(|field| u32::from_le_bytes(header.as_chunks().0[field]));
+    match body_bytes as usize {
+        wanted if wanted > MAX_BODY_BYTES => Err(Gibberish),
+        wanted if wanted > body.len() => Ok(Progress::Needs(wanted - body.len())),
+        wanted => Ok(Progress::Whole(version, postcard::from_bytes(&body[..wanted]).map_err(|_| Gibberish)?)),
+    }
+}

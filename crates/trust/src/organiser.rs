@@ -1,0 +1,63 @@
+//! The key that signs a run's charter, invitations and revocations. No peer ever needs it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use swarmstep_protocol::Charter;
+use swarmstep_tensor::Hash;
+
+use crate::charter::SignedCharter;
+use crate::invitation::Invitation;
+use crate::key::{Secret, VolunteerKey};
+use crate::name::Name;
+use crate::revocation::Revocation;
+
+/// The organiser of one run.
+pub struct Organiser {
+    secret: Secret,
+    charter: SignedCharter,
+}
+
+impl Organiser {
+    /// Signs `charter` with a new key.
+    pub fn new(charter: impl Into<Arc<Charter>>) -> Self {
+        Self::with_secret(rand::random(), charter)
+    }
+
+    /// Signs `charter` with the key that [`Self::secret`] gave.
+    pub fn with_secret(secret: [u8; 32], charter: impl Into<Arc<Charter>>) -> Self {
+        let secret = Secret(secret);
+        Self { charter: SignedCharter::sign(charter.into(), &secret), secret }
+    }
+
+    /// The secret key, to be stored.
+    pub fn secret(&self) -> &[u8; 32] {
+        &self.secret.0
+    }
+
+    /// The signed charter.
+    pub fn charter(&self) -> &SignedCharter {
+        &self.charter
+    }
+
+    /// An invitation that names no peers yet. `serial` tells apart those given to one name.
+    ///
+    /// The same name and serial always give the same key. So the organiser stores no volunteer's secret, and can
+    /// revoke anybody with a backup made on the first day.
+    pub fn invite(&self, name: &Name, serial: u32) -> Invitation {
+        let run = self.charter.run();
+        let secret = Secret(Hash::of_value("volunteer's secret", &(&self.secret, run, name, serial)).0);
+        Invitation::issue(run, &self.secret, secret, name.clone())
+    }
+
+    /// Expels a volunteer.
+    pub fn revoke(&self, volunteer: VolunteerKey) -> Revocation {
+        Revocation::sign(&self.charter.run(), &self.secret, volunteer)
+    }
+}
+
+impl fmt::Debug for Organiser {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Organiser").field("run", &self.charter.run()).finish_non_exhaustive()
+    }
+}

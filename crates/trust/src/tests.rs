@@ -1,0 +1,1 @@
+//! What each signature is good for, and what it is not.
