@@ -37,7 +37,12 @@ fn main() {
 }
 
 fn gradient(stand_in: &StandIn, state: &[Chunk], number: u64) -> StandInGradient {
-    let batch = Batch { epoch: Default::default(), first_sample: number * u64::from(SAMPLES), state: state.to_vec() };
+    let batch = Batch {
+        epoch: Default::default(),
+        first_sample: number * u64::from(SAMPLES),
+        seating: None,
+        state: state.to_vec(),
+    };
     stand_in.trainer(1e9, SAMPLES).compute(batch).1
 }
 

@@ -1,6 +1,6 @@
 //! What a node asks of whatever computes gradients.
 
-use swarmstep_protocol::{Computed, Epoch};
+use swarmstep_protocol::{Computed, Epoch, Seating};
 use swarmstep_tensor::Chunk;
 
 /// One batch for a [`Trainer`] to compute.
@@ -10,6 +10,8 @@ pub struct Batch {
     pub epoch: Epoch,
     /// The consecutive ids from this one on are free for its samples, unless the trainer has ids of its own.
     pub first_sample: u64,
+    /// The peer's place in its round, by which [`Rows`](swarmstep_protocol::Rows) keeps out of the others' way.
+    pub seating: Option<Seating>,
     /// The state to compute on. A trainer that drops these early lets the node free a state that it has moved past.
     pub state: Vec<Chunk>,
 }

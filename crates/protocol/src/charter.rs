@@ -52,9 +52,10 @@ impl Charter {
         Hash::of_value("charter", self)
     }
 
-    /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows.
+    /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows. Peers
+    /// differ in speed and aim a little over, so each needs room to spare.
     pub fn fewest_rows(target: Samples) -> u64 {
-        target.0
+        target.0.saturating_mul(4)
     }
 
     /// The largest magnitude that a sum of so many samples' gradients may have.

@@ -291,7 +291,8 @@ impl Driver {
             Action::Hangup(peer) => self.network.hang_up(peer),
             Action::Lookup(key) => self.network.look_up(key),
             Action::Compute { epoch, first_sample, state } => {
-                self.train(training::Task::Compute(Batch { epoch, first_sample, state: chunks(&state) }));
+                let seating = self.peer.seating();
+                self.train(training::Task::Compute(Batch { epoch, first_sample, seating, state: chunks(&state) }));
             }
             Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
             Action::Discard(pile) => self.train(training::Task::Discard(pile)),

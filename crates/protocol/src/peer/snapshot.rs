@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::{Life, Peer};
 use crate::ids::BytesPerSecond;
 use crate::note::Activity;
+use crate::rows::Seating;
 use crate::seal::Seal;
 use crate::transfer::Download;
 
@@ -42,6 +43,12 @@ pub struct RoundSnapshot {
 }
 
 impl Peer {
+    /// Its place in its round, which it has whenever it is asked to compute.
+    pub fn seating(&self) -> Option<Seating> {
+        let round = self.round.as_ref()?;
+        Some(Seating { parent: round.parent.clone(), roster: round.plan.roster.clone(), seat: round.seat?.0 as usize })
+    }
+
     /// Where it stands.
     pub fn snapshot(&self) -> Snapshot {
         let round = self.round.as_ref().and_then(|round| {

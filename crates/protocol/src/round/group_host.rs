@@ -30,6 +30,8 @@ struct Entry {
     check_in: CheckIn,
     seat: Option<Seat>,
     at: Time,
+    /// Whether it has offered anything, even if that was refused. It then offers more only when asked to top up.
+    has_cut: bool,
     /// Since when it has said that all it offered is uploaded.
     sent_at: Option<Time>,
     /// Since when it has been unable to feed the second round.
@@ -96,6 +98,7 @@ impl GroupHost {
         }
         let seat = plan.seat_of(from).filter(|_| entry.seated);
         let (holding, mut offered) = (entry.holding.take(), std::mem::take(&mut entry.offered));
+        let has_cut = !offered.is_empty();
         if let Some(seat) = seat {
             self.accounted.insert(seat);
             self.reducer.on_holding(cx, from, seat, holding);
@@ -109,7 +112,7 @@ impl GroupHost {
             since(done && !check_in.entry.offered.is_empty(), before.as_ref().and_then(|entry| entry.sent_at));
         let stuck_at = since(stuck, before.as_ref().and_then(|entry| entry.stuck_at));
         let (pulse, told, draft) = before.map(|entry| (entry.pulse, entry.told, entry.draft)).unwrap_or_default();
-        self.entries.insert(from, Entry { check_in, seat, at: cx.now, sent_at, stuck_at, pulse, told, draft });
+        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, stuck_at, pulse, told, draft });
     }
 
     /// Whether a contribution may count here.
@@ -265,7 +268,7 @@ impl GroupHost {
             ));
         }
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
-            let curve = if entry.check_in.entry.offered.is_empty() { &mut first } else { &mut extra };
+            let curve = if entry.has_cut { &mut extra } else { &mut first };
             curve.extend(entry.check_in.pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
         }
         GroupTally {

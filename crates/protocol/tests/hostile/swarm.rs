@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Charter, Computed, Contact, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId, PeerKey, Refusal,
-    Samples, Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
+    Action, Charter, Computed, Contact, Contribution, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId,
+    PeerKey, Refusal, Samples, Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
 };
 use swarmstep_tensor::{Chunk, Hash, Model, sum};
 
@@ -78,7 +78,25 @@ pub struct Letter {
     pub payload: Option<Payload>,
 }
 
+/// What computes a peer's batches.
+pub trait Trainer {
+    /// Gives how long the batch takes, and its samples.
+    fn compute(&mut self, peer: &Peer, tag: Epoch, first_sample: u64) -> (Duration, Computed);
+
+    fn offered(&mut self, _tag: Epoch) {}
+}
+
+/// Uses the ids that it is offered.
+struct Steady;
+
+impl Trainer for Steady {
+    fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+        (BATCH_TIME, Computed::consecutive(first_sample, 4))
+    }
+}
+
 struct Machine {
+    trainer: Box<dyn Trainer>,
     peer: Peer,
     frozen_until: Time,
     adopted: Option<Seal>,
@@ -90,6 +108,8 @@ pub struct Swarm {
     pub refusals: Vec<(Option<PeerId>, Refusal)>,
     /// The most parts that any chunk has been summed from.
     pub widest_sum: usize,
+    pub offers: Vec<Contribution>,
+    pub seals: BTreeMap<Epoch, Seal>,
     charter: Arc<Charter>,
     machines: Vec<Machine>,
     agenda: BTreeMap<(Time, u64), (usize, Event)>,
@@ -98,13 +118,17 @@ pub struct Swarm {
 
 impl Swarm {
     pub fn new(seed: u64) -> Self {
-        let (charter, now) = (Arc::new(charter()), Time::default());
+        Self::of(seed, charter(), PEERS, |_| Box::new(Steady))
+    }
+
+    pub fn of(seed: u64, charter: Charter, peers: usize, trainer: impl Fn(usize) -> Box<dyn Trainer>) -> Self {
+        let (charter, now) = (Arc::new(charter), Time::default());
         let machine = |index: usize| {
             let start = Start {
                 charter: charter.clone(),
                 id: id(index),
                 signer: Arc::new(Pen(id(index).key)),
-                seed: seed * PEERS as u64 + index as u64,
+                seed: seed * peers as u64 + index as u64,
                 trains: true,
                 addresses: (0..PEERS).map(address).collect(),
                 initial_state: Some(uniform(0.0).into()),
@@ -113,10 +137,20 @@ impl Swarm {
             };
             let mut peer = Peer::new(start, now);
             peer.handle(now, Event::Reachable(Some(address(index))));
-            Machine { peer, frozen_until: now, adopted: None, stored: BTreeMap::new() }
+            Machine { trainer: trainer(index), peer, frozen_until: now, adopted: None, stored: BTreeMap::new() }
         };
-        let machines = (0..PEERS).map(machine).collect();
-        Self { now, refusals: Vec::new(), widest_sum: 0, charter, machines, agenda: BTreeMap::new(), scheduled: 0 }
+        let machines = (0..peers).map(machine).collect();
+        Self {
+            now,
+            refusals: Vec::new(),
+            widest_sum: 0,
+            offers: Vec::new(),
+            seals: BTreeMap::new(),
+            charter,
+            machines,
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+        }
     }
 
     /// The fewest updates that any peer has applied, leaving out the frozen.
@@ -192,16 +226,22 @@ impl Swarm {
         while let Some(action) = self.machines[from].peer.poll() {
             match action {
                 Action::Send { to, message, payload } => {
-                    let to = (0..PEERS).find(|&index| id(index) == to.id);
+                    let to = (0..self.machines.len()).find(|&index| id(index) == to.id);
                     letters.extend(to.map(|to| Letter { from, to, message, payload }));
                 }
                 Action::Greet(at) => {
-                    if let Some(index) = (0..PEERS).find(|&index| address(index) == at) {
+                    if let Some(index) = (0..self.machines.len()).find(|&index| address(index) == at) {
                         self.schedule(LATENCY, from, Event::Met(Contact { id: id(index), address: Some(at) }));
                     }
                 }
-                Action::Compute { first_sample, .. } => {
-                    self.schedule(BATCH_TIME, from, Event::Computed(Computed::consecutive(first_sample, 4)));
+                Action::Compute { epoch, first_sample, .. } => {
+                    let Machine { trainer, peer, .. } = &mut self.machines[from];
+                    let (takes, computed) = trainer.compute(peer, epoch, first_sample);
+                    self.schedule(takes, from, Event::Computed(computed));
+                }
+                Action::Note(Note::Offered(contribution)) => {
+                    self.machines[from].trainer.offered(contribution.epoch);
+                    self.offers.push(contribution);
                 }
                 Action::Run(job, work) => {
                     let output = self.work(from, work);
@@ -219,6 +259,7 @@ impl Swarm {
         for chunk in chunks(state) {
             assert_eq!(chunk.values(), [-((1..=seal.closed).sum::<u64>() as f32); CHUNK_LEN], "the model is harmed");
         }
+        self.seals.insert(seal.epoch, seal.clone());
         let before = self.machines[index].adopted.replace(seal.clone());
         assert!(before.is_none_or(|before| before.epoch <= seal.epoch), "an epoch went down");
     }
@@ -227,7 +268,9 @@ impl Swarm {
         let Machine { stored, adopted, .. } = &mut self.machines[index];
         match work {
             Work::Gather { contribution, .. } => {
-                Some(uniform((contribution.samples().0 * (adopted.as_ref()?.closed + 1)) as f32))
+                let adopted = adopted.as_ref()?;
+                let number = adopted.closed + (contribution.epoch.0 - adopted.epoch.0);
+                Some(uniform((contribution.samples().0 * number) as f32))
             }
             Work::Sum { columns, divisor } => {
                 self.widest_sum = columns.iter().map(Vec::len).fold(self.widest_sum, usize::max);

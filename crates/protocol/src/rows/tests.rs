@@ -1,0 +1,54 @@
+//! Shuffles are permutations, and lanes share out every id once.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use swarmstep_tensor::Hash;
+
+use super::*;
+use crate::fixtures::{CHARTER, roster};
+use crate::seal::Seal;
+
+fn seating(peers: u32, seat: usize) -> Seating {
+    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat }
+}
+
+proptest! {
+    #[test]
+    fn a_shuffle_has_every_row_once(count in 1..3000_u64, run: u8) {
+        let shuffle = Shuffle::new(Hash::of(&[run]), count);
+        let rows: BTreeSet<u64> = (0..count).map(|position| shuffle.at(position)).collect();
+        prop_assert!(rows.into_iter().eq(0..count));
+    }
+
+    #[test]
+    fn every_id_is_in_one_lane(ring in 1..500_u64, peers in 1..40_u32) {
+        let lanes: Vec<Lane> = (0..peers as usize).map(|seat| Lane::of(&seating(peers, seat), ring)).collect();
+        prop_assert!((0..ring).all(|id| lanes.iter().filter(|lane| lane.contains(&(id..id + 1))).count() == 1));
+    }
+}
+
+#[test]
+fn neighbouring_ids_are_rows_from_all_over() {
+    let shuffle = Shuffle::new(Hash::of(b"run"), 1_000_000);
+    let mut tenths = [0; 10];
+    (0..10_000).for_each(|position| tenths[shuffle.at(position) as usize / 100_000] += 1);
+    assert!(tenths.iter().all(|count| (850..1150).contains(count)), "{tenths:?}");
+}
+
+#[test]
+fn a_row_counts_once_under_a_tag_and_again_under_the_next() {
+    let mut rows = Rows::new(&CHARTER, 1000, 0).unwrap();
+    rows.begin(Epoch(1), &seating(2, 0));
+    let batch = rows.draw(3).unwrap();
+    assert!(rows.admit(&batch) && !rows.admit(&batch));
+    rows.begin(Epoch(2), &seating(2, 0));
+    assert!(rows.admit(&batch));
+}
+
+#[test]
+fn a_data_set_that_is_too_small_or_not_the_runs_is_refused() {
+    assert!(matches!(Rows::new(&CHARTER, 15, 0), Err(RowsError::TooFew { rows: 15, fewest: 16, .. })));
+    let charter = Charter { rows: Some(100), ..(**CHARTER).clone() };
+    assert!(matches!(Rows::new(&charter, 99, 0), Err(RowsError::NotTheRuns { rows: 99, expected: 100 })));
+}
