@@ -1,14 +1,13 @@
 //! Lanes: the sample ids, taken as a ring, cut into a stretch for each seat of a round.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use crate::ids::{Epoch, PeerKey};
 use crate::roster::{Member, Roster};
 use crate::seal::Seal;
 
 /// Every so many epochs the ring turns under the lanes, so that no row stays with a slow peer or one that does not
-/// train. Each turn strands the batches that loaders have drawn ahead.
+/// train. After a turn, the batches that loaders have drawn ahead may collide.
 const EPOCHS_PER_TURN: u64 = 32;
 /// The golden ratio's share of a circle, in 64 bits: turns by it spread evenly, however many there are.
 const TURN: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -71,9 +70,5 @@ impl Lane {
 
     pub fn id_at(self, offset: u64) -> u64 {
         (self.start + offset) % self.ring
-    }
-
-    pub fn contains(self, ids: &Range<u64>) -> bool {
-        self.offset_of(ids.start) + (ids.end - ids.start) <= self.len
     }
 }

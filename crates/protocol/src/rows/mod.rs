@@ -19,10 +19,6 @@ use shuffle::Shuffle;
 use crate::charter::{Charter, Staleness};
 use crate::ids::{Epoch, Samples};
 
-/// With fewer rows than this many epochs' worth, a batch that has strayed from its lane is too likely to meet another
-/// peer's and take a whole contribution with it, so it is left out.
-const CROWDED_EPOCHS: u64 = 32;
-
 /// Why a data set will not do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs)] // The messages say it.
@@ -113,7 +109,7 @@ impl Rows {
         if !(1..=self.count).contains(&count) {
             return Err(RowsError::Batch { count, rows: self.count });
         }
-        let lane = self.lane_for(count);
+        let lane = if count <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) };
         let along = match lane.offset_of(self.cursor) {
             along if along + count <= lane.len || lane.len == self.count => along,
             along if along <= lane.len => 0,
@@ -126,22 +122,23 @@ impl Rows {
         Ok(pieces.into_iter().filter(|ids| !ids.is_empty()).collect())
     }
 
-    /// Whether a batch that has been computed should count under the current tag. If so, its rows are spent.
+    /// Whether none of a computed batch's rows has been used under the current tag. If so, they now are.
     pub fn admit(&mut self, ids: &[Range<u64>]) -> bool {
-        let count: u64 = ids.iter().map(|ids| ids.end - ids.start).sum();
-        let lane = self.lane_for(count);
-        if self.count / CROWDED_EPOCHS < self.target.0 && !ids.iter().all(|ids| lane.contains(ids)) {
-            return false;
-        }
         let stint = &mut self.stint;
         let mut used: Vec<Range<u64>> = stint.used.iter().chain(ids).cloned().collect();
         used.sort_by_key(|ids| ids.start);
         if used.windows(2).all(|pair| pair[0].end <= pair[1].start) {
-            used.dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+            used.dedup_by(|next, last| {
+                let joins = last.end == next.start;
+                if joins {
+                    last.end = next.end;
+                }
+                joins
+            });
             stint.used = used;
             return true;
         }
-        stint.repeats += count;
+        stint.repeats += ids.iter().map(|ids| ids.end - ids.start).sum::<u64>();
         // Others get the time to close the epoch. But they may be gone, or have no trainer.
         if stint.offered || stint.repeats >= self.target.0 {
             stint.lane = Lane::whole(self.count);
@@ -150,10 +147,6 @@ impl Rows {
             (stint.used, stint.repeats) = (Vec::new(), 0);
         }
         false
-    }
-
-    fn lane_for(&self, batch: u64) -> Lane {
-        if batch <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) }
     }
 }
 

@@ -24,7 +24,7 @@ proptest! {
     #[test]
     fn every_id_is_in_one_lane(ring in 1..500_u64, peers in 1..40_u32) {
         let lanes: Vec<Lane> = (0..peers as usize).map(|seat| Lane::of(&seating(peers, seat), ring)).collect();
-        prop_assert!((0..ring).all(|id| lanes.iter().filter(|lane| lane.contains(&(id..id + 1))).count() == 1));
+        prop_assert!((0..ring).all(|id| lanes.iter().filter(|lane| lane.offset_of(id) < lane.len).count() == 1));
     }
 }
 
