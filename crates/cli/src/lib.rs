@@ -2,6 +2,8 @@
 
 mod allocator;
 mod audit;
+mod export;
+mod init;
 mod invite;
 mod lab;
 mod revoke;
@@ -21,10 +23,14 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Make a run from a TOML file: the organiser's key, the signed charter and the first peer's folder
+    Init(init::Command),
     /// Make a volunteer's invitation: one string to paste, good for all of their machines
     Invite(invite::Command),
     /// Expel a volunteer from the running swarm
     Revoke(revoke::Command),
+    /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict
+    Export(export::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
     /// Play a scenario, and check the promises
@@ -46,8 +52,10 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
         allocator::share_one_pool();
     }
     let result = match command {
+        Command::Init(command) => command.execute(),
         Command::Invite(command) => command.execute(),
         Command::Revoke(command) => command.execute(),
+        Command::Export(command) => command.execute(),
         Command::Audit(command) => command.execute(),
         Command::Lab(command) => command.execute(),
     };

@@ -18,7 +18,7 @@ pub struct Config {
     pub invitation: Option<Invitation>,
     /// The run's charter, for a peer that neither has it in its folder nor can fetch it from the swarm.
     pub charter: Option<SignedCharter>,
-    /// The state at epoch 0, if this peer has it.
+    /// The state at epoch 0, if this peer has it. `None` uses the one in its folder, or else asks the swarm.
     pub initial_state: Option<Vec<Chunk>>,
     /// Where to listen. Port 0 takes the one that it had last time, or else any free one.
     pub listen: SocketAddr,

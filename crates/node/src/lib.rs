@@ -23,6 +23,7 @@ mod places;
 pub mod status;
 mod trainer;
 pub mod transport;
+pub mod visit;
 
 pub use admission::errand::ErrandError;
 pub use caps::MonthlyCap;

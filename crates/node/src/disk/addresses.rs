@@ -10,7 +10,7 @@ use super::file;
 pub(crate) struct Addresses(PathBuf);
 
 impl Addresses {
-    pub(super) fn of(folder: &Path) -> Self {
+    pub(crate) fn of(folder: &Path) -> Self {
         Self(folder.join("addresses"))
     }
 
@@ -18,7 +18,7 @@ impl Addresses {
         self.0.with_file_name("port")
     }
 
-    pub(super) fn port(&self) -> Option<u16> {
+    pub(crate) fn port(&self) -> Option<u16> {
         std::fs::read_to_string(self.port_file()).ok()?.trim().parse().ok()
     }
 

@@ -62,6 +62,7 @@ pub(crate) struct Survey {
 pub(crate) struct Folder {
     /// The folder is this peer's until this is dropped.
     pub lock: File,
+    pub path: PathBuf,
     pub mark: Mark,
     pub marked: Epoch,
     pub seals: SealLog,
@@ -104,7 +105,7 @@ impl Survey {
         mark.repair(marked)?;
         let (states, stored) = States::open(folder)?;
         let seals = SealLog::open(folder)?;
-        Ok(Folder { lock, mark, marked, seals, addresses: Addresses::of(folder), states, stored })
+        Ok(Folder { lock, path: folder.clone(), mark, marked, seals, addresses: Addresses::of(folder), states, stored })
     }
 }
 

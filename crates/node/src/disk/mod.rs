@@ -12,12 +12,14 @@
 //! | `addresses` | where the swarm was last seen |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
 //! | `traffic` | the bytes that it has moved this month |
+//! | `first-weights.safetensors` | the weights at epoch 0, if the peer was there then |
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 
 mod addresses;
 mod dossier;
 mod error;
 pub(crate) mod file;
+mod first_weights;
 mod folder;
 mod jotting;
 mod mark;
@@ -26,12 +28,16 @@ mod states;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use addresses::Addresses;
 pub(crate) use dossier::Dossier;
 pub use error::FolderError;
 pub use file::{UNFINISHED, write_secret};
+pub(crate) use first_weights::read_first_weights;
+pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Survey, charter_of, keep_charter};
 pub use folder::{IDENTITY_FILE, INVITATION_FILE, identity, read_charter, read_invitation, read_signed_charter};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub use seal_log::{SEALS_FILE, read_seals};
+pub(crate) use states::best_state;
 pub use states::state_files;

@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use swarmstep_protocol::{Seal, StoredState, UncheckedSeal};
+use swarmstep_protocol::{Charter, Seal, StoredState, UncheckedSeal};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::{Chunk, Hash, Model};
 use tracing::warn;
 
 use super::error::FolderError;
 use super::file;
+use crate::Ed25519Verifier;
 
 const FOLDER: &str = "states";
 const EXTENSION: &str = "safetensors";
@@ -21,6 +22,17 @@ const SEAL_KEY: &str = "swarmstep.seal";
 /// The files in `folder` that hold states, oldest epoch first.
 pub fn state_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     files(&folder.join(FOLDER), EXTENSION)
+}
+
+/// The state in `folder` with the best seal, of those that match theirs. Nothing is changed.
+pub(crate) fn best_state(folder: &Path, charter: &Charter) -> Option<(Seal, Vec<Chunk>)> {
+    let seal = |path: PathBuf| read_header(File::open(path).ok()?).ok()?.seal.check(charter, &Ed25519Verifier).ok();
+    let mut seals: Vec<Seal> = state_files(folder).ok()?.into_iter().filter_map(seal).collect();
+    seals.sort_by_key(|seal| seal.rank());
+    seals.into_iter().rev().find_map(|seal| {
+        let state = States(folder.join(FOLDER)).load(&charter.model, &seal).ok()?;
+        (Chunk::root(&state) == seal.state_root()).then_some((seal, state))
+    })
 }
 
 fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {

@@ -21,7 +21,7 @@ use self::storage::Storage;
 use self::worker::{Reports, Worker};
 use crate::admission::Admission;
 use crate::clock::Clock;
-use crate::disk::{Dossier, Survey};
+use crate::disk::{self, Dossier, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
 use crate::{Batch, Config, Counters, JoinError, Observer, StartError, StopError, Trainer, join, places};
@@ -63,6 +63,8 @@ pub(crate) struct Driver {
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
     storage: Storage,
+    /// Whether it would have the state at epoch 0 again if it were restarted.
+    has_first_weights: bool,
     watcher: Watcher,
     /// Why it is leaving, if nobody asked it to.
     cause: Option<StopError>,
@@ -88,6 +90,8 @@ impl Driver {
             return Err(StartError::InitialState);
         }
         let survey = Survey::of(&folder, signed.run())?;
+        let initial_state = initial_state.or_else(|| disk::read_first_weights(&folder, &charter));
+        let has_first_weights = initial_state.is_some();
         let identity = survey.identity.clone();
         let admission = Admission::new(net::VERSION, &identity, &invitation, signed.clone(), Dossier::of(&folder));
         if admission.is_revoked() {
@@ -144,6 +148,7 @@ impl Driver {
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), &outlet).map_err(StartError::Threads)?,
             storage: Storage::spawn(folder, charter, &outlet).map_err(StartError::Threads)?,
+            has_first_weights,
             watcher,
             cause: None,
             stopped: false,
@@ -297,7 +302,12 @@ impl Driver {
             Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
             Action::Discard(pile) => self.train(training::Task::Discard(pile)),
             Action::Run(job, work) => self.begin(job, work),
-            Action::Adopt { seal, state } => self.observer.adopt(&seal, &chunks(&state)),
+            Action::Adopt { seal, state } => {
+                if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
+                    self.storage.files.submit(storage::Task::KeepFirstWeights(chunks(&state)));
+                }
+                self.observer.adopt(&seal, &chunks(&state));
+            }
             Action::Log(seal) => {
                 self.watcher.enter(self.clock.now(), &self.peer, &seal);
                 self.storage.files.submit(storage::Task::Log(seal));

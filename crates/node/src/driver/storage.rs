@@ -10,12 +10,13 @@ use swarmstep_tensor::{Chunk, Hash};
 use tracing::warn;
 
 use super::worker::{Reports, Worker};
-use crate::disk::Folder;
+use crate::disk::{self, Folder};
 use crate::status::Paperwork;
 
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Chunk>, checkpoint: bool },
     Load(JobId, Seal),
+    KeepFirstWeights(Vec<Chunk>),
     Delete(Hash),
     Log(Seal),
     Remember(Vec<SocketAddr>),
@@ -30,7 +31,7 @@ pub(super) struct Storage {
 
 impl Storage {
     pub(super) fn spawn(folder: Folder, charter: Arc<Charter>, reports: &Reports) -> io::Result<Self> {
-        let Folder { lock, mark, mut seals, addresses, states, .. } = folder;
+        let Folder { lock, path, mark, mut seals, addresses, states, .. } = folder;
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
             reports.finish(job, format_args!("mark epoch {epoch}"), mark.write(epoch).map(|()| Vec::new()));
         })?;
@@ -43,6 +44,8 @@ impl Storage {
                 let state = states.load(&charter.model, &seal);
                 reports.finish(job, format_args!("load the state of epoch {}", seal.epoch), state);
             }
+            Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
+                .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
             Task::Log(seal) => seals.append(&seal.unchecked()).unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),

@@ -162,6 +162,11 @@ impl Network {
         Ok(())
     }
 
+    /// Asks for no call back, and so tells nobody of an address at which to dial it.
+    pub(crate) fn stay_undialable(&mut self) {
+        self.reach = Reach::declined();
+    }
+
     pub(crate) fn listen_address(&self) -> SocketAddr {
         self.listen_address
     }

@@ -34,6 +34,11 @@ impl Reach {
         Self { address: given, given: given.is_some(), ..Self::default() }
     }
 
+    /// For one that does not want to be dialled, and so never finds out whether it could be.
+    pub(super) fn declined() -> Self {
+        Self { given: true, ..Self::default() }
+    }
+
     pub(super) fn address(&self) -> Option<SocketAddr> {
         self.address
     }

@@ -28,6 +28,8 @@ const SURVEY: Duration = ms(3000);
 const SILENCE: Duration = ms(6000);
 /// The visit fails after this long without a new chunk. A peer that has restarted alone needs half of it to answer.
 const PATIENCE: Duration = ms(45_000);
+/// It fails after this long if nobody at all has picked up.
+const DIAL_PATIENCE: Duration = ms(12_000);
 const MAX_ADDRESSES_KEPT: usize = 256;
 const MAX_LENDERS: usize = 5;
 const MAX_BORROWED: usize = 64;
@@ -132,9 +134,10 @@ impl Visitor {
         self.actions.pop_front()
     }
 
-    /// The epoch whose state is coming, and how many of the wanted chunks are here.
-    pub fn progress(&self) -> Option<(Epoch, usize)> {
-        self.download.as_ref().map(|download| (download.seal.epoch, download.chunks.len()))
+    /// The epoch whose state is coming, and how many of its bytes are here.
+    pub fn progress(&self) -> Option<(Epoch, u64)> {
+        let Download { seal, chunks, .. } = self.download.as_ref()?;
+        Some((seal.epoch, chunks.values().map(|chunk| (chunk.value_count() * size_of::<f32>()) as u64).sum()))
     }
 
     /// Takes in an event.
@@ -200,7 +203,10 @@ impl Visitor {
     fn failure(&self) -> Option<VisitError> {
         let (epoch, target) =
             (self.tip.epoch, self.download.as_ref().map(|download| download.seal.rank()).or(self.target()));
-        if self.now - self.progress_at > PATIENCE || self.downloads > MAX_DOWNLOADS {
+        let is_deserted = self.sources.is_empty() && self.first_answer_at.is_none();
+        if self.now - self.progress_at > if is_deserted { DIAL_PATIENCE } else { PATIENCE }
+            || self.downloads > MAX_DOWNLOADS
+        {
             return Some(target.map_or(VisitError::NoAnswer, |rank| VisitError::NoLender(rank.epoch)));
         }
         let peers = self.holdings().map(|(_, holdings)| holdings.peers).max()?;

@@ -1,0 +1,63 @@
+//! Writes a verified state as a file that PyTorch loads.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use swarmstep_node::visit::Fetched;
+use swarmstep_tensor::checkpoint::{self, Metadata};
+use swarmstep_tensor::weights::{self, Slots};
+use tempfile::NamedTempFile;
+
+/// A file that is to be written. Until it is whole and synced, whatever was at its path stays there.
+pub struct Destination {
+    path: PathBuf,
+}
+
+/// Why the file was not written.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot write {path}: {cause}")]
+pub struct ExportError {
+    path: PathBuf,
+    cause: checkpoint::Error,
+}
+
+impl Destination {
+    /// Finds out whether `path` can be written, so that no download is wasted on one that cannot.
+    pub fn new(path: &Path) -> Result<Self, ExportError> {
+        let destination = Self { path: path.into() };
+        destination.draft().map_err(|cause| destination.error(cause.into()))?;
+        Ok(destination)
+    }
+
+    /// Writes the weights. The metadata says which run, epoch, seal and state they are.
+    pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
+        let Fetched { charter, seal, state } = fetched;
+        let facts = [
+            ("run", charter.id().to_string()),
+            ("epoch", seal.epoch.to_string()),
+            ("steps", seal.closed.to_string()),
+            ("seal_hash", seal.hash().to_string()),
+            ("state_root", seal.state_root().to_string()),
+        ];
+        let metadata = Metadata::from(facts.map(|(key, value)| (format!("swarmstep.{key}"), value)));
+        let attempt = || {
+            let mut draft = self.draft()?;
+            weights::write(draft.as_file_mut(), &charter.model, state, slots, metadata)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&self.path).map_err(io::Error::from)?;
+            Ok(())
+        };
+        attempt().map_err(|cause| self.error(cause))
+    }
+
+    /// A file beside the destination, with the access rights of any new file. It is removed when it is dropped.
+    fn draft(&self) -> io::Result<NamedTempFile> {
+        let path = std::path::absolute(&self.path)?;
+        let folder = path.parent().filter(|_| !path.is_dir()).ok_or(io::ErrorKind::IsADirectory)?;
+        tempfile::Builder::new().suffix(".unfinished").make_in(folder, |path| std::fs::File::create_new(path))
+    }
+
+    fn error(&self, cause: checkpoint::Error) -> ExportError {
+        ExportError { path: self.path.clone(), cause }
+    }
+}

@@ -1,0 +1,57 @@
+//! Makes a run: the organiser's key, the signed charter, and the folder of the peer that has the first weights.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use swarmstep_node::disk::write_first_weights;
+use swarmstep_node::office::{KEY_FILE, Office, OfficeError};
+use swarmstep_node::trust::Place;
+use swarmstep_protocol::Charter;
+use swarmstep_tensor::checkpoint;
+
+use crate::{Recipe, RecipeError};
+
+const FIRST_PEER_FOLDER: &str = "first-peer";
+/// The volunteer to whom the first peer belongs.
+const FIRST_PEER_NAME: &str = "organiser";
+
+/// A run that is ready to be started.
+#[derive(Debug)]
+pub struct Founded {
+    /// Its rules.
+    pub charter: Arc<Charter>,
+    /// The organiser's secret key. No peer needs it.
+    pub key_file: PathBuf,
+    /// A peer's folder with the charter, an invitation and the first weights, which works on any machine.
+    pub first_peer: PathBuf,
+}
+
+/// Why no run was made. Each prints as one line.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)] // The messages say it.
+pub enum InitError {
+    #[error(transparent)]
+    Recipe(#[from] RecipeError),
+    #[error(transparent)]
+    Office(#[from] OfficeError),
+    #[error("{0} is there already: give the new run a folder of its own")]
+    Taken(PathBuf),
+    #[error("cannot write the first weights in {folder} ({cause}): put that right, and begin again in a new folder")]
+    Weights { folder: PathBuf, cause: checkpoint::Error },
+}
+
+/// Makes in `folder` the run that the TOML file `recipe` describes. Its invitations will name `peers`, unless told
+/// otherwise. If the file or its weights are refused, nothing is written.
+pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, InitError> {
+    let (key_file, first_peer) = (folder.join(KEY_FILE), folder.join(FIRST_PEER_FOLDER));
+    if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
+        return Err(InitError::Taken(taken.clone()));
+    }
+    let Recipe { charter, initial_state } = Recipe::load(recipe)?;
+    let charter = Arc::new(charter);
+    let office = Office::found(folder, charter.clone(), peers)?;
+    office.prepare_peer(&first_peer, &FIRST_PEER_NAME.parse().expect("it is a plain word"))?;
+    write_first_weights(&first_peer, &charter.model, &initial_state)
+        .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
+    Ok(Founded { charter, key_file, first_peer })
+}
