@@ -18,7 +18,7 @@ class Shape(NamedTuple):
 
 PRESETS = {
     "tiny": Shape(layers=1, width=32, heads=2, context_bytes=16),
-    "small": Shape(layers=3, width=96, heads=3, context_bytes=48),
+    "small": Shape(layers=2, width=64, heads=2, context_bytes=32),
     "400M": Shape(layers=32, width=1024, heads=16, context_bytes=256),
 }
 
@@ -55,7 +55,8 @@ class GPT(nn.Module):
             if parameter.dim() == 2:
                 # Every block adds two terms to one running sum, which should not grow with depth.
                 terms = 2 * shape.layers if name.endswith("_out.weight") else 1
-                nn.init.normal_(parameter, std=0.02 / terms**0.5)
+                # The customary 0.02 at width 1024. A narrow model that starts so small often sticks at byte frequencies.
+                nn.init.normal_(parameter, std=(0.4 / shape.width / terms) ** 0.5)
 
     def forward(self, text: Tensor) -> Tensor:
         """For each byte of each row, the logits of the byte after it."""
