@@ -59,7 +59,13 @@ pub(crate) fn real_letters() -> Vec<Letter> {
 
 pub(crate) fn real_seals() -> Vec<UncheckedSeal> {
     let seals = |letter: Letter| if let Message::Papers(papers) = letter.message { papers.seals } else { Vec::new() };
-    real_letters().into_iter().flat_map(seals).collect()
+    let mut known = vec![Seal::genesis(&charter())];
+    for packed in real_letters().into_iter().flat_map(seals) {
+        let parent = known.iter().find(|seal| Some(seal.hash()) == packed.proposal.needs());
+        let seal = packed.unpack(parent).and_then(|seal| seal.check(&charter(), &Pen(id(0).key)));
+        known.push(seal.expect("its parent went before it"));
+    }
+    known[1..].iter().map(Seal::unchecked).collect()
 }
 
 pub fn seeds() -> Seeds {

@@ -29,6 +29,10 @@ impl Chain {
         self.0.iter().rposition(|known| known.hash() == seal)
     }
 
+    pub fn get(&self, seal: Hash) -> Option<&Seal> {
+        Some(&self.0[self.position(seal)?])
+    }
+
     /// The seals after this one, if it is in the chain.
     pub fn after(&self, seal: Hash) -> Option<&[Seal]> {
         Some(&self.0[self.position(seal)? + 1..])

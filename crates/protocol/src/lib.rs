@@ -55,7 +55,9 @@ pub use receipt::{ReceiptError, Voucher};
 pub use roster::{Card, Member, Roster};
 pub use rows::{Rows, RowsError, Seating};
 pub use scope::Scope;
-pub use seal::{Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
+pub use seal::{
+    Ballot, Body, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update,
+};
 pub use start::{Start, StoredState};
 pub use time::Time;
 pub use transfer::Download;

@@ -3,6 +3,8 @@
 //! Promises 1 to 3 rest on [`UncheckedProposal::check`]: tags, staleness, disjoint samples, the target, and one set
 //! for every chunk. Only that function makes a [`Proposal`], and only [`UncheckedSeal::check`] a [`Seal`].
 
+mod packed;
+
 use std::fmt;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
@@ -10,6 +12,8 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use self::packed::Changes;
+pub use self::packed::{PackedProposal, PackedSeal};
 use crate::bounded;
 use crate::branch::{Checkpoint, Lineage, Rank};
 use crate::charter::{Charter, Staleness};
@@ -104,6 +108,9 @@ struct Shared {
     facts: OnceLock<Result<Facts, SealError>>,
     #[serde(skip)]
     plan: OnceLock<Arc<Plan>>,
+    /// By itself, and as a change to its parent.
+    #[serde(skip)]
+    packed: [OnceLock<Arc<Changes>>; 2],
 }
 
 struct Facts {
@@ -118,7 +125,8 @@ pub struct UncheckedProposal(Arc<Shared>);
 impl UncheckedProposal {
     /// Wraps a body.
     pub fn new(body: Body) -> Self {
-        Self(Arc::new(Shared { body, hash: OnceLock::new(), facts: OnceLock::new(), plan: OnceLock::new() }))
+        let (hash, facts, plan, packed) = Default::default();
+        Self(Arc::new(Shared { body, hash, facts, plan, packed }))
     }
 
     /// The hash that names it, and the seal that it may become.
@@ -230,7 +238,7 @@ impl Proposal {
         if follows && counts && decided { Ok(()) } else { Err(SealError::BrokenChain) }
     }
 
-    /// The form in which it travels.
+    /// Its whole form.
     pub fn unchecked(&self) -> UncheckedProposal {
         self.0.clone()
     }
@@ -318,7 +326,7 @@ impl Seal {
         Self { proposal: Proposal(proposal), ballot: Ballot(0), votes: Arc::new([]) }
     }
 
-    /// The form in which it travels and is stored.
+    /// Its whole form, in which it is stored.
     pub fn unchecked(&self) -> UncheckedSeal {
         UncheckedSeal { proposal: self.proposal.unchecked(), ballot: self.ballot, votes: self.votes.clone() }
     }

@@ -5,10 +5,12 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use crate::bounded;
 use crate::branch::Rank;
+use crate::chain::MAX_SENT;
 use crate::ids::RoundId;
 use crate::roster::{Card, Roster};
-use crate::seal::UncheckedSeal;
+use crate::seal::PackedSeal;
 use crate::time::Millis;
 
 /// See [`Message::Hail`](super::Message::Hail).
@@ -66,7 +68,8 @@ impl Turnout {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Papers {
     /// Consecutive seals, oldest first; none if the receiver has the tip.
-    pub seals: Vec<UncheckedSeal>,
+    #[serde(deserialize_with = "bounded::list::<MAX_SENT, _, _, _>")]
+    pub seals: Vec<PackedSeal>,
     /// The hash of the sender's best seal.
     pub tip: Hash,
     /// The round on that seal, and how long ago it began or was last known to work. The receiver takes over that age,

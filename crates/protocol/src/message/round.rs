@@ -12,7 +12,7 @@ use crate::plan::Key;
 use crate::progress::{Curve, Outlook, Pace};
 use crate::receipt::{Receipt, Set, Voucher};
 use crate::roster::Card;
-use crate::seal::{Ballot, UncheckedProposal};
+use crate::seal::{Ballot, PackedProposal};
 use crate::time::Millis;
 
 /// A message within a round.
@@ -192,9 +192,9 @@ pub enum Paxos {
     /// Phase one.
     Prepare(Ballot),
     /// Its answer, with what the sender last voted for.
-    Promise(Ballot, Option<(Ballot, UncheckedProposal)>),
+    Promise(Ballot, Option<(Ballot, PackedProposal)>),
     /// Phase two.
-    Accept(Ballot, UncheckedProposal),
+    Accept(Ballot, PackedProposal),
     /// Its answer.
     Vote(Ballot, Signature),
     /// The sender has promised this higher ballot.

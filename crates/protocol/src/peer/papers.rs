@@ -4,16 +4,18 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
 use super::Peer;
 use crate::branch::Rank;
-use crate::chain::MAX_SENT;
+
 use crate::ids::{BytesPerSecond, Contact, PeerId, RoundId};
 use crate::message::{Convened, Hail, Message, Papers, Standing, Turnout};
 use crate::note::{Note, Refusal};
 use crate::plan::Plan;
 use crate::roster::Roster;
 use crate::round::{LIVELY_FOR, Round};
-use crate::seal::{Seal, SealError, UncheckedSeal};
+use crate::seal::{PackedSeal, Seal, SealError, UncheckedSeal};
 use crate::time::{Millis, Time, ms};
 
 /// Papers are asked for no more often than this.
@@ -107,7 +109,9 @@ impl Peer {
 
     /// The papers for a peer whose tip is `theirs`.
     fn papers(&self, theirs: Rank) -> Papers {
-        let seals = self.replica.chain.news_for(theirs).iter().map(Seal::unchecked).collect();
+        let news = self.replica.chain.news_for(theirs);
+        let known = std::iter::once(self.replica.chain.get(theirs.seal)).chain(news.iter().map(Some));
+        let seals = news.iter().zip(known).map(|(seal, known)| seal.packed(known)).collect();
         let round = self.round.as_ref().filter(|_| self.turnout().is_some()).map(|round| {
             let convened = match round.plan.term {
                 0 => Convened::Inherited,
@@ -134,7 +138,7 @@ impl Peer {
         if asked {
             self.lobby.inherit(&papers.addresses);
         }
-        let moved = match self.learn(papers.seals) {
+        let moved = match self.learn(papers.seals, papers.tip) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
         };
@@ -167,16 +171,18 @@ impl Peer {
     }
 
     /// Checks seals and follows them, if they end in a better tip. True if they do.
-    fn learn(&mut self, seals: Vec<UncheckedSeal>) -> Result<bool, SealError> {
+    fn learn(&mut self, packed: Vec<PackedSeal>, tip: Hash) -> Result<bool, SealError> {
         let (cx, chain) = (&self.cx, &self.replica.chain);
-        if seals.len() > MAX_SENT {
-            return Err(SealError::Malformed);
-        }
-        if seals.last().is_none_or(|last| chain.after(last.proposal.hash()).is_some()) {
+        // This peer may have left the branch that the sender took it to be on. It will then ask again.
+        let needs = packed.first().and_then(|first| first.proposal.needs());
+        let known = needs.and_then(|parent| chain.get(parent));
+        if chain.get(tip).is_some() || needs.is_some() && known.is_none() {
             return Ok(false);
         }
-        let seals: Vec<Seal> =
-            seals.into_iter().map(|seal| seal.check(&cx.charter, &*cx.signer)).collect::<Result<_, _>>()?;
+        let mut seals = Vec::<Seal>::new();
+        for seal in packed {
+            seals.push(seal.unpack(seals.last().or(known))?.check(&cx.charter, &*cx.signer)?);
+        }
         if !seals.last().is_some_and(|last| self.replica.would_follow(cx.now, last.rank(), false)) {
             return Ok(false);
         }
@@ -221,9 +227,9 @@ impl Peer {
 
     /// Makes known a seal that this peer's proposal has become.
     pub(super) fn publish(&mut self, seal: UncheckedSeal) {
-        match seal.clone().check(&self.cx.charter, &*self.cx.signer) {
+        match seal.check(&self.cx.charter, &*self.cx.signer) {
             Ok(checked) => {
-                let tip = checked.hash();
+                let (tip, seal) = (checked.hash(), checked.packed(Some(self.replica.tip())));
                 self.replica.forgive(checked.rank());
                 self.cx.note(Note::Sealed(checked));
                 self.on_papers(

@@ -16,7 +16,7 @@ use crate::keys::Signature;
 use crate::message::{Paxos, RoundMessage};
 use crate::note::Refusal;
 use crate::plan::Plan;
-use crate::seal::{Ballot, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal};
+use crate::seal::{Ballot, PackedProposal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal};
 use crate::time::{Time, ms};
 
 /// Deciders that have not answered are asked again this often.
@@ -61,12 +61,13 @@ impl Decider {
         let sender = plan.contact(plan.deciders[place]);
         let ceiling = Ballot(FIRST_BALLOTS + BALLOTS_PER_MS * (cx.now - self.seated_at).as_millis() as u64);
         let owns = |ballot: Ballot| ballot <= ceiling && ballot.0 % plan.deciders.len() as u64 == place as u64;
+        let open = |cx: &Context, packed: PackedProposal| check(cx, plan, parent, packed.unpack(Some(parent))?);
         let answer = match message {
             Paxos::Prepare(ballot) if owns(ballot) => match self.acceptor.prepare(ballot) {
-                Ok(vote) => Paxos::Promise(ballot, vote.map(|(ballot, value)| (*ballot, value.unchecked()))),
+                Ok(vote) => Paxos::Promise(ballot, vote.map(|(ballot, value)| (*ballot, value.packed(Some(parent))))),
                 Err(promised) => Paxos::Reject(promised),
             },
-            Paxos::Accept(ballot, proposal) if owns(ballot) => match check(cx, plan, parent, proposal) {
+            Paxos::Accept(ballot, proposal) if owns(ballot) => match open(cx, proposal) {
                 Err(error) => return cx.refuse(Some(from), error),
                 Ok(proposal) => match self.acceptor.prepare(ballot) {
                     Ok(_) => return self.pending = Some((ballot, proposal, sender)),
@@ -75,7 +76,7 @@ impl Decider {
             },
             Paxos::Prepare(_) | Paxos::Accept(..) => return cx.refuse(Some(from), Refusal::Malformed),
             Paxos::Promise(ballot, vote) => {
-                return match vote.map(|(voted, value)| Ok((voted, check(cx, plan, parent, value)?))).transpose() {
+                return match vote.map(|(voted, value)| Ok((voted, open(cx, value)?))).transpose() {
                     Ok(vote) => self.proposer.on_promise(place, ballot, vote),
                     Err::<_, SealError>(error) => cx.refuse(Some(from), error),
                 };
@@ -138,7 +139,7 @@ impl Decider {
     }
 
     /// As the swarm's proposer, drives the ballot on.
-    pub fn lead(&mut self, cx: &mut Context, plan: &Plan) {
+    pub fn lead(&mut self, cx: &mut Context, plan: &Plan, parent: &Seal) {
         self.note_phase(cx.now);
         let life = if matches!(self.proposer.phase, Phase::Idle) { self.backoff } else { BALLOT_LIFE };
         if !self.is_free() && cx.since(self.phase.2) >= life {
@@ -154,7 +155,7 @@ impl Decider {
             let message = match &self.proposer.phase {
                 Phase::Preparing { promised, .. } if !promised.contains(&place) => Paxos::Prepare(ballot),
                 Phase::Proposing { value, votes } if !votes.contains_key(&place) => {
-                    Paxos::Accept(ballot, value.unchecked())
+                    Paxos::Accept(ballot, value.packed(Some(parent)))
                 }
                 _ => continue,
             };

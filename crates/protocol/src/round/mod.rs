@@ -309,13 +309,13 @@ impl Round {
             }
             _ => {}
         }
-        decider.lead(cx, plan);
+        decider.lead(cx, plan, parent);
         None
     }
 
-    /// Everyone who looks to this peer for news.
+    /// Everyone who looks to this peer for news of the next round. A mere owner has it from its group's host.
     pub fn followers(&self) -> impl Iterator<Item = Contact> {
-        let delegates = self.swarm_host.iter().flat_map(SwarmHost::followers);
+        let delegates = self.swarm_host.iter().flat_map(|host| host.relays(&self.plan));
         delegates.chain(self.group_host.iter().flat_map(GroupHost::followers))
     }
 

@@ -387,6 +387,13 @@ impl SwarmHost {
         self.reducer.orders().set.is_some()
     }
 
+    /// The groups' proposers and the deciders.
+    pub fn relays(&self, plan: &Plan) -> impl Iterator<Item = Contact> {
+        let deciders = plan.decider_ids();
+        let relays = self.entries.iter().filter(move |(peer, entry)| entry.group.is_some() || deciders.contains(peer));
+        relays.map(|(&peer, _)| peer.into())
+    }
+
     pub fn followers(&self) -> impl Iterator<Item = Contact> {
         self.entries.keys().map(|&peer| peer.into())
     }

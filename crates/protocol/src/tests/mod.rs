@@ -4,6 +4,7 @@ mod bitmap;
 mod contribution;
 mod layout;
 mod lineage;
+mod packed;
 mod plan;
 mod progress;
 mod roster;
