@@ -2,11 +2,14 @@
 
 mod allocator;
 mod audit;
+mod dashboard;
 mod export;
 mod init;
 mod invite;
+mod join;
 mod lab;
 mod revoke;
+mod status;
 
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -31,6 +34,12 @@ enum Command {
     Revoke(revoke::Command),
     /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict
     Export(export::Command),
+    /// Help a run without training: sum and serve for other peers, and hold checkpoints
+    Join(join::Command),
+    /// Say what a peer on this machine is doing
+    Status(status::Command),
+    /// Serve a page on localhost that shows the run as a peer on this machine sees it
+    Dashboard(dashboard::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
     /// Play a scenario, and check the promises
@@ -56,6 +65,9 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
         Command::Invite(command) => command.execute(),
         Command::Revoke(command) => command.execute(),
         Command::Export(command) => command.execute(),
+        Command::Join(command) => command.execute(),
+        Command::Status(command) => command.execute(),
+        Command::Dashboard(command) => command.execute(),
         Command::Audit(command) => command.execute(),
         Command::Lab(command) => command.execute(),
     };

@@ -38,4 +38,4 @@ pub use observer::Observer;
 pub use status::Status;
 pub use swarmstep_protocol::{Computed, Loss};
 pub use swarmstep_trust::{self as trust, Invitation};
-pub use trainer::{Batch, Gradient, Trainer};
+pub use trainer::{Batch, Gradient, NoTrainer, Trainer};

@@ -37,3 +37,22 @@ pub trait Gradient: Send + 'static {
     /// The sum, cut as the model cuts gradients.
     fn into_chunks(self) -> Vec<Chunk>;
 }
+
+/// For starting a peer that does not train: `Node::start(config, None::<NoTrainer>, ())`.
+pub enum NoTrainer {}
+
+impl Trainer for NoTrainer {
+    type Gradient = Self;
+
+    fn compute(&mut self, _: Batch) -> (Computed, Self) {
+        match *self {}
+    }
+}
+
+impl Gradient for NoTrainer {
+    fn absorb(&mut self, _: Self) {}
+
+    fn into_chunks(self) -> Vec<Chunk> {
+        match self {}
+    }
+}

@@ -87,14 +87,14 @@ function showCharts({ history }) {
   drawChart(byId("peers-chart"), history, { value: (record) => record.peers, format: number, empty: waiting, fromZero: true, leastStep: 1 });
 }
 
-function showTables({ contributors, contributor_count, samples_seen, checkpoints, peer }) {
+function showTables({ contributors, contributor_count, samples_seen, checkpoints }) {
   say("contributor-count", `${number(contributor_count)} in all`);
   fillTable("contributors", contributors.map((contributor, index) => {
     const name = contributor.name ?? `peer ${contributor.peer.slice(0, 8)}`;
-    const own = contributor.peer === peer;
+    const { own, peers } = contributor;
     return element("tr", own ? "own" : "",
       element("td", "faint", String(index + 1)),
-      Object.assign(element("td", "name", element("bdi", "", name), own ? " (you)" : ""), { title: name }),
+      Object.assign(element("td", "name", element("bdi", "", name), own ? " (you)" : ""), { title: `${name}, ${count(peers, "peer")}` }),
       element("td", "share", Object.assign(element("progress", ""), { value: contributor.samples / contributors[0].samples })),
       element("td", "number", number(contributor.samples)),
       element("td", "number", percent(contributor.samples, samples_seen)));

@@ -1,7 +1,7 @@
 //! The account of a calendar month's data. This is the one thing in a node that reads the wall clock.
 //!
-//! Under a cap, the count on the disk runs a little ahead of the true one. So a kill may cost a sliver of the month's
-//! data, and never wins any back.
+//! Under a cap, the count on the disk runs a little ahead of the true one. So a kill costs a sliver of the month's data
+//! rather than winning some back, unless the peer moves that sliver faster than the disk writes.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -309,7 +309,7 @@ impl Driver {
                 self.observer.adopt(&seal, &chunks(&state));
             }
             Action::Log(seal) => {
-                self.watcher.enter(self.clock.now(), &self.peer, &seal);
+                self.watcher.enter(self.clock.now(), &self.peer, &seal, &self.admission);
                 self.storage.files.submit(storage::Task::Log(seal));
             }
             Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),

@@ -9,26 +9,10 @@ use swarmstep_tensor::Model;
 use swarmstep_trust::Organiser;
 
 use super::*;
-use crate::{Gradient, Node};
+use crate::{NoTrainer, Node};
 
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(90);
-
-enum Nobody {}
-
-impl Trainer for Nobody {
-    type Gradient = Self;
-    fn compute(&mut self, _: Batch) -> (crate::Computed, Self) {
-        match *self {}
-    }
-}
-
-impl Gradient for Nobody {
-    fn absorb(&mut self, _: Self) {}
-    fn into_chunks(self) -> Vec<Chunk> {
-        match self {}
-    }
-}
 
 #[derive(Debug, PartialEq)]
 enum News {
@@ -99,14 +83,16 @@ async fn a_donor_that_serves_wrong_bytes_is_named_and_passed_over_for_an_honest_
     let home = tempfile::tempdir().unwrap();
     let (_wishes, wished) = watch::channel(Wishes::default());
     let liar = config(&home.path().join("liar"), Some(state()), Vec::new());
-    let liar = Driver::start(liar, None::<Nobody>, Box::new(()), Arc::default(), Arc::default(), wished).await.unwrap();
+    let liar =
+        Driver::start(liar, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), wished).await.unwrap();
     let (caught, swarm) = (News::WrongChunkFrom(Some(liar.id)), vec![liar.network.listen_address()]);
     let folder = home.path().to_owned();
     let meet = move || {
         let (observer, news) = mpsc::channel();
-        let needy = Node::start(config(&folder.join("needy"), None, swarm.clone()), None::<Nobody>, observer).unwrap();
+        let needy =
+            Node::start(config(&folder.join("needy"), None, swarm.clone()), None::<NoTrainer>, observer).unwrap();
         assert_eq!(news.recv_timeout(PATIENCE).unwrap(), caught);
-        let honest = Node::start(config(&folder.join("honest"), Some(state()), swarm), None::<Nobody>, ()).unwrap();
+        let honest = Node::start(config(&folder.join("honest"), Some(state()), swarm), None::<NoTrainer>, ()).unwrap();
         let deadline = std::time::Instant::now() + PATIENCE;
         let next = || news.recv_timeout(deadline.checked_duration_since(std::time::Instant::now())?).ok();
         assert_eq!(std::iter::from_fn(next).find(|news| *news != caught), Some(News::Adopted(state())));

@@ -111,6 +111,16 @@ impl Ledger {
         }
     }
 
+    /// Learns what it can of the contributors that have no name yet.
+    pub(super) fn name(&mut self, name_of: impl Fn(&PeerKey) -> Option<String>) {
+        self.names.retain(|key, _| self.totals.contains_key(key));
+        for key in self.totals.keys() {
+            if !self.names.contains_key(key) {
+                self.names.extend(name_of(key).map(|name| (*key, name)));
+            }
+        }
+    }
+
     /// Moves on to the seal of this rank and lineage. False if that is one of the past.
     pub(super) fn advance(
         &mut self,
@@ -188,13 +198,27 @@ impl Ledger {
         ranking
     }
 
+    /// The ranking, with each volunteer's peers added up.
+    fn volunteers(&self) -> Vec<Contributor> {
+        let mut volunteers = BTreeMap::new();
+        for (key, samples) in self.ranking() {
+            let name = self.names.get(&key);
+            let first = || Contributor { name: name.cloned(), peer: key.to_string(), peers: 0, samples: 0, own: false };
+            let volunteer = volunteers.entry(name.ok_or(key)).or_insert_with(first);
+            volunteer.peers += 1;
+            volunteer.samples = volunteer.samples.saturating_add(samples);
+            volunteer.own |= key == self.me;
+        }
+        let mut volunteers: Vec<Contributor> = volunteers.into_values().collect();
+        volunteers.sort_by_key(|volunteer| std::cmp::Reverse(volunteer.samples));
+        volunteers
+    }
+
     /// The status of a peer that is not running.
     pub(super) fn status(&self) -> Status {
-        let contributor = |(key, samples): (PeerKey, u64)| Contributor {
-            peer: key.to_string(),
-            name: self.names.get(&key).cloned(),
-            samples,
-        };
+        let mut contributors = self.volunteers();
+        let contributor_count = contributors.len() as u64;
+        contributors.truncate(SHOWN_CONTRIBUTORS);
         let checkpoint = |&(saved, holders): &(Checkpoint, u32)| SavedCheckpoint {
             epoch: saved.rank.epoch.0,
             state: saved.state.to_string(),
@@ -210,8 +234,8 @@ impl Ledger {
             samples_counted: self.totals.get(&self.me).copied().unwrap_or(0),
             history: self.older.iter().chain(self.recent.iter().map(|entry| &entry.record)).copied().collect(),
             checkpoints: self.checkpoints.iter().map(checkpoint).collect(),
-            contributors: self.ranking().into_iter().take(SHOWN_CONTRIBUTORS).map(contributor).collect(),
-            contributor_count: self.totals.len() as u64,
+            contributors,
+            contributor_count,
             samples_seen: self.totals.values().fold(0, |sum, &samples| sum.saturating_add(samples)),
             ..Status::default()
         }

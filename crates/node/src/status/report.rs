@@ -219,10 +219,14 @@ pub struct SavedCheckpoint {
 /// One volunteer's share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contributor {
-    /// The public key of their peer, in hex.
-    pub peer: String,
-    /// Their name, if this peer has learned it.
+    /// Their name, if this peer has learned it. Until then each of their peers stands by itself.
     pub name: Option<String>,
+    /// The public key, in hex, of the one of their peers that gave most.
+    pub peer: String,
+    /// How many of their peers have contributed.
+    pub peers: u32,
     /// Their samples that were counted.
     pub samples: u64,
+    /// Whether this peer is one of those.
+    pub own: bool,
 }

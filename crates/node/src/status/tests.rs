@@ -61,3 +61,14 @@ fn a_long_run_keeps_a_bounded_history_that_spans_it_and_exact_totals() {
     assert_eq!(status.history.iter().filter(|record| record.after_gap).count(), 1);
     assert_eq!((status.epochs_seen, status.samples_counted), (20_000, 200_000));
 }
+
+#[test]
+fn a_volunteers_peers_are_ranked_as_one() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, 1..=2, ME);
+    enter(&mut ledger, &trunk, 3..=4, PeerKey([3; 32]));
+    enter(&mut ledger, &trunk, 5..=7, OTHER);
+    ledger.name(|key| (*key != OTHER).then(|| "ada".into()));
+    let ranking: Vec<_> = ledger.status().contributors.into_iter().map(|it| (it.name, it.samples, it.own)).collect();
+    assert_eq!(ranking, [(Some("ada".into()), 40, true), (None, 30, false)]);
+}

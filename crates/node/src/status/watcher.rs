@@ -12,6 +12,7 @@ use super::ledger::Ledger;
 use super::report::{CatchUp, Phase, Progress, Traffic};
 use super::rhythm::Rhythm;
 use super::slow_link::{Judge, Look};
+use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
 use crate::{Config, MonthlyCap, StopError};
 
@@ -104,10 +105,12 @@ impl Watcher {
     }
 
     /// Takes the next seal of the peer's history.
-    pub(crate) fn enter(&mut self, now: Time, peer: &Peer, seal: &Seal) {
+    pub(crate) fn enter(&mut self, now: Time, peer: &Peer, seal: &Seal, admission: &Admission) {
         if self.settings.keeps_status {
             self.rhythm.look(now, &peer.snapshot(), self.me, self.meter.moved_bytes());
-            Arc::make_mut(&mut self.ledger).enter(seal, self.rhythm.duration_of(seal.hash()));
+            let ledger = Arc::make_mut(&mut self.ledger);
+            ledger.enter(seal, self.rhythm.duration_of(seal.hash()));
+            ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             self.unwritten = true;
         }
     }

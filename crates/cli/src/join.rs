@@ -1,0 +1,136 @@
+//! `swarmstep join`: runs a peer without a trainer, until it is told to leave.
+
+mod caps;
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use clap::Args;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation};
+use swarmstep_watch::{AboveBar, Style, Terminal};
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use self::caps::Caps;
+use crate::Failure;
+
+/// How often the wish to leave is looked for.
+const POLL: Duration = Duration::from_millis(50);
+/// A peer that has not stored its state by now is cut short. That is as safe as a power cut, and costs a download.
+const LEAVING_LIMIT: Duration = Duration::from_secs(8);
+
+#[derive(Args)]
+pub struct Command {
+    /// The invitation, or a file that holds it [default: $SWARMSTEP_INVITATION, or the one that the folder keeps]
+    invitation: Option<String>,
+    /// The peer's folder. Each peer needs its own [default: one for the run, among your application data]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    #[command(flatten)]
+    caps: Caps,
+    /// Where to listen [default: everywhere, on the port of last time or else any]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Where others can dial this peer [default: it finds out]
+    #[arg(long, value_name = "IP:PORT")]
+    public_address: Option<SocketAddr>,
+    /// One more place to look for the swarm
+    #[arg(long = "peer", value_name = "IP:PORT")]
+    peers: Vec<SocketAddr>,
+    /// Do not ask the router to forward a port
+    #[arg(long)]
+    no_upnp: bool,
+    /// Go on trying even if the link is too slow to keep up
+    #[arg(long)]
+    keep_trying: bool,
+    /// The port on localhost for the dashboard and Prometheus [default: any]
+    #[arg(long, value_name = "PORT")]
+    dashboard_port: Option<u16>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot serve the dashboard ({0}): choose another --dashboard-port")]
+struct DashboardError(std::io::Error);
+
+impl Command {
+    pub fn execute(self) -> Result<ExitCode, Failure> {
+        print_warnings();
+        let invitation = find_invitation(self.invitation.as_deref())?;
+        let folder = self.dir.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok)?;
+        let caps = self.caps.or_kept_in(&folder)?;
+        let usual = Config::new(&folder, invitation);
+        let config = Config {
+            listen: self.listen.unwrap_or(usual.listen),
+            public_address: self.public_address,
+            bootstrap: self.peers,
+            upnp: !self.no_upnp,
+            max_upload_bytes_per_s: caps.max_upload_bytes_per_s,
+            max_monthly_bytes: caps.max_monthly_bytes,
+            slow_link_patience: usual.slow_link_patience.filter(|_| !self.keep_trying),
+            ..usual
+        };
+        say(format!("Joining from the folder {}, with {caps}.", folder.display()));
+        // Until this returns, Ctrl-C simply ends the process.
+        let node = Node::start(config, None::<NoTrainer>, ())?;
+        let interrupted = catch_interrupts()?;
+        caps.keep_in(&folder)?;
+        let page = swarmstep_watch::publish(node.handle(), &folder, self.dashboard_port.unwrap_or(0));
+        let page = page.map_err(DashboardError)?;
+        let port = node.listen_address().port();
+        say(format!("Listening on TCP port {port}. The dashboard is at {} and Ctrl-C leaves.", page.url()));
+        let terminal = Terminal::start(node.handle(), Style::Full)?;
+        let ending = wait(node, &interrupted);
+        drop(terminal);
+        say(match ending.transpose()? {
+            Some(()) => "Left the swarm. The same command takes up where this left off.",
+            None => "Left the swarm before the state was stored, so the next start has more to download.",
+        });
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn say(line: impl std::fmt::Display) {
+    // A peer goes on even if nobody reads what it says.
+    let _ = AboveBar.write_all(format!("{line}\n").as_bytes());
+}
+
+/// Such as a full disk. The libraries' own warnings are not for volunteers.
+fn print_warnings() {
+    let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_writer(|| AboveBar);
+    let ours = Targets::new().with_target("swarmstep", LevelFilter::WARN);
+    let _ = tracing_subscriber::registry().with(lines.with_filter(ours)).try_init();
+}
+
+/// The flag is raised by the first Ctrl-C, or a service manager's request. A second ends the process at once.
+fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
+    let interrupted = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
+        signal_hook::flag::register(signal, interrupted.clone())?;
+    }
+    Ok(interrupted)
+}
+
+/// How the node ended, or `None` if it was too slow to leave.
+fn wait(node: Node, interrupted: &AtomicBool) -> Option<Result<(), StopError>> {
+    let (peer, (tell, told)) = (node.handle(), mpsc::sync_channel(1));
+    thread::spawn(move || tell.send(node.wait()));
+    let mut asked_at: Option<Instant> = None;
+    while asked_at.is_none_or(|at| at.elapsed() < LEAVING_LIMIT) {
+        if let Ok(ending) = told.recv_timeout(POLL) {
+            return Some(ending);
+        }
+        if asked_at.is_none() && interrupted.load(Relaxed) {
+            asked_at = Some(Instant::now());
+            peer.leave();
+        }
+    }
+    None
+}

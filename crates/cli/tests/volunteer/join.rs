@@ -1,0 +1,80 @@
+//! `swarmstep join` and `swarmstep status`.
+
+use std::path::Path;
+
+use nix::sys::signal::Signal;
+use swarmstep_node::Status;
+use swarmstep_node::disk::state_files;
+use swarmstep_node::status::Phase;
+
+use crate::program::{Program, swarmstep};
+use crate::swarm::{Swarm, eventually};
+
+const LOOPBACK: &str = "--listen=127.0.0.1:0";
+
+fn status(home: &Path) -> Status {
+    serde_json::from_slice(&swarmstep(home, &["status", "--json"]).output().unwrap().stdout).unwrap()
+}
+
+#[test]
+fn a_helper_holds_checkpoints_leaves_on_ctrl_c_and_comes_back_from_its_folder_alone() {
+    let mut swarm = Swarm::found("bowl");
+    swarm.train(swarm.config("ben"));
+    let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());
+    let mut helper = Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK, "--max-upload=80Mbit/s"]));
+    helper.says("In step with the swarm");
+    helper.says("a month. There is no monthly cap.");
+    // The helper is the third holder that "saved" needs.
+    let live = eventually("a saved checkpoint", || Some(status(&home)).filter(|status| !status.checkpoints.is_empty()));
+    assert!(!live.trains && live.phase != Phase::Stopped && live.dialable_at.is_some());
+    assert_eq!((live.peers_online, live.samples_counted), (3, 0));
+    let text = String::from_utf8(swarmstep(&home, &["status"]).output().unwrap().stdout).unwrap();
+    assert!(text.contains("3 peers") && text.contains("ada, ") && text.contains("capped at 10.0 MB/s"), "{text}");
+
+    helper.signal(Signal::SIGINT);
+    helper.says("Left the swarm. ");
+    assert!(helper.ends().success());
+    let left = status(&home);
+    assert_eq!(left.phase, Phase::Stopped);
+    let stored = state_files(&home.join(&left.run.id[..8])).unwrap();
+    assert!(format!("{stored:?}").contains(&format!("{}-", left.epoch)), "{} is not in {stored:?}", left.epoch);
+
+    let mut helper = Program::start(swarmstep(&home, &["join", LOOPBACK]));
+    helper.says("In step with the swarm");
+    let back =
+        eventually("a later epoch", || Some(status(&home)).filter(|status| status.epochs_seen > left.epochs_seen));
+    assert_eq!((back.peer, back.history[0]), (left.peer, left.history[0]));
+    assert_eq!(back.traffic.max_upload_bytes_per_s, Some(10_000_000));
+}
+
+#[test]
+fn the_monthly_cap_and_its_count_outlive_a_kill() {
+    let swarm = Swarm::found("bowl");
+    let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());
+    let mut helper = Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK, "--max-monthly=6MB"]));
+    helper.says("In step with the swarm");
+    let month_bytes = || status(&home).traffic.month_bytes;
+    let used = eventually("some traffic", || Some(month_bytes()).filter(|&used| used > 1_000_000));
+    // The count is written after the fact, so a kill within a moment of a burst may lose that burst.
+    eventually("more traffic", || (month_bytes() > used + 500_000).then_some(()));
+    helper.signal(Signal::SIGKILL);
+    helper.ends();
+    assert!(month_bytes() >= used);
+
+    for _ in 0..2 {
+        let mut helper = Program::start(swarmstep(&home, &["join", LOOPBACK]));
+        helper.says("has moved the 6.0 MB that it may in a month");
+        assert_eq!((helper.ends().code(), month_bytes()), (Some(2), 6_000_000));
+    }
+    Program::start(swarmstep(&home, &["join", LOOPBACK, "--max-monthly=none"])).says("In step with the swarm");
+}
+
+#[test]
+fn with_no_run_joined_each_command_says_what_to_do() {
+    let home = tempfile::tempdir().unwrap();
+    for command in ["join", "status", "dashboard"] {
+        let mut program = Program::start(swarmstep(home.path(), &[command]));
+        program.says("join one with its invitation");
+        assert_eq!(program.ends().code(), Some(2));
+    }
+}

@@ -1,0 +1,7 @@
+//! The volunteer's commands and caps, and the dashboard in a real browser, each on a running swarm.
+#![cfg(target_os = "linux")]
+
+mod dashboard;
+mod join;
+mod program;
+mod swarm;

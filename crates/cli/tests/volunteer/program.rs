@@ -1,0 +1,68 @@
+//! A program that runs beside a test, and what it prints.
+
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::mpsc;
+use std::time::Instant;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::swarm::{PATIENCE, eventually};
+
+/// The command, with its default folders under `home`.
+pub fn swarmstep(home: &Path, arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_swarmstep"));
+    command.args(arguments).env("SWARMSTEP_UPNP", "0").env("SWARMSTEP_HOME", home).env_remove("SWARMSTEP_INVITATION");
+    command
+}
+
+/// It is killed when this is dropped.
+pub struct Program {
+    child: Child,
+    lines: mpsc::Receiver<String>,
+    said: Vec<String>,
+}
+
+impl Program {
+    pub fn start(mut command: Command) -> Self {
+        let (reader, writer) = std::io::pipe().unwrap();
+        let child = command.stdin(Stdio::null()).stdout(writer.try_clone().unwrap()).stderr(writer).spawn();
+        let child = child.unwrap_or_else(|error| panic!("cannot start {:?}: {error}", command.get_program()));
+        let (tell, lines) = mpsc::channel();
+        std::thread::spawn(move || {
+            BufReader::new(reader).lines().map_while(Result::ok).try_for_each(|line| tell.send(line))
+        });
+        Self { child, lines, said: Vec::new() }
+    }
+
+    /// Waits for a line with `words` in it, and gives what follows them.
+    pub fn says(&mut self, words: &str) -> String {
+        let began = Instant::now();
+        loop {
+            if let Some((_, rest)) = self.said.iter().find_map(|line| line.split_once(words)) {
+                return rest.into();
+            }
+            match self.lines.recv_timeout(PATIENCE.saturating_sub(began.elapsed())) {
+                Ok(line) => self.said.push(line),
+                Err(_) => panic!("it never said {words:?}, but:\n{}", self.said.join("\n")),
+            }
+        }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
+    }
+
+    pub fn ends(&mut self) -> ExitStatus {
+        eventually("the program's end", || self.child.try_wait().unwrap())
+    }
+}
+
+impl Drop for Program {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
