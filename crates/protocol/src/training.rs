@@ -90,7 +90,9 @@ impl Training {
     pub fn follow(&mut self, cx: &mut Context, tip: &Seal) {
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
         self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
-        let spent = self.piles.extract_if(.., |(_, pile)| pile.check(self.epoch, &self.bases).is_err());
+        // A muster on the same tip does not spoil what was computed ahead, for the epoch after this one.
+        let ahead = |pile: &Contribution| pile.check(self.epoch.next(), &self.bases[..1]).is_ok();
+        let spent = self.piles.extract_if(.., |(_, pile)| pile.check(self.epoch, &self.bases).is_err() && !ahead(pile));
         spent.for_each(|(pile, _)| cx.act(Action::Discard(pile)));
     }
 

@@ -41,6 +41,8 @@ pub enum Message {
     Request(Request),
     /// The sender is too busy for these chunks, or no longer has them.
     Decline(Request),
+    /// The sender has given its ration to peers that are catching up, and serves these chunks only if they insist.
+    Spent(Request),
     /// To or from one who is no peer, and only wants a copy of a state.
     Visit(Box<Visit>),
 }

@@ -82,6 +82,8 @@ pub struct Request {
     pub urgency: Urgency,
     /// Whether a running round should go first.
     pub catching_up: bool,
+    /// Whether the asker knows that the receiver is spent, and has nobody else who serves it well enough.
+    pub insists: bool,
 }
 
 /// What waits for a chunk of an update, the most urgent first. Uplinks that can be dialled are scarce, so the order in

@@ -36,6 +36,7 @@ impl Peer {
                 self.exchange.on_request(cx, &self.uplink, from, request, busy);
             }
             (Message::Decline(request), None) => self.exchange.on_decline(cx, &self.uplink, from, request),
+            (Message::Spent(request), None) => self.exchange.on_spent(cx, &self.uplink, from, request),
             (Message::Round(round, message), None) => self.on_round_message(from, round, *message),
             (Message::Hail(hail), None) => self.on_hail(from, *hail),
             (Message::AskPapers(theirs), None) => self.on_ask_papers(from, theirs),

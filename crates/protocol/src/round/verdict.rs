@@ -45,7 +45,9 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     let missed = plan.term > 0 && further(4 * DISTANT) && host.age(cx) > 2 * YOUNG;
     // What has been computed is kept, so this costs a roster, and the uploads that have begun.
     let cheap = host.age(cx) > YOUNG && (host.offered() == Samples(0) || further(DISTANT + 16 * upload));
-    guests > 0 && ((crowd || missed) && cheap || cx.since(host.forecast_at) > HOPELESS / 2)
+    // Survivors of a cut who come just too late for its muster may bring what they had computed before it.
+    let splintered = crowd && plan.term > 0 && host.age(cx) > YOUNG && further(DISTANT);
+    guests > 0 && ((crowd || missed) && cheap || splintered || cx.since(host.forecast_at) > HOPELESS / 2)
 }
 
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the

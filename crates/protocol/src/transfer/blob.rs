@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
+use super::ration::Restraint;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
@@ -44,6 +45,8 @@ struct Neighbour {
     rests_until: Time,
     /// Until when it is passed over for having sent wrong bytes. Not for ever: it may be the only source.
     shunned_until: Time,
+    /// Whether it has said that it has given its ration to peers that are catching up.
+    spent: bool,
     /// When it was last told what we have, and how many chunks that was.
     told: Option<(Time, usize)>,
     tellings: u32,
@@ -62,6 +65,7 @@ pub(super) struct Blob {
     copies: Vec<u32>,
     neighbours: BTreeMap<PeerId, Neighbour>,
     pub catching_up: bool,
+    restraint: Restraint,
     pub progress_at: Time,
     /// When a neighbour that has it was last too busy, and when any was last asked.
     pub declined_at: Option<Time>,
@@ -69,6 +73,8 @@ pub(super) struct Blob {
     /// When another peer last needed it.
     pub wanted_at: Option<Time>,
     pub hunted_at: Option<Time>,
+    /// How many donors have said that they are spent, and have yet to be replaced.
+    pub vacancies: usize,
 }
 
 impl Blob {
@@ -84,11 +90,13 @@ impl Blob {
             copies: vec![0; len],
             neighbours: BTreeMap::new(),
             catching_up: false,
+            restraint: Restraint::new(now),
             progress_at: now,
             declined_at: None,
             ordered_at: now,
             wanted_at: None,
             hunted_at: None,
+            vacancies: 0,
         }
     }
 
@@ -137,6 +145,7 @@ impl Blob {
                 allowance: 2,
                 rests_until: cx.now,
                 shunned_until: cx.now,
+                spent: false,
                 told: None,
                 tellings: 0,
             });
@@ -193,6 +202,24 @@ impl Blob {
         }
     }
 
+    /// Takes back the orders from a donor that is spent.
+    pub fn on_spent(&mut self, from: PeerId, chunks: &[u32]) {
+        self.cancel(from, |index, _| chunks.contains(&index));
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            self.vacancies += usize::from(!std::mem::replace(&mut neighbour.spent, true));
+        }
+    }
+
+    /// Whether spent donors are to be passed over for now.
+    fn spares_spent(&mut self, cx: &Context) -> bool {
+        if !self.catching_up || !self.neighbours.values().any(|neighbour| neighbour.spent) {
+            return false;
+        }
+        let mut others = self.neighbours.values().filter(|other| !other.spent && other.shunned_until <= cx.now);
+        let starved = !others.any(|other| other.has.iter().any(|has| has.without(&self.have).next().is_some()));
+        !self.restraint.insists(cx, starved, self.have.count() as f64 / self.chunks.len() as f64)
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.cancel(peer, |_, _| true);
         if let Some(has) = self.neighbours.remove(&peer).and_then(|neighbour| neighbour.has) {
@@ -229,12 +256,14 @@ impl Blob {
     pub fn order(&mut self, cx: &mut Context, room: usize, urgency: Urgency) -> usize {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
         let least_allowance = if urgency == Urgency::Deciding && !self.catching_up { DECIDERS_ALLOWANCE } else { 0 };
+        let spares_spent = room > 0 && self.spares_spent(cx);
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
                 let free =
                     neighbour.orders.len() < neighbour.allowance.max(least_allowance) && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
+                    && !(spares_spent && neighbour.spent)
                     && neighbour.has.iter().any(|has| has.without(covered).next().is_some())
             });
             let best = open.max_by_key(|neighbour| neighbour.uplink.0 as usize / (neighbour.orders.len() + 1));
@@ -256,7 +285,8 @@ impl Blob {
         let ordered = requests.values().map(Vec::len).sum();
         for ((peer, urgency), chunks) in requests {
             self.ordered_at = cx.now;
-            let request = Request { root: self.root, chunks, urgency, catching_up: self.catching_up };
+            let insists = self.neighbours[&peer].spent;
+            let request = Request { root: self.root, chunks, urgency, catching_up: self.catching_up, insists };
             cx.send(self.neighbours[&peer].contact, Message::Request(request));
         }
         ordered

@@ -12,6 +12,7 @@ use swarmstep_tensor::Hash;
 
 use super::blob::Blob;
 use super::download::Download;
+use super::ration::Ration;
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
@@ -56,6 +57,7 @@ pub(crate) struct Exchange {
     /// Orders to serve: from the round, and from peers that are catching up.
     queues: [VecDeque<Order>; 2],
     turn: u64,
+    ration: Ration,
     served_state_at: Option<Time>,
     /// What waits for the updates that this peer fetches.
     pub urgency: Urgency,
@@ -166,13 +168,19 @@ impl Exchange {
                     donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
                 }
             }
+            for _ in 0..std::mem::take(&mut blob.vacancies) {
+                donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
+            }
             blob.tell(cx, uplink.advertised());
         }
         for (queue, catching_up) in self.queues.iter_mut().zip([false, true]) {
             while let Some(Order { from, root, index, urgency, .. }) =
                 queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
             {
-                cx.send(from.into(), Message::Decline(Request { root, chunks: vec![index], urgency, catching_up }));
+                cx.send(
+                    from.into(),
+                    Message::Decline(Request { root, chunks: vec![index], urgency, catching_up, insists: false }),
+                );
             }
         }
         self.order(cx, uplink);
@@ -226,6 +234,9 @@ impl Exchange {
             return cx.send(from.into(), Message::Decline(Request { chunks: Vec::new(), ..request }));
         };
         blob.wanted_at = Some(cx.now);
+        if request.catching_up && !request.insists && self.ration.is_spent(cx) {
+            return cx.send(from.into(), Message::Spent(request));
+        }
         let queue = &mut self.queues[usize::from(request.catching_up)];
         let spare = if uplink.has_room(cx) { 3 } else { usize::from(!busy || request.catching_up) };
         let room =
@@ -248,6 +259,13 @@ impl Exchange {
             None => return,
         }
         self.order(cx, uplink);
+    }
+
+    pub fn on_spent(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, request: Request) {
+        if let Some(blob) = self.blobs.get_mut(&request.root) {
+            blob.on_spent(from, &request.chunks);
+            self.order(cx, uplink);
+        }
     }
 
     pub fn on_piece(
@@ -291,7 +309,10 @@ impl Exchange {
         let Some(Order { from, root, index, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
         if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
             uplink.send(cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
-            self.served_state_at = catching_up.then_some(cx.now).or(self.served_state_at);
+            if catching_up {
+                self.served_state_at = Some(cx.now);
+                self.ration.give(cx);
+            }
         }
         true
     }

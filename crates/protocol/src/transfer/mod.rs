@@ -3,6 +3,7 @@
 mod blob;
 mod download;
 mod exchange;
+mod ration;
 mod speed;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,61 @@
+//! Limits what one donor gives to peers that are catching up, without ever leaving one of them unserved.
+//!
+//! Orders drift to the fastest uplinks, so unchecked those few would pay for a whole healing. A donor that has given
+//! its [`Ration`] says so, and the asker shows [`Restraint`] for as long as others serve it well enough. If they do
+//! not it insists, and is served: promise 4 comes first, and the donor may be the last holder.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::time::{Time, ms};
+
+/// A donor gives this many copies of the state before it is spent, and one more for each `RECOVERY` that passes.
+const COPIES: u32 = 3;
+const RECOVERY: Duration = ms(300_000);
+/// An asker insists once nobody else has had anything for it for this long, which is time to try a few more.
+const STARVED_AFTER: Duration = ms(1000);
+/// It also insists while it is behind the schedule of a download that starts after `GRACE` and takes `SCHEDULE`.
+const GRACE: Duration = ms(4000);
+const SCHEDULE: Duration = ms(20_000);
+
+/// The donor's side.
+#[derive(Default)]
+pub(super) struct Ration {
+    /// When all that it has given will have been recovered.
+    whole_at: Time,
+}
+
+impl Ration {
+    /// Counts one chunk. The debt is bounded, so that a donor that was insisted on for long still recovers.
+    pub fn give(&mut self, cx: &Context) {
+        let owed = (self.whole_at - cx.now) + RECOVERY / cx.charter.model.state_chunks().max(1);
+        self.whole_at = cx.now + owed.min(RECOVERY * (COPIES + 1));
+    }
+
+    pub fn is_spent(&self, cx: &Context) -> bool {
+        self.whole_at - cx.now >= RECOVERY * COPIES
+    }
+}
+
+/// The asker's side, for one state or update.
+pub(super) struct Restraint {
+    began: Time,
+    /// Since when only spent donors have had anything that is missing.
+    starved_since: Option<Time>,
+}
+
+impl Restraint {
+    pub fn new(now: Time) -> Self {
+        Self { began: now, starved_since: None }
+    }
+
+    /// Whether to order from spent donors too, with `share_here` of the chunks fetched.
+    pub fn insists(&mut self, cx: &Context, starved: bool, share_here: f64) -> bool {
+        self.starved_since = starved.then(|| self.starved_since.unwrap_or(cx.now));
+        self.starved_since.is_some_and(|at| cx.now - at >= STARVED_AFTER)
+            || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,111 @@
+//! A straggler and its donors, joined by links that take no time.
+
+use std::time::Duration;
+
+use super::{COPIES, GRACE, RECOVERY, STARVED_AFTER};
+use crate::action::Action;
+use crate::context::Context;
+use crate::fixtures::{CHUNKS, chunks, context, peer};
+use crate::message::{Label, Message};
+use crate::payload::Manifest;
+use crate::time::{Time, ms};
+use crate::transfer::{Exchange, Uplink};
+
+struct Party {
+    cx: Context,
+    exchange: Exchange,
+    uplink: Uplink,
+    given: u32,
+    /// Whether it takes orders and never sends anything.
+    dawdles: bool,
+}
+
+impl Party {
+    fn new(index: u32) -> Self {
+        let (exchange, uplink) = Default::default();
+        Self { cx: context(peer(index)), exchange, uplink, given: 0, dawdles: false }
+    }
+
+    /// Takes in what `other` has sent to it.
+    fn hear(&mut self, other: &mut Self) {
+        let (from, Self { cx, exchange, uplink, .. }) = (other.cx.me.id, self);
+        let ours = |action: &Action| matches!(action, Action::Send { to, .. } if to.id == cx.me.id);
+        let (sent, rest): (Vec<_>, Vec<_>) = other.cx.actions.drain(..).partition(ours);
+        other.cx.actions.extend(rest);
+        for action in sent {
+            let Action::Send { message, payload, .. } = action else { continue };
+            cx.heard(from);
+            match message {
+                Message::Have(have) => exchange.on_have(cx, uplink, from, *have),
+                Message::Request(request) => exchange.on_request(cx, uplink, from, request, false),
+                Message::Decline(request) => exchange.on_decline(cx, uplink, from, request),
+                Message::Spent(request) => exchange.on_spent(cx, uplink, from, request),
+                Message::Chunk(ticket, Label::Piece { root, index, .. }) => {
+                    exchange.on_piece(cx, uplink, from, root, index, &payload.unwrap());
+                    other.uplink.acknowledged(&other.cx, cx.me.id, ticket);
+                    other.given += 1;
+                }
+                message => panic!("{message:?}"),
+            }
+        }
+    }
+}
+
+/// Lets a new straggler fetch a state from `donors`, and gives how long that took.
+fn catch_up(donors: &mut [&mut Party]) -> Duration {
+    let (state, began) = (chunks(1.0), donors.iter().map(|donor| donor.cx.now).max().unwrap());
+    let (manifest, mut straggler) = (Manifest::of(&state), Party::new(1000 + began.0.as_millis() as u32));
+    let root = manifest.root();
+    for now in (1..1000).map(|step| began + ms(50) * step) {
+        straggler.cx.set_time(now);
+        straggler.exchange.want(&straggler.cx, root, &manifest, true);
+        straggler.exchange.introduce(&straggler.cx, root, donors.iter().map(|donor| donor.cx.me));
+        straggler.exchange.sweep(&mut straggler.cx, &straggler.uplink, |_| None);
+        for donor in donors.iter_mut() {
+            donor.cx.set_time(now);
+            donor.exchange.want(&donor.cx, root, &manifest, false);
+            donor.exchange.seed(&donor.cx, root, (0..).zip(&state));
+            donor.exchange.sweep(&mut donor.cx, &donor.uplink, |_| None);
+            donor.hear(&mut straggler);
+            while !donor.dawdles && donor.exchange.serve(&mut donor.cx, &mut donor.uplink, true) {}
+            straggler.hear(donor);
+        }
+        if straggler.exchange.whole(root).is_some() {
+            return now - began;
+        }
+    }
+    panic!("the straggler never got the state");
+}
+
+fn spent_donor() -> Party {
+    let mut donor = Party::new(0);
+    (0..=COPIES).for_each(|_| assert!(catch_up(&mut [&mut donor]) < STARVED_AFTER));
+    Party { given: 0, ..donor }
+}
+
+#[test]
+fn a_spent_donor_is_spared_while_another_can_serve() {
+    let (mut spent, mut fresh) = (spent_donor(), Party::new(1));
+    assert!(catch_up(&mut [&mut spent, &mut fresh]) < STARVED_AFTER);
+    assert_eq!((spent.given, fresh.given), (0, CHUNKS));
+}
+
+#[test]
+fn the_last_holder_serves_everyone_however_spent_it_is() {
+    let mut donor = spent_donor();
+    (0..20).for_each(|_| assert!((STARVED_AFTER..2 * STARVED_AFTER).contains(&catch_up(&mut [&mut donor]))));
+}
+
+#[test]
+fn a_spent_donor_serves_when_the_others_have_the_state_and_do_not_send_it() {
+    let (mut spent, mut slow) = (spent_donor(), Party { dawdles: true, ..Party::new(1) });
+    assert!(catch_up(&mut [&mut spent, &mut slow]) > GRACE);
+    assert_eq!(spent.given, CHUNKS);
+}
+
+#[test]
+fn a_donor_recovers_in_time() {
+    let mut donor = spent_donor();
+    donor.cx.set_time(Time(donor.cx.now.0 + 2 * RECOVERY));
+    assert!(catch_up(&mut [&mut donor]) < STARVED_AFTER);
+}
