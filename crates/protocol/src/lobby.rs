@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -26,8 +27,12 @@ use crate::time::{Time, ms};
 /// A peer that is searching tries this many addresses this often.
 const SEARCH_WIDTH: usize = 6;
 const SEARCH_GAP: Duration = ms(250);
+/// If few have answered by `SWEEP.start`, most of the roster may be gone. The search is then this many times as wide,
+/// so that the survivors have tried every address, and so found each other, before any of them goes on alone.
+const SWEEP_FACTOR: usize = 4;
+const SWEEP: Range<Duration> = ms(750)..ms(4500);
 /// How many of a roster's addresses are searched.
-const SEARCH_DEPTH: usize = 128;
+const SEARCH_DEPTH: usize = 256;
 const ENLIST_EVERY: Duration = ms(700);
 /// A host musters once nobody new has enlisted for this long, or it has been host for five times as long.
 const QUIET: Duration = ms(1500);
@@ -231,7 +236,10 @@ impl Lobby {
         if search.swept.is_none_or(|at| cx.now - at >= SEARCH_GAP) {
             search.swept = Some(cx.now);
             let within = if host.id == cx.me.id { u64::MAX } else { distance(host.id, self.key).saturating_sub(1) };
-            let addresses = self.book.next_to_try(cx.now, self.key, within, SEARCH_WIDTH);
+            let sweeps =
+                self.has_joined && self.callers.len() < SEARCH_WIDTH && SWEEP.contains(&cx.since(search.since));
+            let width = SEARCH_WIDTH * if sweeps { SWEEP_FACTOR } else { 1 };
+            let addresses = self.book.next_to_try(cx.now, self.key, within, width);
             let own = cx.me.address;
             cx.actions.extend(addresses.into_iter().filter(|&address| Some(address) != own).map(Action::Greet));
         }

@@ -28,6 +28,9 @@ const FIRST_SAMPLES: std::ops::Range<u64> = 0..1 << 52;
 /// good: if all stayed out, nobody would be asked for the sound gradient that ends it.
 const DISTRUST: Duration = ms(8000);
 
+/// A further contribution is cut no earlier than this before the last has left.
+const CUT_AHEAD: Duration = ms(500);
+
 /// What the trainer may do now.
 pub(crate) struct Task<'a> {
     /// The newest state that this peer has announced.
@@ -37,6 +40,8 @@ pub(crate) struct Task<'a> {
     pub outlook: Outlook,
     /// How long a contribution cut now would take to reach its owners.
     pub upload: Duration,
+    /// How much of that it would spend waiting behind this peer's earlier ones.
+    pub backlog: Duration,
 }
 
 /// A contribution with its gradient, which the peer keeps until the epoch is sealed (promise 3).
@@ -167,7 +172,8 @@ impl Training {
         let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
         let due = invited && in_reach && last_call || open && piled >= cx.charter.target;
         let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
-        let cuts = due && able && piled > Samples(0);
+        // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
+        let cuts = due && able && task.backlog < CUT_AHEAD && piled > Samples(0);
         if cuts && let Some(at) = self.piles.iter().position(|(_, pile)| pile.epoch == self.epoch) {
             let (pile, contribution) = self.piles.remove(at);
             self.gathering = Some((cx.run(Work::Gather { pile, contribution: contribution.clone() }), contribution));

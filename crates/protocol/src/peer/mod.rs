@@ -211,6 +211,7 @@ impl Peer {
             may_offer: mark.allows(epoch),
             outlook: round.outlook(self.cx.now),
             upload: self.upload_time(round),
+            backlog: round.backlog(&self.cx, &self.uplink),
         };
         self.training.advance(&mut self.cx, &task);
     }

@@ -291,7 +291,7 @@ impl Round {
             let state = replica.outcome(parent, Some(draft.contents.0)).filter(|_| decider.is_free())?;
             Some(Ending::Update(draft.update.clone(), state.clone()))
         });
-        if host.lacks_quorum_for(cx) > QUORUM_PATIENCE {
+        if host.lacks_quorum_for(cx) > QUORUM_PATIENCE && verdict::speaks_for_survivors(host, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }
         match update.or_else(|| verdict::skip_to(cx, host, parent).map(Ending::Skip)) {

@@ -50,6 +50,12 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     guests > 0 && ((crowd || missed) && cheap || splintered || cx.since(host.forecast_at) > HOPELESS / 2)
 }
 
+/// Whether enough of the roster have found this host for it to begin the round again. With fewer, most who are left
+/// will have lost their group's hosts as well. They meet in the lobby, and a round begun here would split them.
+pub(super) fn speaks_for_survivors(host: &SwarmHost, plan: &Plan) -> bool {
+    8 * host.register.heads().max(1) >= plan.roster.0.len()
+}
+
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the
 /// `unheard` too.
 pub(super) fn next_roster(host: &SwarmHost, plan: &Plan, own: &Card, epoch: Epoch, unheard: bool) -> Roster {
