@@ -3,5 +3,6 @@
 
 mod dashboard;
 mod join;
+mod links;
 mod program;
 mod swarm;

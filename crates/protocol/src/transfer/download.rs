@@ -7,6 +7,6 @@ pub struct Download {
     pub verified_chunks: u64,
     /// Those, and the ones that it lacks.
     pub chunks: u64,
-    /// Whether a donor has just been too busy to take an order.
+    /// Whether nothing is on order, because donors have just been too busy to take one.
     pub declined: bool,
 }

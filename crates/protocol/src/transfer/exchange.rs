@@ -122,12 +122,13 @@ impl Exchange {
     /// The progress of all that is wanted and not yet whole.
     pub fn download(&self, now: Time) -> Download {
         let wanted = self.blobs.iter().filter(|(root, blob)| blob.whole.is_none() && self.kept.contains(root));
+        let idle = wanted.clone().all(|(_, blob)| blob.on_order() == 0);
         wanted.fold(Download::default(), |sum, (_, blob)| {
             let (verified, chunks) = blob.progress();
             Download {
                 verified_chunks: sum.verified_chunks + verified as u64,
                 chunks: sum.chunks + chunks as u64,
-                declined: sum.declined || blob.declined_at.is_some_and(|at| now - at < ms(1000)),
+                declined: sum.declined || idle && blob.declined_at.is_some_and(|at| now - at < ms(1000)),
             }
         })
     }
