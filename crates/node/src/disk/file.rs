@@ -3,6 +3,7 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,6 +13,13 @@ use super::error::FolderError;
 
 /// The extension of a file that is still being written.
 pub const UNFINISHED: &str = "unfinished";
+
+/// Windows' codes for a file that another program has open.
+const ACCESS_DENIED: i32 = 5;
+const SHARING_VIOLATION: i32 = 32;
+/// Each is twice the last, which makes five seconds in all.
+const SCANNER_PAUSES: u32 = 9;
+const FIRST_SCANNER_PAUSE: Duration = Duration::from_millis(10);
 
 /// Replaces `path` with what `fill` writes, durably. After a failure or a crash, the old file is still there.
 pub(super) fn replace<E: From<io::Error>>(path: &Path, fill: impl FnOnce(&mut File) -> Result<(), E>) -> Result<(), E> {
@@ -46,7 +54,7 @@ fn replace_with<E: From<io::Error>>(
         fill(&mut file)?;
         file.sync_all()?;
         drop(file);
-        fs::rename(unfinished, path)?;
+        patiently(|| fs::rename(unfinished, path))?;
         Ok(sync_name(path)?)
     };
     // On a full disk the fragment would take the last of the room.
@@ -61,12 +69,26 @@ pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
     fs::create_dir_all(path).and_then(|()| sync_name(path)).map_err(FolderError::at(path))
 }
 
-/// Syncs the folder that lists `path`. Windows has no such call, and journals names by itself.
+/// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.
 fn sync_name(path: &Path) -> io::Result<()> {
     match std::path::absolute(path)?.parent() {
         Some(folder) if cfg!(unix) => File::open(folder)?.sync_all(),
+        _ if path.is_file() => patiently(|| OpenOptions::new().write(true).open(path))?.sync_all(),
         _ => Ok(()),
     }
+}
+
+/// On Windows, virus scanners and indexers open each new file for a moment, in a way that keeps everyone else off it.
+pub(super) fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for pause in (0..SCANNER_PAUSES).map(|count| FIRST_SCANNER_PAUSE * (1 << count)) {
+        match attempt() {
+            Err(error) if cfg!(windows) && matches!(error.raw_os_error(), Some(ACCESS_DENIED | SHARING_VIOLATION)) => {
+                std::thread::sleep(pause)
+            }
+            result => return result,
+        }
+    }
+    attempt()
 }
 
 /// A file's bytes, or `None` if there is no such file.

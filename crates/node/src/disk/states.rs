@@ -65,7 +65,7 @@ impl States {
         }
         for path in useless {
             warn!("removing {}, which is torn or damaged", path.display());
-            fs::remove_file(&path).map_err(FolderError::at(&path))?;
+            file::patiently(|| fs::remove_file(&path)).map_err(FolderError::at(&path))?;
         }
         Ok((states, stored))
     }
@@ -93,7 +93,10 @@ impl States {
     }
 
     pub(crate) fn delete(&self, seal: Hash) -> io::Result<()> {
-        files(&self.0, EXTENSION)?.iter().filter(|path| is_of(path, seal)).try_for_each(fs::remove_file)
+        files(&self.0, EXTENSION)?
+            .iter()
+            .filter(|path| is_of(path, seal))
+            .try_for_each(|path| file::patiently(|| fs::remove_file(path)))
     }
 }
 

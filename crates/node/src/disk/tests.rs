@@ -206,3 +206,22 @@ proptest::proptest! {
         assert!(read_charter(home.path()).ok().is_none_or(|read| read == Some(charter("ours"))));
     }
 }
+
+#[cfg(windows)]
+#[test]
+fn a_file_that_a_scanner_holds_for_a_moment_is_replaced_all_the_same() {
+    use std::os::windows::fs::OpenOptionsExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("scanned");
+    file::write(&path, b"old").unwrap();
+    let mut scanner = Some(fs::OpenOptions::new().read(true).share_mode(0).open(&path).unwrap());
+    let (new, mut attempts) = (folder.path().join("new"), 0);
+    fs::write(&new, b"new").unwrap();
+    let rename = || {
+        attempts += 1;
+        fs::rename(&new, &path).inspect_err(|_| scanner = None)
+    };
+    file::patiently(rename).unwrap();
+    assert_eq!((attempts, fs::read(&path).unwrap()), (2, b"new".to_vec()));
+}

@@ -45,6 +45,8 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admi
         .multiplex(yamux::Config::default())
         .timeout(HANDSHAKE_TIMEOUT)
         .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Abrupt(muxer))));
+    // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.
+    let _ = rlimit::increase_nofile_limit(2 * u64::from(MAX_CONNECTIONS));
     let limits = ConnectionLimits::default()
         .with_max_established(Some(MAX_CONNECTIONS))
         .with_max_established_incoming(Some(MAX_INBOUND_CONNECTIONS))
