@@ -1,29 +1,36 @@
-//! A peer's process, which is this program again: an ordinary node on TCP that says what it adopts.
+//! A training peer's process, which is this program again: an ordinary node that says what it adopts.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_lab::scenario::{Codec, PaddingOptimizer, Run};
-use swarmstep_lab::standin::StandIn;
-use swarmstep_node::trust::Organiser;
-use swarmstep_node::{Config, Node, Observer};
-use swarmstep_protocol::{Note, PeerKey, Seal};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_node::{Batch, Config, Gradient, Node, Observer, Trainer};
+use swarmstep_protocol::{Computed, Note, PeerKey, Seal};
+use swarmstep_tensor::{Chunk, Hash, Model};
+use tracing_subscriber::filter::LevelFilter;
 
 /// The arguments that make this program a peer.
 pub const ARGUMENTS: [&str; 4] = ["--exact", "peer::process", "--ignored", "--nocapture"];
 /// The environment variable that holds its [`Orders`].
 pub const ORDERS: &str = "NAT_TEST_PEER";
 
+/// Enough for every dialable peer to own some chunks, so that every member must reach them all.
+pub const PARAMETERS: usize = 500_000;
+const BATCH_SAMPLES: u32 = 4;
+const BATCH_TIME: Duration = Duration::from_millis(100);
+
+pub fn model() -> Model {
+    Model::flat(PARAMETERS as u64, 0.1)
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Orders {
+    pub invitation: String,
     pub folder: PathBuf,
     pub port: u16,
-    /// Only the founder is told its address, and only it has the first weights.
-    pub public_address: Option<SocketAddr>,
-    pub bootstrap: Vec<SocketAddr>,
+    pub also_knows: Option<SocketAddr>,
 }
 
 /// One line of its output.
@@ -44,19 +51,41 @@ impl Observer for Teller {
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk]) {
         let contributions = seal.update.iter().flat_map(|update| update.contributions());
+        let contacts = seal.roster.0.iter().map(|member| member.card.contact);
         let adopted = Adopted {
             epoch: seal.epoch.0,
             seal: seal.hash(),
             state: Hash::of(&state.iter().flat_map(|chunk| chunk.bytes().to_vec()).collect::<Vec<_>>()),
             contributors: contributions.map(|contribution| contribution.contributor).collect(),
-            roster: seal
-                .roster
-                .0
-                .iter()
-                .map(|member| (member.card.contact.id.key, member.card.contact.address))
-                .collect(),
+            roster: contacts.map(|contact| (contact.id.key, contact.address)).collect(),
         };
         println!("\n{}", serde_json::to_string(&adopted).unwrap());
+    }
+}
+
+/// Its gradients differ from batch to batch and from value to value, and mean nothing.
+struct Toy;
+
+struct Sum(Vec<f32>);
+
+impl Trainer for Toy {
+    type Gradient = Sum;
+
+    fn compute(&mut self, batch: Batch) -> (Computed, Sum) {
+        std::thread::sleep(BATCH_TIME);
+        let values =
+            (1..=PARAMETERS as u64).map(|index| (batch.first_sample % 1009 * index % 17) as f32 / 800.0 - 0.01);
+        (Computed::consecutive(batch.first_sample, BATCH_SAMPLES), Sum(values.collect()))
+    }
+}
+
+impl Gradient for Sum {
+    fn absorb(&mut self, other: Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, value)| *sum += value);
+    }
+
+    fn into_chunks(self) -> Vec<Chunk> {
+        model().cut(&self.0)
     }
 }
 
@@ -65,33 +94,15 @@ impl Observer for Teller {
 #[ignore = "the other tests run this, as their peers"]
 fn process() {
     let Ok(orders) = std::env::var(ORDERS) else { return };
-    let Orders { folder, port, public_address, bootstrap } = serde_json::from_str(&orders).unwrap();
-    tracing_subscriber::fmt()
-        .with_max_level(tracing_subscriber::filter::LevelFilter::INFO)
-        .with_writer(io::stderr)
-        .init();
-    let padding_optimizer = PaddingOptimizer::Sgd;
-    let run = Run {
-        target_samples: 128,
-        padding_mb: 2.0,
-        padding_optimizer,
-        checkpoint_every: 4,
-        codec: Codec::F32,
-        staleness: 0,
-    };
-    let stand_in = StandIn::new(1, run.padding_mb, padding_optimizer);
-    let state = stand_in.initial_state();
-    let organiser = Organiser::with_secret([1; 32], stand_in.charter(&run, &state));
+    let Orders { invitation, folder, port, also_knows } = serde_json::from_str(&orders).unwrap();
+    tracing_subscriber::fmt().with_max_level(LevelFilter::INFO).with_writer(io::stderr).init();
     let config = Config {
         listen: (Ipv4Addr::UNSPECIFIED, port).into(),
-        public_address,
-        bootstrap,
+        bootstrap: also_knows.into_iter().collect(),
         upnp: true,
-        initial_state: public_address.map(|_| state.clone()),
-        charter: Some(organiser.charter().clone()),
-        ..Config::new(folder, organiser.invite(&"ada".parse().unwrap(), 0))
+        ..Config::new(folder, Some(invitation.parse().unwrap()))
     };
-    let node = Node::start(config, Some(stand_in.trainer(40.0, 4)), Teller).unwrap();
+    let node = Node::start(config, Some(Toy), Teller).unwrap();
     io::copy(&mut io::stdin(), &mut io::sink()).unwrap();
     node.handle().leave();
     node.wait().unwrap();

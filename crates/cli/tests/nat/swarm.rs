@@ -5,17 +5,24 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::path::Path;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use swarmstep_lab::netns::{Host, Internet, Nat, Router};
 use swarmstep_protocol::PeerKey;
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, checkpoint};
 use tempfile::TempDir;
 
-use crate::peer::{ARGUMENTS, Adopted, ORDERS, Orders};
+use crate::peer::{ARGUMENTS, Adopted, ORDERS, Orders, PARAMETERS, model};
 
+const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmstep");
+const UPNP_SWITCH: &str = "SWARMSTEP_UPNP";
+const RECIPE: &str =
+    "name = 'nat'\nweights = 'first.safetensors'\ntarget_samples = 128\ncheckpoint_every = 4\nstaleness = 0";
+const FIRST_PEER: &str = "run/first-peer";
 pub const PORT: u16 = 4001;
 /// Only a failing test waits this long.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -43,6 +50,8 @@ impl Default for Way {
 struct Peer {
     key: PeerKey,
     process: Child,
+    /// If not, it is `swarmstep join`, which says nothing of its state.
+    trains: bool,
     /// Where it can truly be dialled. Port 0 is any.
     address: Option<SocketAddr>,
 }
@@ -82,12 +91,21 @@ impl Swarm {
             internet,
             folder: TempDir::new().unwrap(),
         };
-        let address = Some(at(&swarm.founder));
-        let orders =
-            Orders { folder: swarm.folder().join("founder"), port: PORT, public_address: address, bootstrap: vec![] };
-        let peer = swarm.start("founder", &swarm.founder, &orders, false, address);
-        swarm.admit("founder", peer);
+        let (model, address) = (model(), at(&swarm.founder));
+        let weights = File::create(swarm.folder().join("first.safetensors")).unwrap();
+        checkpoint::write(weights, &model, &model.cut(&vec![1.0; PARAMETERS]), &Default::default()).unwrap();
+        fs::write(swarm.folder().join("run.toml"), RECIPE).unwrap();
+        swarm.as_organiser(&["init", "run.toml", "--dir", "run", "--peer", &address.to_string()]);
+        let mut join = join_on(&swarm.founder);
+        join.args(["--dir", FIRST_PEER, "--no-upnp"]);
+        swarm.start("founder", FIRST_PEER, join, false, Some(address));
         Some(swarm)
+    }
+
+    fn as_organiser(&self, arguments: &[&str]) -> String {
+        let output = Command::new(PROGRAM).args(arguments).current_dir(self.folder()).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
     }
 
     pub fn folder(&self) -> &Path {
@@ -98,37 +116,53 @@ impl Swarm {
         Router::home(self.internet.host().unwrap(), nat).unwrap()
     }
 
-    /// Starts a peer, which is not told `address`: that is what it should find out.
+    /// Starts a peer that trains. It is not told `address`: that is what it should find out.
     pub fn join(&mut self, name: &'static str, host: &Host, way: Way, address: Option<SocketAddr>) {
-        let bootstrap = way.also_knows.into_iter().chain([at(&self.founder)]).collect();
-        let orders = Orders { folder: self.folder().join(name), port: way.port, public_address: None, bootstrap };
-        let peer = self.start(name, host, &orders, way.upnp, address);
-        self.admit(name, peer);
+        let invitation = self.as_organiser(&["invite", name, "--dir", "run"]);
+        let orders = Orders { invitation, folder: name.into(), port: way.port, also_knows: way.also_knows };
+        let mut command = host.command(std::env::current_exe().unwrap());
+        command.args(ARGUMENTS).env(ORDERS, serde_json::to_string(&orders).unwrap());
+        command.env(UPNP_SWITCH, if way.upnp { "1" } else { "0" });
+        self.start(name, name, command, true, address);
     }
 
-    fn start(&self, name: &'static str, host: &Host, orders: &Orders, upnp: bool, address: Option<SocketAddr>) -> Peer {
-        let key = swarmstep_node::disk::identity(&orders.folder).unwrap();
-        let mut command = host.command(std::env::current_exe().unwrap());
-        command.args(ARGUMENTS).env(ORDERS, serde_json::to_string(orders).unwrap());
-        command.env("SWARMSTEP_UPNP", if upnp { "1" } else { "0" });
+    /// Runs `swarmstep join` as a volunteer would, who has set nothing but a port.
+    pub fn help(&mut self, name: &'static str, host: &Host, address: Option<SocketAddr>) {
+        let invitation = self.as_organiser(&["invite", name, "--dir", "run"]);
+        let mut join = join_on(host);
+        join.args([&invitation, "--dir", name]).env_remove(UPNP_SWITCH);
+        self.start(name, name, join, false, address);
+    }
+
+    fn start(
+        &mut self,
+        name: &'static str,
+        folder: &str,
+        mut command: Command,
+        trains: bool,
+        address: Option<SocketAddr>,
+    ) {
+        let key = swarmstep_node::disk::identity(&self.folder().join(folder)).unwrap();
         let log = File::options().create(true).append(true).open(self.folder().join(format!("{name}.log"))).unwrap();
-        let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn().unwrap();
+        command.current_dir(self.folder()).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log);
+        let mut process = command.spawn().unwrap();
         let (lines, tell) = (BufReader::new(process.stdout.take().unwrap()).lines(), self.tell.clone());
         std::thread::spawn(move || {
             for adopted in lines.map_while(Result::ok).filter_map(|line| serde_json::from_str(&line).ok()) {
                 let _ = tell.send((name, adopted));
             }
         });
-        Peer { key, process, address }
-    }
-
-    fn admit(&mut self, name: &'static str, peer: Peer) {
-        self.true_addresses.extend(peer.address.map(|address| (peer.key, address)));
-        self.peers.insert(name, peer);
+        self.true_addresses.extend(address.map(|address| (key, address)));
+        self.peers.insert(name, Peer { key, process, trains, address });
     }
 
     pub fn leave(&mut self, name: &str) {
-        assert!(self.peers.remove(name).unwrap().process.wait().unwrap().success(), "{name} did not leave cleanly");
+        let mut peer = self.peers.remove(name).unwrap();
+        if !peer.trains {
+            kill(Pid::from_raw(peer.process.id() as i32), Signal::SIGINT).unwrap();
+        }
+        // Waiting ends a trainer's input.
+        assert!(peer.process.wait().unwrap().success(), "{name} did not leave cleanly");
     }
 
     pub fn expect_undialable(&mut self, name: &str) {
@@ -139,8 +173,8 @@ impl Swarm {
         fs::read_to_string(self.folder().join(name).join("addresses")).unwrap()
     }
 
-    /// Waits for an epoch, begun after this call, that counts every peer's samples, whose roster gives every peer's
-    /// true address, and whose state every peer holds. Gives its number.
+    /// Waits for an epoch, begun after this call, that counts every trainer's samples, whose roster gives every peer's
+    /// true address, and whose state every trainer holds. Gives its number.
     pub fn train_together(&mut self) -> u64 {
         while let Ok((_, adopted)) = self.told.try_recv() {
             self.check(&adopted);
@@ -151,13 +185,13 @@ impl Swarm {
             let (name, adopted) = self.next(deadline);
             let is_right = |peer: &Peer| {
                 let seat = adopted.roster.iter().find(|(key, _)| *key == peer.key);
-                adopted.contributors.contains(&peer.key)
+                adopted.contributors.contains(&peer.key) == peer.trains
                     && seat.is_some_and(|(_, claimed)| claimed.zip(peer.address).map_or(*claimed == peer.address, fits))
             };
             if adopted.epoch > under_way && self.peers.values().all(is_right) {
                 let holders = holders.entry(adopted.seal).or_default();
                 holders.insert(name);
-                if self.peers.keys().all(|name| holders.contains(name)) {
+                if self.peers.iter().all(|(name, peer)| holders.contains(name) == peer.trains) {
                     return adopted.epoch;
                 }
             }
@@ -200,6 +234,13 @@ impl Drop for Swarm {
             println!("the peers' logs are in {}", self.folder().display());
         }
     }
+}
+
+/// `swarmstep join`, which dies with the test however that ends.
+fn join_on(host: &Host) -> Command {
+    let mut command = host.command("setpriv");
+    command.args(["--pdeathsig", "KILL", PROGRAM, "join", "--listen", &format!("0.0.0.0:{PORT}")]);
+    command
 }
 
 fn fits((claimed, true_one): (SocketAddr, SocketAddr)) -> bool {

@@ -13,7 +13,7 @@ fn each_peer_in_a_house_has_a_port_opened_unless_forbidden_and_closes_it_on_leav
     home.serve_upnp(swarm.folder()).unwrap();
     let [first, second, forbidden] = [(); 3].map(|()| home.host().unwrap());
     swarm.join("forbidden", &forbidden, Way { upnp: false, ..UPNP }, None);
-    swarm.join("first", &first, UPNP, Some(at(&home.outside)));
+    swarm.help("first", &first, Some(at(&home.outside)));
     swarm.train_together();
     swarm.join("second", &second, UPNP, Some((home.outside.ip, PORT + 1).into()));
     swarm.train_together();
