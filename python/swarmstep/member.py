@@ -8,11 +8,16 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
-from . import _core
+import numpy as np
+
+from . import _core, forks
 from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
+
+Invitation = str | os.PathLike[str] | None
+"""Its text, or a file that holds it. `None` takes $SWARMSTEP_INVITATION, or the one that the folder keeps."""
 
 _Member = TypeVar("_Member", bound="Member")
 
@@ -27,7 +32,9 @@ class Settings(TypedDict, total=False):
     public_address: str | None
     """The `ip:port` at which others can dial it. Without this it finds out for itself."""
     peers: Sequence[str]
-    """More `host:port`s at which to look for the swarm, beside the invitation's."""
+    """More `ip:port`s at which to look for the swarm, beside the invitation's."""
+    upnp: bool
+    """Whether it asks the router to forward a port. The default is that it does."""
     max_upload_bytes_per_s: int | None
     max_monthly_bytes: int | None
     """Sent and received together. When it is used up the peer leaves, with `MonthlyCapError`."""
@@ -43,10 +50,11 @@ class Member:
     run: Run
     """What the run's charter says."""
 
-    def _join(self, invitation: str, keep_parameters: bool, **settings: "Unpack[Settings]") -> None:
-        self._node = _core.Node(invitation, keep_parameters, **settings)
+    def _join(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> None:
+        self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
         # This runs when the interpreter exits, too.
         self._leave = weakref.finalize(self, self._node.close)
+        forks.guard(self._node)
         self.run = _run(self._node.run())
         self._turn: _core.Turn | None = None
         self._loaded: _core.Turn | None = None
@@ -136,9 +144,9 @@ class Member:
     def seals(self) -> list[Seal]:
         """The seals that this peer has applied since the last call, oldest first. Does not wait.
 
-        Epochs that it jumped over while catching up are not among them, and only the newest thousand or so are kept.
+        Epochs that it jumped over while catching up are not among them, and only the newest 16 MB are kept.
         """
-        return [_seal(json.loads(text), parameters) for text, parameters in self._node.take_seals()]
+        return [_seal(text, plane, self.run) for text, plane in self._node.take_seals()]
 
     def rows_of(self, ids: Iterable[int]) -> list[int]:
         """The rows of the data set that these sample ids stand for, whichever peer drew them."""
@@ -159,6 +167,13 @@ class Member:
         self.close()
 
 
+def read(plane: _core.Plane, size: int) -> Values:
+    values = np.empty(size, dtype=np.float32)
+    plane.read(0, values)
+    values.flags.writeable = False
+    return values
+
+
 def _run(text: str) -> Run:
     facts = json.loads(text)
     for plane in ("tensors", "fixed"):
@@ -166,9 +181,10 @@ def _run(text: str) -> Run:
     return Run(**facts | {"groups": tuple(facts["groups"])})
 
 
-def _seal(facts: dict[str, Any], parameters: Values | None) -> Seal:
+def _seal(text: str, plane: _core.Plane | None, run: Run) -> Seal:
+    facts = json.loads(text)
     contributions = tuple(
         Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss)
         for peer, spans, loss in facts.pop("contributions")
     )
-    return Seal(**facts, contributions=contributions, parameters=parameters)
+    return Seal(**facts, contributions=contributions, parameters=None if plane is None else read(plane, run.size))

@@ -10,7 +10,7 @@ from torch import nn
 
 from . import _core, weights
 from .errors import DataSetError
-from .member import Member, Settings
+from .member import Invitation, Member, Settings
 from .records import Batch, Run, Values
 from .sampler import Sampler
 
@@ -34,7 +34,7 @@ class Optimizer(Member, torch.optim.Optimizer):
     # GradScaler then calls `step` even after an overflow, so that the batch can be struck off.
     _step_supports_amp_scaling = True
 
-    def __init__(self, model: nn.Module, invitation: str, **settings: "Unpack[Settings]") -> None:
+    def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         self._model = model
         self._sampler: Sampler | None = None
         self._versions: list[int] = []
@@ -101,7 +101,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
         edited = self._is_edited()
         if edited:
-            warnings.warn("the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=3)
+            warnings.warn(
+                "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=3
+            )
         try:
             if edited or overflowed or not parts or not math.isfinite(mean_loss or 0.0):
                 self._pass()

@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 
 from . import _core
 from .errors import ModelMismatchError
-from .member import Member, Settings
+from .member import Invitation, Member, Settings, read
 from .records import Batch, Values
 
 if TYPE_CHECKING:
@@ -32,13 +32,15 @@ class Peer(Member):
     fixed: Values
     """The frozen parameters and buffers, laid out as `run.fixed` says."""
 
-    def __init__(self, invitation: str, *, keep_parameters: bool = False, **settings: "Unpack[Settings]") -> None:
+    def __init__(
+        self, invitation: Invitation = None, *, keep_parameters: bool = False, **settings: "Unpack[Settings]"
+    ) -> None:
         self._join(invitation, keep_parameters, **settings)
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         if not hasattr(self, "fixed"):
-            self.fixed = _read(fixed, sum(tensor.size for tensor in self.run.fixed))
-        self.parameters = _read(parameters, self.run.size)
+            self.fixed = read(fixed, sum(tensor.size for tensor in self.run.fixed))
+        self.parameters = read(parameters, self.run.size)
 
     def draw(self, count: int, *, rows: int | None = None) -> Batch:
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
@@ -70,10 +72,3 @@ class Peer(Member):
         self._pass()
         self._take_turn()
         return self.parameters
-
-
-def _read(plane: _core.Plane, size: int) -> Values:
-    values = np.empty(size, dtype=np.float32)
-    plane.read(0, values)
-    values.flags.writeable = False
-    return values

@@ -7,6 +7,7 @@ mod sim;
 mod source;
 mod tracing;
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
@@ -35,10 +36,11 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
+    #[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux launches peers"))]
+    pub fn execute(self, program: Option<PathBuf>) -> Result<ExitCode, Failure> {
         match self {
             #[cfg(target_os = "linux")]
-            Self::Run(run) => run.execute(),
+            Self::Run(run) => run.execute(program),
             #[cfg(target_os = "linux")]
             Self::Peer { .. } => Ok(swarmstep_lab::launch::peer().map(|()| ExitCode::SUCCESS)?),
             Self::Sim(sim) => sim.execute(),

@@ -12,6 +12,7 @@ mod revoke;
 mod status;
 
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -55,6 +56,11 @@ const NOT_CARRIED_OUT: u8 = 2;
 
 /// Carries out a command line, whose first word is the program's name. Ends the process if the line makes no sense.
 pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
+    run_as(None, arguments)
+}
+
+/// [`run`], inside a process that is not the command's own. The lab then launches its peers by running `program`.
+pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
     let command = Arguments::parse_from(arguments).command;
     // The fuzzer's threads share nothing, and would only queue for one pool.
     if !matches!(command, Command::Lab(lab::Command::Fuzz(_))) {
@@ -69,7 +75,7 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
         Command::Status(command) => command.execute(),
         Command::Dashboard(command) => command.execute(),
         Command::Audit(command) => command.execute(),
-        Command::Lab(command) => command.execute(),
+        Command::Lab(command) => command.execute(program),
     };
     result.unwrap_or_else(|failure| {
         eprintln!("swarmstep: {failure}");

@@ -27,6 +27,11 @@ pub fn publish(peer: Handle, folder: &Path, port: u16) -> io::Result<Published> 
 }
 
 impl Published {
+    /// Its port on loopback.
+    pub fn port(&self) -> u16 {
+        self.server.address().port()
+    }
+
     /// The dashboard's address.
     pub fn url(&self) -> String {
         format!("http://{}/", self.server.address())

@@ -26,9 +26,9 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
+    pub fn execute(self, program: Option<PathBuf>) -> Result<ExitCode, Failure> {
         // This goes on naming the running program even if a rebuild replaces its file in mid-run.
-        let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
+        let program = program.unwrap_or_else(|| format!("/proc/{}/exe", std::process::id()).into());
         let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links: self.kernel_links };
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.

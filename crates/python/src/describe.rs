@@ -1,0 +1,64 @@
+//! The charter and the seals as JSON, from which python/swarmstep/records.py's classes are made.
+
+use serde_json::{Value, json};
+use swarmstep_protocol::{Charter, Contribution, Loss, Seal, Staleness, Update};
+use swarmstep_tensor::{Moments, Optimizer, ParameterGroup};
+
+pub fn run(charter: &Charter) -> String {
+    let model = &charter.model;
+    json!({
+        "name": charter.name,
+        "id": charter.id().to_string(),
+        "target": charter.target.0,
+        "staleness": u8::from(charter.staleness == Staleness::One),
+        "rows": charter.rows,
+        "tensors": layout(model.tensors().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
+        "fixed": layout(model.fixed().iter().map(|fixed| (&fixed.name, &fixed.shape, None))),
+        "tied": model.aliases(),
+        "groups": model.groups().iter().map(group).collect::<Value>(),
+    })
+    .to_string()
+}
+
+fn layout<'a>(tensors: impl Iterator<Item = (&'a String, &'a Vec<u64>, Option<usize>)>) -> Value {
+    let mut end = 0;
+    let place = |(name, shape, group): (_, &Vec<u64>, _)| {
+        let offset = end;
+        end += shape.iter().product::<u64>();
+        json!([name, shape, offset, group])
+    };
+    tensors.map(place).collect()
+}
+
+fn group(group: &ParameterGroup) -> Value {
+    let adam = |rule, Moments { beta1, beta2, epsilon }| json!({"rule": rule, "betas": [beta1, beta2], "eps": epsilon});
+    let mut settings = match group.optimizer {
+        Optimizer::Sgd { momentum } => json!({"rule": "sgd", "momentum": momentum}),
+        Optimizer::AdamW(moments) => adam("adamw", moments),
+        Optimizer::Lamb(moments) => adam("lamb", moments),
+    };
+    settings["weight_decay"] = group.weight_decay.into();
+    settings["rate_scale"] = group.rate_scale.into();
+    settings
+}
+
+pub fn seal(seal: &Seal) -> String {
+    json!({
+        "epoch": seal.epoch.0,
+        "steps": seal.closed,
+        "hash": seal.hash().to_string(),
+        "parent": seal.parent.to_string(),
+        "state": seal.state_root().to_string(),
+        "contributions": seal.update.iter().flat_map(Update::contributions).map(contribution).collect::<Value>(),
+        "loss": seal.update.as_ref().and_then(Update::mean_loss),
+        "peers": seal.roster.0.len(),
+        "saved": seal.saved.map(|saved| saved.rank.epoch.0),
+    })
+    .to_string()
+}
+
+fn contribution(Contribution { contributor, spans, loss, .. }: &Contribution) -> Value {
+    let spans: Value =
+        spans.iter().map(|span| json!([span.samples.start, span.samples.end, span.state.to_string()])).collect();
+    json!([contributor.to_string(), spans, loss.map(Loss::get)])
+}

@@ -1,0 +1,203 @@
+//! The node as Python calls it. python/swarmstep/_core.pyi has the same methods.
+
+use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU64;
+use std::path::{self, Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use numpy::PyReadonlyArray1;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use swarmstep_node::status::Phase;
+use swarmstep_node::{Config, JoinError, Loss, find_invitation};
+use swarmstep_protocol::Rows;
+
+use crate::desk::Ids;
+use crate::errors::{self, DataSetError, StoppedError};
+use crate::life::Life;
+use crate::turn::{Plane, Turn};
+use crate::{describe, loan, patience};
+
+/// How long a peer that has the charter and no state looks for a swarm, unless it is told otherwise.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A running peer.
+#[pyclass(name = "Node", module = "swarmstep._core", frozen, weakref)]
+pub struct PyNode {
+    life: Life,
+    search_patience: Duration,
+    no_route: JoinError,
+}
+
+#[pymethods]
+impl PyNode {
+    #[new]
+    #[pyo3(signature = (
+        invitation, keep_parameters, *, folder=None, listen=None, public_address=None, peers=Vec::new(), upnp=true,
+        max_upload_bytes_per_s=None, max_monthly_bytes=None, patience_s=None, show_progress=true
+    ))]
+    #[expect(clippy::too_many_arguments, reason = "they are Python's keywords")]
+    fn new(
+        py: Python<'_>,
+        invitation: Option<&str>,
+        keep_parameters: bool,
+        folder: Option<PathBuf>,
+        listen: Option<&str>,
+        public_address: Option<&str>,
+        peers: Vec<String>,
+        upnp: bool,
+        max_upload_bytes_per_s: Option<NonZeroU64>,
+        max_monthly_bytes: Option<u64>,
+        patience_s: Option<f64>,
+        show_progress: bool,
+    ) -> PyResult<Self> {
+        let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
+        let named = invitation.iter().flat_map(|invitation| invitation.peers());
+        let no_route = JoinError::NoRoute(named.cloned().collect());
+        // The loop may change its directory later.
+        let mut config = Config::new(path::absolute(folder.unwrap_or_else(|| "swarmstep-peer".into()))?, invitation);
+        config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
+        config.public_address = public_address.map(address).transpose()?;
+        config.bootstrap = peers.iter().map(|peer| address(peer)).collect::<PyResult<_>>()?;
+        (config.max_upload_bytes_per_s, config.max_monthly_bytes) = (max_upload_bytes_per_s, max_monthly_bytes);
+        let patience = patience_s.map(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX));
+        (config.upnp, config.slow_link_patience) = (upnp, patience.or(config.slow_link_patience));
+        let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
+        let life = life.map_err(|error| errors::of_start(&error))?;
+        Ok(Self { life, search_patience: patience.unwrap_or(SEARCH_PATIENCE), no_route })
+    }
+
+    #[getter]
+    fn key(&self) -> String {
+        self.life.key.to_string()
+    }
+
+    #[getter]
+    fn address(&self) -> String {
+        self.life.address.to_string()
+    }
+
+    #[getter]
+    fn folder(&self) -> &Path {
+        &self.life.folder
+    }
+
+    fn run(&self) -> String {
+        describe::run(&self.life.desk.charter)
+    }
+
+    fn status(&self) -> PyResult<String> {
+        Ok(serde_json::to_string(&self.life()?.handle.status()).expect("a status is plain data"))
+    }
+
+    /// The ports that it listens on, and the addresses that it has dialled. Nothing once it has left.
+    fn sockets(&self) -> Option<(Vec<u16>, Vec<(IpAddr, u16)>)> {
+        let life = self.running().ok()?;
+        let dialled = life.calls.addresses().into_iter().map(|address| (address.ip(), address.port()));
+        Some((life.status_port.into_iter().chain([life.address.port()]).collect(), dialled.collect()))
+    }
+
+    /// Waits until the node wants a batch.
+    fn wait(&self, py: Python<'_>) -> PyResult<Turn> {
+        let (life, mut found_at) = (self.life()?, Instant::now());
+        patience::until(py, || {
+            if let Some(outcome) = self.running().map(|life| life.desk.take_turn()).transpose() {
+                return Some(outcome);
+            }
+            let has_state = life.desk.papers().has_state();
+            if has_state || life.handle.status().phase != Phase::Searching {
+                found_at = Instant::now();
+            }
+            (found_at.elapsed() > self.search_patience.max(patience::SLICE))
+                .then(|| Err(errors::of_join(&self.no_route)))
+        })?
+    }
+
+    /// Answers the turn with a mean gradient: `scale` times the parts, each at its offset, and zero elsewhere.
+    fn hand_in(
+        &self,
+        py: Python<'_>,
+        parts: Vec<(usize, PyReadonlyArray1<'_, f32>)>,
+        scale: f32,
+        ids: Ids,
+        loss: Option<f32>,
+    ) -> PyResult<()> {
+        let desk = &self.running()?.desk;
+        let mut slices = Vec::new();
+        for (offset, values) in &parts {
+            let values = values.as_slice()?;
+            if offset.saturating_add(values.len()) as u64 > desk.charter.model.parameters() {
+                return Err(PyValueError::new_err("the gradient is larger than the model"));
+            }
+            slices.push((*offset, values));
+        }
+        let mut lender = None;
+        desk.answer(|papers, first_sample| {
+            let mut computed = papers.number(ids, first_sample);
+            if computed.samples().0 == 0 {
+                return Default::default();
+            }
+            computed.loss = loss.map(Loss::new);
+            let (ours, share) = loan::open(&desk.charter, scale * computed.samples().0 as f32);
+            lender = Some(ours);
+            (computed, share)
+        });
+        let Some(mut lender) = lender else { return Ok(()) };
+        let settled = patience::until(py, || (lender.settle(&slices) || self.running().is_err()).then_some(()));
+        settled.inspect_err(|_| lender.settle_later(&slices))
+    }
+
+    /// Says how many rows the data set has. `None` leaves it to an earlier call, or to the charter.
+    fn use_rows(&self, rows: Option<u64>) -> PyResult<()> {
+        let desk = &self.life()?.desk;
+        let known = desk.papers().rows.as_ref().map(Rows::count);
+        let unknown = || DataSetError::new_err("the run's charter does not say how many rows there are: pass rows=N");
+        desk.use_rows(rows.or(known).or(desk.charter.rows).ok_or_else(unknown)?).map_err(errors::of_rows)
+    }
+
+    fn draw(&self, count: u64) -> PyResult<Vec<(u64, u64)>> {
+        let ids = self.with_rows(|rows| rows.draw(count))?.map_err(errors::of_rows)?;
+        Ok(ids.into_iter().map(|ids| (ids.start, ids.end)).collect())
+    }
+
+    fn rows_of(&self, ids: Vec<u64>) -> PyResult<Vec<u64>> {
+        self.with_rows(|rows| ids.iter().map(|&id| rows.row(id)).collect::<Option<_>>())?
+            .ok_or_else(|| PyValueError::new_err("a sample was not drawn from the data set, so it has no row"))
+    }
+
+    fn take_seals(&self) -> PyResult<Vec<(String, Option<Plane>)>> {
+        Ok(self.life()?.desk.take_seals())
+    }
+
+    /// Leaves, and waits until the folder and the port are free.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let Ok(life) = self.life() else { return Ok(()) };
+        life.handle.leave();
+        patience::until(py, || life.desk.papers_when(|papers| papers.ending.is_some()).ending.as_ref().map(drop))
+    }
+}
+
+impl PyNode {
+    fn life(&self) -> PyResult<&Life> {
+        let forked = || StoppedError::new_err("the peer belongs to the process that this one was forked from");
+        self.life.is_here().then_some(&self.life).ok_or_else(forked)
+    }
+
+    fn running(&self) -> PyResult<&Life> {
+        let life = self.life()?;
+        match &life.desk.papers().ending {
+            None => Ok(life),
+            Some(Ok(())) => Err(StoppedError::new_err("the peer has left the swarm: make a new one to join again")),
+            Some(Err(error)) => Err(errors::of_stop(error)),
+        }
+    }
+
+    fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> PyResult<T> {
+        self.use_rows(None)?;
+        Ok(work(self.life.desk.papers().rows.as_mut().expect("they have just been set")))
+    }
+}
+
+fn address(text: &str) -> PyResult<SocketAddr> {
+    text.parse().map_err(|_| PyValueError::new_err(format!("{text:?} is not an address such as 192.0.2.1:4001")))
+}

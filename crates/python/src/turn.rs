@@ -1,0 +1,77 @@
+//! A turn: the node's request for one batch, with the state that it must be computed on.
+
+use numpy::PyReadwriteArray1;
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use swarmstep_protocol::{Epoch, Seal};
+use swarmstep_tensor::{Chunk, Model};
+
+/// A request for one batch.
+#[pyclass(module = "swarmstep._core")]
+pub struct Turn {
+    /// The batch's tag.
+    #[pyo3(get)]
+    tag: u64,
+    /// The epoch of the state.
+    #[pyo3(get)]
+    epoch: u64,
+    /// Its root.
+    #[pyo3(get)]
+    state: String,
+    /// The learning rate of the step that is to use the batch.
+    #[pyo3(get)]
+    rate: f64,
+    planes: (Plane, Plane),
+}
+
+impl Turn {
+    pub fn new(model: &Model, tag: Epoch, seal: &Seal, state: &[Chunk]) -> Self {
+        let fixed_chunks = model.fixed_values().div_ceil(model.chunk_len() as u64) as usize;
+        Self {
+            tag: tag.0,
+            epoch: seal.epoch.0,
+            state: seal.state_root().to_string(),
+            rate: model.schedule().rate(seal.closed + tag.0.saturating_sub(seal.epoch.0)),
+            planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),
+        }
+    }
+}
+
+#[pymethods]
+impl Turn {
+    /// The parameters and the fixed tensors. They are given away, so that the node can free a state once it is read.
+    fn take_planes(&mut self) -> (Plane, Plane) {
+        std::mem::take(&mut self.planes)
+    }
+}
+
+/// Tensors end to end, in chunks of one length but for the last.
+#[pyclass(module = "swarmstep._core", frozen)]
+#[derive(Default)]
+pub struct Plane(Vec<Chunk>);
+
+impl Plane {
+    pub fn parameters(model: &Model, state: &[Chunk]) -> Self {
+        Self(state[..model.gradient_chunks() as usize].to_vec())
+    }
+
+    fn copy(&self, mut offset: usize, mut into: &mut [f32]) -> Option<()> {
+        while !into.is_empty() {
+            let chunk_len = self.0.first()?.len();
+            let values = self.0.get(offset / chunk_len)?.values().get(offset % chunk_len..)?;
+            let len = Some(values.len().min(into.len())).filter(|&len| len > 0)?;
+            into.split_off_mut(..len)?.copy_from_slice(&values[..len]);
+            offset += len;
+        }
+        Some(())
+    }
+}
+
+#[pymethods]
+impl Plane {
+    /// Fills an array with the values from `offset` on.
+    fn read(&self, py: Python<'_>, offset: usize, mut into: PyReadwriteArray1<'_, f32>) -> PyResult<()> {
+        let into = into.as_slice_mut()?;
+        py.detach(|| self.copy(offset, into)).ok_or_else(|| PyValueError::new_err("the state has no such values"))
+    }
+}
