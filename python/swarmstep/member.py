@@ -36,6 +36,7 @@ class Settings(TypedDict, total=False):
     upnp: bool
     """Whether it asks the router to forward a port. The default is that it does."""
     max_upload_bytes_per_s: int | None
+    """The folder remembers both caps, for `swarmstep join` too. 0 lifts one."""
     max_monthly_bytes: int | None
     """Sent and received together. When it is used up the peer leaves, with `MonthlyCapError`."""
     patience_s: float | None

@@ -19,6 +19,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 use self::caps::Caps;
+pub use self::caps::Limits;
 use crate::Failure;
 
 /// How often the wish to leave is looked for.
@@ -101,8 +102,8 @@ fn say(line: impl std::fmt::Display) {
     let _ = AboveBar.write_all(format!("{line}\n").as_bytes());
 }
 
-/// Such as a full disk. The libraries' own warnings are not for volunteers.
-fn print_warnings() {
+/// Has the peer's warnings, such as a full disk, printed. The libraries' own warnings are not for volunteers.
+pub fn print_warnings() {
     let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_writer(|| AboveBar);
     let ours = Targets::new().with_target("swarmstep", LevelFilter::WARN);
     let _ = tracing_subscriber::registry().with(lines.with_filter(ours)).try_init();

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+pub use join::{Limits, print_warnings};
 
 /// Trains one model on a swarm of volunteers' machines, with no central server.
 #[derive(Parser)]

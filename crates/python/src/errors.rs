@@ -47,6 +47,10 @@ pub fn of_stop(error: &StopError) -> PyErr {
     }
 }
 
+pub fn of_folder(error: impl std::error::Error) -> PyErr {
+    FolderError::new_err(error.to_string())
+}
+
 pub fn of_rows(error: RowsError) -> PyErr {
     match error {
         RowsError::Batch { .. } => PyValueError::new_err(error.to_string()),

@@ -26,6 +26,7 @@ pub struct Life {
 
 impl Life {
     pub fn start(mut config: Config, keeps_parameters: bool, shows_progress: bool) -> Result<Self, StartError> {
+        swarmstep::print_warnings();
         let (calls, folder) = (Calls::default(), config.folder.clone());
         let noted = calls.clone();
         config.transport = Box::new(move || noted.transport());

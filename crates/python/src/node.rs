@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use numpy::PyReadonlyArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use swarmstep::Limits;
 use swarmstep_node::status::Phase;
-use swarmstep_node::{Config, JoinError, Loss, find_invitation};
+use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation};
 use swarmstep_protocol::Rows;
 
 use crate::desk::Ids;
@@ -46,7 +47,7 @@ impl PyNode {
         public_address: Option<&str>,
         peers: Vec<String>,
         upnp: bool,
-        max_upload_bytes_per_s: Option<NonZeroU64>,
+        max_upload_bytes_per_s: Option<u64>,
         max_monthly_bytes: Option<u64>,
         patience_s: Option<f64>,
         show_progress: bool,
@@ -54,16 +55,24 @@ impl PyNode {
         let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
         let named = invitation.iter().flat_map(|invitation| invitation.peers());
         let no_route = JoinError::NoRoute(named.cloned().collect());
+        let folder = folder.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok).map_err(errors::of_folder)?;
         // The loop may change its directory later.
-        let mut config = Config::new(path::absolute(folder.unwrap_or_else(|| "swarmstep-peer".into()))?, invitation);
+        let mut config = Config::new(path::absolute(folder)?, invitation);
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
         config.public_address = public_address.map(address).transpose()?;
         config.bootstrap = peers.iter().map(|peer| address(peer)).collect::<PyResult<_>>()?;
-        (config.max_upload_bytes_per_s, config.max_monthly_bytes) = (max_upload_bytes_per_s, max_monthly_bytes);
+        let kept = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;
+        let caps = Limits {
+            max_upload_bytes_per_s: max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
+            max_monthly_bytes: max_monthly_bytes.or(kept.max_monthly_bytes).filter(|&cap| cap > 0),
+        };
+        (config.max_upload_bytes_per_s, config.max_monthly_bytes) =
+            (caps.max_upload_bytes_per_s, caps.max_monthly_bytes);
         let patience = patience_s.map(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX));
         (config.upnp, config.slow_link_patience) = (upnp, patience.or(config.slow_link_patience));
         let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
         let life = life.map_err(|error| errors::of_start(&error))?;
+        caps.keep_in(&life.folder).map_err(errors::of_folder)?;
         Ok(Self { life, search_patience: patience.unwrap_or(SEARCH_PATIENCE), no_route })
     }
 

@@ -27,7 +27,9 @@ struct Cap(Option<NonZeroU64>);
 /// The caps in force.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Limits {
+    /// Over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
+    /// Sent and received together.
     pub max_monthly_bytes: Option<u64>,
 }
 
@@ -43,12 +45,7 @@ pub enum CapsError {
 
 impl Caps {
     pub fn or_kept_in(&self, folder: &Path) -> Result<Limits, CapsError> {
-        let path = folder.join(CAPS_FILE);
-        let kept = match fs::read(&path) {
-            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|_| CapsError::Damaged(path))?,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Limits::default(),
-            Err(error) => return Err(CapsError::Io(path, error)),
-        };
+        let kept = Limits::kept_in(folder)?;
         Ok(Limits {
             max_upload_bytes_per_s: self.max_upload.map_or(kept.max_upload_bytes_per_s, |cap| cap.0),
             max_monthly_bytes: self.max_monthly.map_or(kept.max_monthly_bytes, |cap| cap.0.map(NonZeroU64::get)),
@@ -57,6 +54,17 @@ impl Caps {
 }
 
 impl Limits {
+    /// Those that a peer's folder remembers.
+    pub fn kept_in(folder: &Path) -> Result<Self, CapsError> {
+        let path = folder.join(CAPS_FILE);
+        match fs::read(&path) {
+            Ok(bytes) => serde_json::from_slice(&bytes).map_err(|_| CapsError::Damaged(path)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            Err(error) => Err(CapsError::Io(path, error)),
+        }
+    }
+
+    /// Has the folder remember these.
     pub fn keep_in(&self, folder: &Path) -> Result<(), swarmstep_node::disk::FolderError> {
         let json = serde_json::to_vec(self).expect("plain data always encodes");
         swarmstep_node::disk::write_secret(&folder.join(CAPS_FILE), &json)

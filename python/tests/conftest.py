@@ -1,0 +1,23 @@
+"""Keeps the tests' peers to this machine and to one core each, and makes sure that none outlives its test."""
+
+import faulthandler
+import os
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+os.environ |= {"SWARMSTEP_UPNP": "0", "OMP_NUM_THREADS": "1"}
+
+from runs import PATIENCE_S, Office
+
+
+@pytest.fixture
+def office(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Office]:
+    monkeypatch.setenv("SWARMSTEP_HOME", str(tmp_path / "home"))
+    monkeypatch.delenv("SWARMSTEP_INVITATION", raising=False)
+    faulthandler.dump_traceback_later(2 * PATIENCE_S, exit=True, file=2)
+    with ExitStack() as cleanup:
+        yield Office(tmp_path, cleanup)
+    faulthandler.cancel_dump_traceback_later()

@@ -1,0 +1,124 @@
+"""`swarmstep.Peer`: flat arrays in, each epoch's parameters out."""
+
+import json
+import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import cycle, pairwise
+
+import numpy as np
+import pytest
+import swarmstep
+from runs import PATIENCE_S, command, wait_until
+
+SIZE, ROWS = 40_000, 512
+"""The parameters fill more than two chunks."""
+
+
+def gradient(parameters, rows):
+    """Depends on the parameters, so that one computed on any other state than its seal says would show."""
+    return 0.5 * parameters + np.mean([np.cos(row * np.arange(SIZE)) for row in rows], axis=0)
+
+
+@pytest.mark.parametrize("staleness", [0, 1])
+def test_every_update_is_the_mean_over_distinct_rows_on_the_states_that_its_seal_names(office, staleness):
+    office.init(SIZE, target_samples=64, rows=ROWS, staleness=staleness)
+    first = office.first(keep_parameters=True)
+    seals, keys = [], {first.key}
+
+    def shared():
+        return [seal for seal in list(seals) if len({one.peer for one in seal.contributions}) == 3]
+
+    def train(peer, sizes, ahead):
+        drawn = [peer.draw(sizes[0]) for _ in range(ahead)]
+        for size in cycle(sizes):
+            drawn.append(peer.draw(size))
+            batch = drawn.pop(0)
+            time.sleep(0.2)
+            peer.step(gradient(peer.parameters, batch.rows), batch, loss=float(np.mean(batch.rows)))
+            if peer is first:
+                seals.extend(first.seals())
+            if len(shared()) >= 4:
+                return
+
+    def volunteer(name, sizes, ahead):
+        peer = office.join(name, first.address)
+        keys.add(peer.key)
+        train(peer, sizes, ahead)
+
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(train, first, [3], 0), pool.submit(volunteer, "ann", [1, 7], 2)]
+        for job in [*jobs, pool.submit(volunteer, "bob", [5], 4)]:
+            job.result(PATIENCE_S)
+
+    parameters = {seal.state: seal.parameters for seal in seals}
+    assert [seal.steps for seal in seals if seal.contributions] == list(range(1, seals[-1].steps + 1))
+    for before, seal in pairwise(seals):
+        if not seal.contributions:
+            continue
+        spans = [span for one in seal.contributions for span in one.spans]
+        rows = first.rows_of(sample for span in spans for sample in span.ids)
+        assert len(set(rows)) == len(rows) == seal.samples >= 64
+        assert staleness == 1 or {span.state for span in spans} == {before.state}
+        total = sum(len(span.ids) * gradient(parameters[span.state], first.rows_of(span.ids)) for span in spans)
+        np.testing.assert_allclose(seal.parameters, before.parameters - total / len(rows), atol=1e-5)
+        assert seal.loss == pytest.approx(np.mean(rows), rel=1e-4)
+    assert {one.peer for one in shared()[0].contributions} == keys
+
+
+def test_a_loop_with_data_of_its_own_gives_only_the_number_of_samples(office):
+    office.init(3)
+    peer = office.first()
+    while peer.epoch < 2:
+        peer.step([1, 2, 3], 5)
+    assert peer.parameters.tolist() == [-2, -4, -6]
+    assert not peer.parameters.flags.writeable
+    assert peer.state_hash == peer.seals()[-1].state
+
+
+def test_a_batch_that_is_handed_in_twice_counts_once(office):
+    office.init(1, rows=64)
+    peer = office.first()
+    batch = peer.draw(8)
+    peer.step([1], batch)
+    peer.step([1000], batch)
+    while peer.epoch < 1:
+        peer.step([1], peer.draw(8))
+    assert peer.parameters.tolist() == [-1]
+
+
+def test_a_gradient_that_misses_its_epoch_is_dropped(office):
+    office.init(1)
+    first = office.first(keep_parameters=True)
+    office.keep_busy(first)
+    late = office.join("late", first.address)
+    tag = late.tag
+    wait_until(lambda: first.epoch > tag)
+    late.step([1000], 16)
+    assert late.epoch > tag
+    wait_until(lambda: first.epoch > late.tag + 1)
+    assert all(one.peer != late.key for seal in first.seals() for one in seal.contributions)
+    assert first.parameters[0] > -first.epoch
+
+
+def test_the_status_command_shows_a_python_peer_with_its_samples_and_caps(office):
+    office.init(1)
+    peer = office.first(max_upload_bytes_per_s=10**6, max_monthly_bytes=10**9)
+    while peer.epoch < 2:
+        peer.step([1], 16, loss=2.5)
+    wait_until(lambda: peer.status()["samples_counted"] == 32)
+    status = json.loads(command("status", "--json", "--dir", peer.folder))
+    assert (status["peer"], status["trains"], status["samples_counted"]) == (peer.key, True, 32)
+    assert status["phase"] != "stopped"
+    assert status["history"][-1]["loss"] == 2.5
+    assert (status["traffic"]["max_upload_bytes_per_s"], status["traffic"]["max_monthly_bytes"]) == (10**6, 10**9)
+
+
+def test_a_peer_that_is_closed_and_made_again_goes_on_where_it_was(office):
+    office.init(1)
+    with office.first() as peer:
+        while peer.epoch < 2:
+            peer.step([1], 16)
+    with pytest.raises(swarmstep.StoppedError):
+        peer.step([1], 16)
+    again = office.first()
+    assert (again.epoch, again.key, again.parameters.tolist()) == (2, peer.key, [-2])

@@ -1,0 +1,169 @@
+"""The peer as part of a process: signals, threads, forks, exit, and the command."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+from runs import COMMAND, PATIENCE_S, ROOT, command, wait_until
+
+
+def test_the_package_and_the_peer_need_no_torch(office):
+    office.init(1)
+    process = office.script("""
+        sys.modules["torch"] = None
+        from swarmstep import *
+        with Peer(**first) as peer:
+            print(peer.step([1], 16))
+        try:
+            swarmstep.Optimizer
+        except ImportError as error:
+            print(error)
+    """)
+    parameters, advice = process.communicate(timeout=PATIENCE_S)[0].splitlines()
+    assert parameters == "[-1.]" and "swarmstep[torch]" in advice
+
+
+def test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run(office):
+    office.init(1)
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        invitation = office.invite("ann", "{}:{}".format(*mute.getsockname()))
+        process = office.script(
+            f"""
+            import threading
+            threading.Thread(target=lambda: print(input()), daemon=True).start()
+            try:
+                swarmstep.Peer({invitation!r})
+            except KeyboardInterrupt:
+                print("interrupted")
+            """,
+            stdin=subprocess.PIPE,
+        )
+        with mute.accept()[0]:
+            print("awake", file=process.stdin, flush=True)
+            assert process.stdout.readline() == "awake\n"
+            process.send_signal(signal.SIGINT)
+            assert process.stdout.readline() == "interrupted\n"
+            assert process.wait(PATIENCE_S) == 0
+
+
+def test_a_loop_that_is_interrupted_again_and_again_never_hands_in_a_wrong_gradient(office):
+    office.init(100_000)
+    process = office.script("""
+        import numpy as np
+        peer, waiting, interrupts = swarmstep.Peer(**first, keep_parameters=True), False, 0
+
+        def interrupt(*_):
+            global waiting
+            if waiting:
+                waiting = False
+                raise KeyboardInterrupt
+
+        signal.signal(signal.SIGALRM, interrupt)
+        gradient, rng = np.empty(100_000, np.float32), np.random.default_rng(0)
+        while peer.epoch < 8 or interrupts < 50:
+            gradient[:] = 0.5 * peer.parameters + 1
+            signal.setitimer(signal.ITIMER_REAL, 10 ** rng.uniform(-5, -1))
+            try:
+                waiting = True
+                peer.step(gradient, 1)
+                waiting = False
+            except KeyboardInterrupt:
+                interrupts += 1
+            gradient[:] = 1000
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        for seal in peer.seals():
+            np.testing.assert_allclose(seal.parameters, 2 * 0.5**seal.steps - 2, atol=1e-5)
+    """)
+    assert process.wait(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("ending", ["return", "ctrl-c"])
+def test_an_interpreter_that_exits_without_closing_leaves_cleanly_and_says_what_it_did(office, ending):
+    office.init(1)
+    process = office.script(
+        f"""
+        peer = swarmstep.Peer(**first | {{"show_progress": True}})
+        while peer.epoch < 3:
+            peer.step([1], 16)
+        print("trained")
+        while {ending == "ctrl-c"}:
+            peer.skip()
+        """,
+        stderr=subprocess.PIPE,
+    )
+    assert process.stdout.readline() == "trained\n"
+    if ending == "ctrl-c":
+        process.send_signal(signal.SIGINT)
+    said = process.communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == (0 if ending == "return" else -signal.SIGINT)
+    assert "samples" in said and "panic" not in said
+    assert office.first().parameters.tolist() == [-3]
+
+
+def test_workers_hold_neither_the_folder_nor_the_port_nor_connections_of_a_parent_that_was_killed(office):
+    import torch
+
+    office.init(torch.nn.Linear(1, 1), rows=64)
+    first = office.first()
+    office.keep_busy(first)
+    process = office.script(f"""
+        import socket, torch
+        own = socket.create_server(("127.0.0.1", 0))
+        settings = first | {{"folder": {str(office.folder / "ann")!r}}}
+        optimizer = swarmstep.Optimizer(torch.nn.Linear(1, 1), {office.invite("ann", first.address)!r}, **settings)
+        data = range(64)
+        batches = torch.utils.data.DataLoader(
+            data, batch_sampler=optimizer.sampler(data, 4), num_workers=2, multiprocessing_context="fork"
+        )
+        batches = iter(batches)
+        next(batches), next(batches)
+        print(optimizer.address, own.getsockname()[1])
+        time.sleep(1000)
+    """)
+    address, own_port = process.stdout.readline().split()
+    workers = psutil.Process(process.pid).children()
+    assert len(workers) == 2 and len(psutil.Process(process.pid).net_connections()) > 3
+    for worker in workers:
+        # They would otherwise notice in a few seconds, and end.
+        worker.suspend()
+        assert [connection.laddr.port for connection in worker.net_connections()] == [int(own_port)]
+    process.kill()
+    process.wait()
+    assert office.join("ann", first.address, listen=address).address == address
+
+
+def test_a_forked_child_cannot_use_the_peer_and_does_not_end_it(office):
+    office.init(1)
+    process = office.script("""
+        import os
+        peer = swarmstep.Peer(**first)
+        if os.fork() == 0:
+            try:
+                peer.step([1], 16)
+            except swarmstep.StoppedError as error:
+                sys.exit(7)
+        print(os.waitstatus_to_exitcode(os.wait()[1]), peer.step([1], 16))
+    """)
+    assert process.communicate(timeout=PATIENCE_S)[0] == "7 [-1.]\n"
+
+
+def test_the_command_leaves_on_ctrl_c_and_passes_on_its_exit_code(office):
+    office.init(1)
+    folder = office.first_folder
+    helper = office.spawn(COMMAND, "join", "--dir", folder, "--listen=127.0.0.1:0", stderr=subprocess.PIPE)
+    assert any("Ctrl-C" in line for line in helper.stderr)
+    wait_until(lambda: json.loads(command("status", "--json", "--dir", folder))["phase"] != "stopped")
+    helper.send_signal(signal.SIGINT)
+    assert "Left the swarm" in helper.communicate(timeout=PATIENCE_S)[1]
+    assert helper.returncode == 0
+    assert subprocess.run([COMMAND, "status", "--dir", os.devnull], capture_output=True).returncode == 2
+
+
+@pytest.mark.skipif(not Path("/proc/self").exists(), reason="the lab launches peers only on Linux")
+def test_the_commands_lab_launches_its_peers(office):
+    command("lab", "run", ROOT / "scenarios/faults/untroubled.toml", "--out", office.folder / "lab")
