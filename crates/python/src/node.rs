@@ -22,6 +22,9 @@ use crate::{describe, loan, patience};
 /// How long a peer that has the charter and no state looks for a swarm, unless it is told otherwise.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 
+/// A socket's other end, as Python writes it.
+type Dialled = (IpAddr, u16);
+
 /// A running peer.
 #[pyclass(name = "Node", module = "swarmstep._core", frozen, weakref)]
 pub struct PyNode {
@@ -100,7 +103,7 @@ impl PyNode {
     }
 
     /// The ports that it listens on, and the addresses that it has dialled. Nothing once it has left.
-    fn sockets(&self) -> Option<(Vec<u16>, Vec<(IpAddr, u16)>)> {
+    fn sockets(&self) -> Option<(Vec<u16>, Vec<Dialled>)> {
         let life = self.running().ok()?;
         let dialled = life.calls.addresses().into_iter().map(|address| (address.ip(), address.port()));
         Some((life.status_port.into_iter().chain([life.address.port()]).collect(), dialled.collect()))
