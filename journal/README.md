@@ -18,3 +18,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [model-checking](model-checking.md) | exhaustive models, hostile peers and fuzzed decoders |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |
+| [invitations](invitations.md) | who gets a connection, at no extra round trip |

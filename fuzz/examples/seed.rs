@@ -3,11 +3,11 @@
 use std::path::Path;
 use std::{fs, io};
 
-use swarmstep_fuzz::{disk, files, net, protocol};
+use swarmstep_fuzz::{disk, files, net, protocol, trust};
 use swarmstep_tensor::Hash;
 
 fn main() -> io::Result<()> {
-    for (target, bytes) in [protocol::seeds(), net::seeds(), disk::seeds(), files::seeds()].concat() {
+    for (target, bytes) in [protocol::seeds(), net::seeds(), disk::seeds(), files::seeds(), trust::seeds()].concat() {
         let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("corpus").join(target);
         fs::create_dir_all(&folder)?;
         fs::write(folder.join(format!("{:.16}", Hash::of(&bytes))), bytes)?;

@@ -9,6 +9,7 @@ pub mod protocol;
 #[allow(dead_code)]
 #[path = "../../crates/protocol/tests/hostile/swarm.rs"]
 mod swarm;
+pub mod trust;
 
 /// Real inputs, each with the name of its target.
 pub type Seeds = Vec<(&'static str, Vec<u8>)>;

@@ -90,7 +90,8 @@ impl Visit {
         addresses.extend(remembered.read());
 
         let (charter, identity, clock) = (signed.charter().clone(), Identity::generate(), Clock::start());
-        let admission = Admission::new(net::VERSION, &identity, &invitation, signed, Dossier::of(&self.folder));
+        let admission =
+            Admission::new(net::VERSION, &identity, &invitation, signed, Dossier::borrowed_from(&self.folder));
         if admission.is_revoked() {
             return Err(StartError::from(JoinError::Revoked(invitation.volunteer().name)).into());
         }

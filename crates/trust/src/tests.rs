@@ -1,1 +1,195 @@
 //! What each signature is good for, and what it is not.
+
+use proptest::prelude::*;
+use swarmstep_protocol::{Charter, Manifest, PeerKey, Samples, Signature, Signer, Staleness, Verifier};
+use swarmstep_tensor::{Hash, Model};
+
+use crate::door::{self, Answer, Knock, Progress, Rebuff};
+use crate::key::{Secret, signed};
+use crate::*;
+
+impl Verifier for Secret {
+    fn verify(&self, key: &PeerKey, digest: &Hash, signature: &Signature) -> bool {
+        signed(&key.0, digest, signature)
+    }
+}
+
+impl Signer for Secret {
+    fn sign(&self, digest: &Hash) -> Signature {
+        Secret::sign(self, digest)
+    }
+}
+
+fn organiser(secret: u8, run: &str) -> Organiser {
+    let charter = Charter {
+        name: run.into(),
+        model: Model::flat(1, 0.1),
+        initial_state: Manifest([Hash::default()].into_iter().collect()),
+        target: Samples(1),
+        staleness: Staleness::Zero,
+        checkpoint_every: 1,
+        gradient_limit: 1.0,
+        rows: None,
+    };
+    Organiser::with_secret([secret; 32], charter)
+}
+
+fn ours() -> Organiser {
+    organiser(1, "ours")
+}
+
+/// Another key on the same charter, and the same key on another charter.
+fn others() -> [Organiser; 2] {
+    [organiser(2, "ours"), organiser(1, "theirs")]
+}
+
+fn gate() -> Gate {
+    Gate::new(ours().charter().run())
+}
+
+fn invite(organiser: &Organiser, name: &str) -> Invitation {
+    let peers = ["peer.example.org:4001", "192.0.2.1:4001", "[2001:db8::1]:4001"].map(|place| place.parse().unwrap());
+    organiser.invite(&name.parse().unwrap(), 0).with_peers(peers)
+}
+
+fn pass(invitation: &Invitation, machine: u8) -> Pass {
+    let secret = Secret([machine; 32]);
+    invitation.pass(PeerKey(secret.public()), &secret)
+}
+
+#[test]
+fn one_invitation_admits_many_machines_and_one_revocation_expels_them_all() {
+    let (ada, ben, mut gate) = (invite(&ours(), "ada"), pass(&invite(&ours(), "ben"), 9), gate());
+    let machines = [1, 2, 3].map(|machine| pass(&ada, machine));
+    assert!(machines.iter().all(|pass| gate.judge(&pass.peer, pass).is_ok()));
+    gate.remember(machines[0].clone());
+    let proof = ours().revoke(ada.volunteer().key);
+    assert_eq!((gate.revoke(proof), gate.revoke(proof)), (Ok(true), Ok(false)));
+    assert!(machines.iter().all(|pass| gate.judge(&pass.peer, pass) == Err(Denial::Revoked(proof))));
+    assert_eq!(gate.judge(&ben.peer, &ben), Ok(()));
+}
+
+#[test]
+fn a_pass_admits_no_other_key_and_no_other_name() {
+    let (real, thief, mut gate) = (pass(&invite(&ours(), "ada"), 1), PeerKey(Secret([2; 32]).public()), gate());
+    gate.remember(real.clone());
+    assert_eq!(gate.judge(&thief, &real), Err(Denial::NotInvited));
+    assert_eq!(gate.judge(&thief, &Pass { peer: thief, ..real.clone() }), Err(Denial::NotInvited));
+    let volunteer = Volunteer { name: "ben".parse().unwrap(), ..real.volunteer.clone() };
+    assert_eq!(gate.judge(&real.peer, &Pass { volunteer, ..real.clone() }), Err(Denial::NotInvited));
+}
+
+#[test]
+fn nothing_that_is_signed_for_another_run_counts() {
+    let ada = invite(&ours(), "ada").volunteer().key;
+    for other in others() {
+        let pass = pass(&invite(&other, "ada"), 1);
+        assert_eq!(gate().judge(&pass.peer, &pass), Err(Denial::NotInvited));
+        assert_eq!(gate().revoke(other.revoke(ada)), Err(Forged));
+        let notice = Notice { run: ours().charter().run(), revocation: other.revoke(ada), peers: Vec::new() };
+        assert_eq!(notice.to_string().parse::<Notice>(), Err(TextError::Forged("revocation")));
+    }
+}
+
+#[test]
+fn a_dialler_believes_itself_expelled_only_on_the_organisers_word_about_itself() {
+    let [ada, ben] = ["ada", "ben"].map(|name| invite(&ours(), name).volunteer().key);
+    let told = |proof| Answer::Revoked(proof).accept(&gate(), &PeerKey([0; 32]), &ada);
+    assert_eq!(told(ours().revoke(ada)), Err(Rebuff::Expelled(ours().revoke(ada))));
+    for proof in others().map(|other| other.revoke(ada)).into_iter().chain([ours().revoke(ben)]) {
+        assert_eq!(told(proof), Err(Rebuff::Stranger));
+    }
+}
+
+#[test]
+fn a_volunteer_cannot_put_their_name_to_anothers_peer() {
+    let (real, mut gate) = (pass(&invite(&ours(), "ada"), 1), gate());
+    assert!(!gate.hear_of(invite(&ours(), "ben").pass(real.peer, &Secret([2; 32]))));
+    assert!(gate.hear_of(real.clone()));
+    assert_eq!(gate.pass_of(&real.peer), Some(&real));
+}
+
+#[test]
+fn gates_agree_on_their_summary_when_they_know_the_same_revocations() {
+    let [ada, ben] = ["ada", "ben"].map(|name| ours().revoke(invite(&ours(), name).volunteer().key));
+    let summary = |revocations: &[Revocation]| {
+        let mut gate = gate();
+        revocations.iter().for_each(|revocation| _ = gate.revoke(*revocation));
+        gate.summary()
+    };
+    assert_eq!(summary(&[ada, ben, ada]), summary(&[ben, ada]));
+    assert!(summary(&[ada]) != summary(&[ben]) && summary(&[ada]) != summary(&[ada, ben]));
+}
+
+#[test]
+fn a_gate_forgets_its_oldest_passes() {
+    let (real, mut gate) = (pass(&invite(&ours(), "ada"), 1), gate());
+    gate.remember(real.clone());
+    for number in 0..MAX_ACQUAINTANCES {
+        gate.remember(Pass { peer: PeerKey(Hash::of(&number.to_le_bytes()).0), ..real.clone() });
+    }
+    assert_eq!((gate.passes().count(), gate.pass_of(&real.peer)), (MAX_ACQUAINTANCES, None));
+}
+
+#[test]
+fn an_invitation_survives_being_wrapped_by_a_mail_program() {
+    let invitation = invite(&ours(), "Ada Lovelace");
+    let text = invitation.to_string();
+    assert_eq!(format!(" {}\r\n  {}\n", &text[..70], &text[70..]).parse(), Ok(invitation));
+}
+
+#[test]
+fn the_longest_invitation_and_the_longest_knock_can_be_read() {
+    let place: Place = format!("{}:65535", "h".repeat(253)).parse().unwrap();
+    let invitation = invite(&ours(), &"n".repeat(64)).with_peers(vec![place; MAX_PLACES + 1]);
+    assert_eq!(invitation.to_string().parse().as_ref(), Ok(&invitation));
+    let knock = Knock::Enter(pass(&invitation, 1));
+    assert_eq!(door::decode(&door::encode(7, &knock)), Ok(Progress::Whole(7, knock)));
+}
+
+#[test]
+fn debug_output_holds_no_secret() {
+    let (organiser, invitation) = (Organiser::new(ours().charter().charter().clone()), invite(&ours(), "ada"));
+    let expected = format!("run: {:?}, name: Name(\"ada\"), peers: {:?}", invitation.run(), invitation.peers());
+    assert_eq!(format!("{invitation:?}"), format!("Invitation {{ {expected}, .. }}"));
+    assert_eq!(format!("{organiser:?}"), format!("Organiser {{ run: {:?}, .. }}", organiser.charter().run()));
+}
+
+#[test]
+fn names_and_places_that_could_mislead_are_refused() {
+    for name in ["", " ada", "<b>", "a\u{1b}[2J", "a\nrevoked b", "a\u{202e}b", &"n".repeat(65)] {
+        assert_eq!(name.parse::<Name>(), Err(NameError));
+    }
+    for place in ["example.org", "example.org:0", "example.org:65536", ":1", "2001:db8::1:4001", "a b:1"] {
+        assert_eq!(place.parse::<Place>(), Err(PlaceError));
+    }
+}
+
+proptest! {
+    #[test]
+    fn an_invitation_that_is_mistyped_or_cut_short_is_refused(place: prop::sample::Index, letter in "[0-9A-Za-z]") {
+        let text = invite(&ours(), "ada").to_string();
+        let at = place.index(text.len());
+        let mistyped = format!("{}{letter}{}", &text[..at], &text[at + 1..]);
+        prop_assert!(text[..at].parse::<Invitation>().is_err());
+        prop_assert_eq!(mistyped.parse::<Invitation>().is_ok(), mistyped == text);
+    }
+
+    #[test]
+    fn a_changed_charter_is_refused(place: prop::sample::Index, bit in 0..8) {
+        let mut bytes = ours().charter().encode();
+        prop_assert_eq!(SignedCharter::decode(&bytes), Ok(ours().charter().clone()));
+        *place.get_mut(&mut bytes) ^= 1u8 << bit;
+        prop_assert!(SignedCharter::decode(&bytes).ok().is_none_or(|read| read == *ours().charter()));
+    }
+
+    #[test]
+    fn a_mangled_knock_admits_nobody_else(place: prop::sample::Index, byte: u8) {
+        let real = pass(&invite(&ours(), "ada"), 1);
+        let mut bytes = door::encode(1, &Knock::Enter(real.clone()));
+        *place.get_mut(&mut bytes) = byte;
+        if let Ok(Progress::Whole(_, Knock::Enter(pass))) = door::decode(&bytes) && gate().judge(&pass.peer, &pass).is_ok() {
+            prop_assert_eq!((pass.peer, pass.volunteer), (real.peer, real.volunteer));
+        }
+    }
+}

@@ -2,7 +2,7 @@
 //!
 //! The knock travels with the dialler's last handshake message, and the answer with the listener's first data, so
 //! admission adds no round trip. The listener sends nothing but the answer before it has judged the knock. The dialler
-//! may write at once, but reads nothing before it has judged the answer.
+//! reads nothing before it has judged the answer. It may write at once, which Kademlia does to the keys of known members.
 
 use std::io;
 use std::pin::Pin;

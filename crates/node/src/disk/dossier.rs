@@ -3,6 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use swarmstep_trust::{Pass, Revocation};
 use tracing::warn;
@@ -13,11 +14,17 @@ use super::file;
 pub(crate) struct Dossier {
     revocations: PathBuf,
     passes: PathBuf,
+    is_own: bool,
 }
 
 impl Dossier {
     pub(crate) fn of(folder: &Path) -> Self {
-        Self { revocations: folder.join("revocations"), passes: folder.join("passes") }
+        Self { revocations: folder.join("revocations"), passes: folder.join("passes"), is_own: true }
+    }
+
+    /// For one who does not hold the folder's lock: writes are dropped, lest they undo those of its peer.
+    pub(crate) fn borrowed_from(folder: &Path) -> Self {
+        Self { is_own: false, ..Self::of(folder) }
     }
 
     pub(crate) fn revocations(&self) -> Vec<Revocation> {
@@ -29,11 +36,15 @@ impl Dossier {
     }
 
     pub(crate) fn write_revocations(&self, revocations: &[Revocation]) -> Result<(), FolderError> {
-        file::write(&self.revocations, &file::checksummed(&revocations))
+        self.write(&self.revocations, &revocations)
     }
 
     pub(crate) fn write_passes(&self, passes: &[Pass]) -> Result<(), FolderError> {
-        file::write(&self.passes, &file::checksummed(&passes))
+        self.write(&self.passes, &passes)
+    }
+
+    fn write(&self, path: &Path, value: &impl Serialize) -> Result<(), FolderError> {
+        if self.is_own { file::write(path, &file::checksummed(value)) } else { Ok(()) }
     }
 }
 

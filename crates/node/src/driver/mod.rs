@@ -115,7 +115,8 @@ impl Driver {
             clock,
         };
         let network = Network::start(watcher.meter.wrap(transport()), settings).await;
-        let network = network.map_err(|cause| StartError::Listen { address: listen, cause })?;
+        let mut network = network.map_err(|cause| StartError::Listen { address: listen, cause })?;
+        network.look_for(invitation.peers().into());
 
         let mut folder = survey.occupy(&signed, &invitation)?;
         folder.addresses.keep_port(network.listen_address().port());

@@ -11,7 +11,7 @@ use futures::channel::oneshot;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::{PeerId, PeerKey, Traffic};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -101,7 +101,13 @@ impl Link {
         let Opened { connection, peer, listener, inbound, outbound, lease, .. } = opened;
         let (outbox, parcels) = mpsc::unbounded_channel();
         let queued_bytes = Arc::<AtomicU64>::default();
-        let task = Task { connection, hello, shared: shared.clone(), queued_bytes: queued_bytes.clone() };
+        let task = Task {
+            connection,
+            hello,
+            dialled: listener.is_none(),
+            shared: shared.clone(),
+            queued_bytes: queued_bytes.clone(),
+        };
         Self {
             key,
             libp2p_peer: peer,
@@ -153,6 +159,7 @@ impl Drop for Link {
 struct Task {
     connection: ConnectionId,
     hello: Hello,
+    dialled: bool,
     shared: Shared,
     queued_bytes: Arc<AtomicU64>,
 }
@@ -161,11 +168,17 @@ type Opening = oneshot::Receiver<Stream>;
 
 impl Task {
     async fn run(self, inbound: Opening, outbound: Opening, parcels: mpsc::UnboundedReceiver<Parcel>) {
+        let greeted = Notify::new();
         let reading = async {
-            let Err(error) = self.read(inbound).await;
+            let Err(error) = self.read(inbound, &greeted).await;
             error
         };
         let writing = async {
+            // Whoever was dialled may be a stranger until something has been read from it. No message waits for this,
+            // since none is sent before the other end's hello anyway.
+            if self.dialled {
+                greeted.notified().await;
+            }
             let Err(error) = self.write(outbound, parcels).await else { return std::future::pending().await };
             sleep(LINGER).await;
             error.into()
@@ -174,7 +187,7 @@ impl Task {
         self.report(Report::Ended(error)).await;
     }
 
-    async fn read(&self, inbound: Opening) -> Result<std::convert::Infallible, LinkError> {
+    async fn read(&self, inbound: Opening, greeted: &Notify) -> Result<std::convert::Infallible, LinkError> {
         let mut heard_at = Instant::now();
         let on_progress = move || {
             if heard_at.elapsed() >= HEARD_EVERY {
@@ -191,6 +204,7 @@ impl Task {
             }
         };
         let (mut reader, hello) = timeout(HANDSHAKE_TIMEOUT, opening).await.map_err(|_| LinkError::Timeout)??;
+        greeted.notify_one();
         self.report(Report::Hello(hello)).await;
         loop {
             let frame = reader.next().await?;

@@ -1,17 +1,21 @@
-//! What peers tell each other about who belongs: revocations, which reach everybody, and passes, which are asked for.
+//! A peer's ties to the other members: the revocations that it spreads, the passes that it asks for, and what it does
+//! when it finds no member that it can talk to.
 
+use std::net::SocketAddr;
+
+use futures::FutureExt;
 use libp2p::swarm::ConnectionId;
 use rand::seq::IteratorRandom;
 use swarmstep_protocol::{PeerKey, Traffic};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::Revocation;
+use swarmstep_trust::{Place, Revocation};
 use tokio::task::JoinHandle;
 use tracing::warn;
 
 use super::frame::{Frame, Signal};
 use super::link::Link;
 use super::{NetEvent, Network, VERSION, routing};
-use crate::JoinError;
+use crate::{JoinError, places};
 
 /// How many peers each question about passes goes to.
 const INFORMANTS: usize = 3;
@@ -20,17 +24,26 @@ const INFORMANTS: usize = 3;
 const VERSION_VERDICT_SECONDS: std::ops::Range<u32> = 8..60;
 /// How often a full disk is tried again.
 const SAVE_EVERY_SECONDS: u32 = 10;
+/// How often a peer that is alone looks up the host names in its invitation.
+const LOOK_EVERY_SECONDS: u32 = 15;
 
 #[derive(Default)]
 pub(super) struct Members {
     /// Links to expelled peers. Nothing that they say is heard; they stay a second or two for the proof to get out.
     parting: Vec<Link>,
     saving: Option<JoinHandle<()>>,
+    host_names: Vec<Place>,
+    resolving: Option<JoinHandle<Vec<SocketAddr>>>,
     up_seconds: u32,
     told_to_stop: bool,
 }
 
 impl Network {
+    /// Where to look again whenever this peer is alone: a name may have moved, or the resolver may have been away.
+    pub(crate) fn look_for(&mut self, places: Vec<Place>) {
+        self.members.host_names = places.into_iter().filter(|place| place.address().is_none()).collect();
+    }
+
     /// Passes on the revocations that are news, and acts on them.
     pub(super) fn spread_revocations(&mut self) {
         let news = self.admission.take_news();
@@ -73,6 +86,7 @@ impl Network {
         if self.members.up_seconds.is_multiple_of(SAVE_EVERY_SECONDS) {
             self.save_revocations();
         }
+        self.look_again();
         let unknown = self.admission.questions();
         if !unknown.is_empty() {
             for link in self.greeted_links().sample(&mut rand::rng(), INFORMANTS) {
@@ -83,6 +97,16 @@ impl Network {
             && VERSION_VERDICT_SECONDS.contains(&self.members.up_seconds)
         {
             self.give_up(JoinError::Version { ours: VERSION, theirs });
+        }
+    }
+
+    fn look_again(&mut self) {
+        let done = self.members.resolving.take_if(|task| task.is_finished());
+        done.and_then(|task| task.now_or_never()?.ok()).into_iter().flatten().for_each(|address| self.greet(address));
+        let Members { host_names, resolving, up_seconds, .. } = &mut self.members;
+        if self.sessions.is_empty() && !host_names.is_empty() && up_seconds.is_multiple_of(LOOK_EVERY_SECONDS) {
+            let names = host_names.clone();
+            *resolving = Some(tokio::spawn(async move { places::resolve(&names).await }));
         }
     }
 

@@ -1,5 +1,6 @@
 //! The network's promises, on loopback.
 
+mod admission;
 mod costs;
 mod rig;
 

@@ -53,7 +53,8 @@ pub fn settings() -> Settings {
 
 /// The host has no folder, so nothing that it would save is kept.
 pub fn settings_of(identity: Identity, run: &str, name: &str, version: u32) -> Settings {
-    let (charter, nowhere) = (organiser(run).charter().clone(), Dossier::of(tempfile::tempdir().unwrap().path()));
+    let (charter, nowhere) =
+        (organiser(run).charter().clone(), Dossier::borrowed_from(tempfile::tempdir().unwrap().path()));
     Settings {
         admission: Admission::new(version, &identity, &invitation(run, name), charter, nowhere),
         identity,

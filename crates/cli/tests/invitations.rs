@@ -1,0 +1,101 @@
+//! `swarmstep invite` and `swarmstep revoke`, against a running peer.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::standin::StandIn;
+use swarmstep_node::office::{KEY_FILE, Office, OfficeError};
+use swarmstep_node::{Config, Invitation, JoinError, Node, StartError, find_invitation};
+use swarmstep_protocol::Charter;
+use tempfile::{TempDir, tempdir};
+
+fn charter() -> Charter {
+    let scenario = Scenario::load(Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/demo.toml")), &[]);
+    let scenario = scenario.unwrap();
+    let stand_in = StandIn::new(1, 0.0, scenario.run.padding_optimizer);
+    stand_in.charter(&scenario.run, &stand_in.initial_state())
+}
+
+/// An organiser's folder, and the first peer, whose address is in it.
+fn run() -> (TempDir, Node) {
+    let home = tempdir().unwrap();
+    let (office, peer) = (Office::found(home.path(), charter(), &[]).unwrap(), home.path().join("first"));
+    office.prepare_peer(&peer, &"organiser".parse().unwrap()).unwrap();
+    let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(peer, None) };
+    let node = Node::start(config, None::<swarmstep_lab::standin::StandInTrainer>, ()).unwrap();
+    fs::write(home.path().join("peers"), format!("localhost:{}\n", node.listen_address().port())).unwrap();
+    (home, node)
+}
+
+fn swarmstep(folder: &Path, arguments: &[&str]) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_swarmstep")).current_dir(folder).args(arguments).output().unwrap()
+}
+
+fn printed(output: Output) -> String {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn complaint(output: Output) -> String {
+    assert_eq!(output.status.code(), Some(2));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn is_welcome(invitation: &str) -> bool {
+    match Node::charter(&mut Config::new(tempdir().unwrap().path(), invitation.parse::<Invitation>().unwrap())) {
+        Ok(fetched) => *fetched == charter(),
+        Err(StartError::Join(JoinError::Revoked(_))) => false,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+#[test]
+fn a_volunteer_is_invited_revoked_and_invited_anew() {
+    let (home, _peer) = run();
+    let invite = |name| printed(swarmstep(home.path(), &["invite", name]));
+    let (ada, ben) = (invite("Ada L."), invite("ben"));
+    assert!(is_welcome(&ada) && ada.lines().count() == 1 && invite("Ada L.") == ada);
+    assert!(complaint(swarmstep(home.path(), &["revoke", "Ada"])).contains("nobody called"));
+    printed(swarmstep(home.path(), &["revoke", "Ada L."]));
+    assert!(!is_welcome(&ada) && is_welcome(&ben));
+    assert!(is_welcome(&invite("Ada L.")) && !is_welcome(&ada));
+}
+
+#[test]
+fn a_revocation_is_carried_from_an_offline_machine_to_one_without_the_key() {
+    let ((home, _peer), elsewhere) = (run(), tempdir().unwrap());
+    let eve = printed(swarmstep(home.path(), &["invite", "eve"]));
+    assert!(complaint(swarmstep(home.path(), &["revoke", "eve", "--peer", "127.0.0.1:1"])).contains("not in force"));
+    fs::write(elsewhere.path().join("stick"), printed(swarmstep(home.path(), &["revoke", "eve", "--offline"])))
+        .unwrap();
+    assert!(is_welcome(&eve));
+    printed(swarmstep(elsewhere.path(), &["revoke", "--deliver", "stick"]));
+    assert!(!is_welcome(&eve));
+}
+
+#[test]
+fn an_invitation_can_be_kept_in_a_private_file_and_no_error_repeats_it() {
+    let (home, _peer) = run();
+    assert_eq!(printed(swarmstep(home.path(), &["invite", "ada", "--out", "ada.txt"])), "");
+    let file = home.path().join("ada.txt");
+    let text = find_invitation(file.to_str()).unwrap().unwrap().to_string();
+    assert!(is_welcome(&text));
+    let error = find_invitation(Some(&text[..text.len() - 1])).unwrap_err();
+    assert!(error.to_string().contains("mistyped") && !format!("{error} {error:?}").contains(&text[30..50]));
+    #[cfg(unix)]
+    for secret in [file, home.path().join(KEY_FILE)] {
+        assert_eq!(std::os::unix::fs::MetadataExt::mode(&secret.metadata().unwrap()) & 0o777, 0o600);
+    }
+}
+
+#[test]
+fn an_organisers_key_is_never_replaced() {
+    let home = tempdir().unwrap();
+    drop(Office::found(home.path(), charter(), &[]).unwrap());
+    let key = fs::read(home.path().join(KEY_FILE)).unwrap();
+    assert!(matches!(Office::found(home.path(), charter(), &[]), Err(OfficeError::Taken(_))));
+    assert_eq!(fs::read(home.path().join(KEY_FILE)).unwrap(), key);
+    assert!(complaint(swarmstep(home.path(), &["invite", "ada"])).contains("--peer"));
+}

@@ -1,0 +1,172 @@
+//! Peers that start from an invitation and a folder, and what they are told when that cannot work.
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+
+use swarmstep_node::trust::{Notice, Organiser, Place};
+use swarmstep_node::{Config, Invitation, JoinError, Node, StartError, StopError, deliver, disk};
+use swarmstep_protocol::{PeerKey, Seal};
+use tempfile::tempdir;
+
+use crate::toy::{Toy, Volunteer, charter, founder, invitation, invited, newcomer, organiser};
+
+fn refusal(config: Config) -> JoinError {
+    match Node::start(config, None::<Toy>, ()).err().expect("it started") {
+        StartError::Join(error) if error.to_string().lines().count() == 1 => error,
+        other => panic!("{other}"),
+    }
+}
+
+fn through(name: &str, peer: SocketAddr) -> Invitation {
+    invitation("toy", name).with_peers([peer.into()])
+}
+
+fn counts(seal: &Seal, peer: PeerKey) -> bool {
+    seal.update.iter().flat_map(|update| update.contributions()).any(|it| it.contributor == peer)
+}
+
+/// Follows `peer` until an epoch counts its samples and `other`'s.
+fn train_together(peer: &mut Volunteer, other: &Volunteer) {
+    let keys = [peer.node.id().key, other.node.id().key];
+    peer.until(|seal| keys.iter().all(|key| counts(seal, *key)));
+}
+
+fn revoke(name: &str, at: SocketAddr) -> bool {
+    let organiser = organiser("toy");
+    let revocation = organiser.revoke(invitation("toy", name).volunteer().key);
+    let notice = Notice { run: organiser.charter().run(), revocation, peers: vec![at.into()] };
+    deliver(&notice).unwrap()[0].1.is_ok()
+}
+
+fn assert_expelled(peer: Volunteer, name: &str) {
+    let (tell, told) = std::sync::mpsc::channel();
+    std::thread::spawn(move || tell.send(peer.node.wait()));
+    let ended = told.recv_timeout(crate::toy::PATIENCE).expect("it never stopped");
+    assert!(matches!(ended, Err(StopError::Join(JoinError::Revoked(whom))) if whom.as_str() == name));
+}
+
+fn copy_files(from: &Path, to: &Path) {
+    std::fs::create_dir(to).unwrap();
+    for name in [disk::INVITATION_FILE, "charter", "revocations"] {
+        std::fs::copy(from.join(name), to.join(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_newcomer_gets_the_charter_by_a_host_name_and_later_needs_none_of_the_invitations_peers() {
+    let home = tempdir().unwrap();
+    let (first, folder) = (Volunteer::start(founder(&home.path().join("first"))), home.path().join("ben"));
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    let named: Place = format!("localhost:{}", first.node.listen_address().port()).parse().unwrap();
+    let mut ben = Volunteer::start(invited(
+        &folder,
+        invitation("toy", "ben").with_peers([silent.local_addr().unwrap().into(), named]),
+    ));
+    assert_eq!(disk::read_charter(&folder).unwrap().as_ref(), Some(&*charter("toy")));
+    // Ben's other machine, on the same invitation.
+    let config = newcomer(&home.path().join("laptop"), first.node.listen_address());
+    let laptop = Volunteer::start(Config { public_address: Some(config.listen), ..config });
+    train_together(&mut ben, &laptop);
+    assert_eq!(ben.node.handle().volunteer_of(&first.node.id().key).unwrap().name.as_str(), "ada");
+    first.leave();
+    ben.leave();
+
+    // On another port, so that it is Ben who has to find the laptop.
+    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut ben = Volunteer::start(Config { listen, ..invited(&folder, None) });
+    train_together(&mut ben, &laptop);
+    laptop.leave();
+    ben.leave();
+}
+
+#[test]
+fn a_peer_that_has_the_run_and_finds_nobody_trains_alone() {
+    let home = tempdir().unwrap();
+    let (first, folder) = (Volunteer::start(founder(&home.path().join("first"))), home.path().join("ben"));
+    let mut ben = Volunteer::start(newcomer(&folder, first.node.listen_address()));
+    let (before, _) = ben.until(|seal| seal.closed >= 1);
+    ben.leave();
+    first.leave();
+    let mut ben = Volunteer::start(invited(&folder, None));
+    let (resumed, _) = ben.until(|seal| seal.closed >= before.closed);
+    ben.until(|seal| seal.closed > resumed.closed);
+    ben.leave();
+}
+
+#[test]
+fn a_newcomer_who_reaches_nobody_is_told_where_it_tried() {
+    let (home, silent) = (tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let (folder, places) = (home.path().join("new"), vec![silent.local_addr().unwrap().into(), closed.into()]);
+    assert_eq!(
+        refusal(invited(&folder, invitation("toy", "ben").with_peers(places.clone()))),
+        JoinError::NoRoute(places)
+    );
+    assert_eq!(refusal(invited(&folder, None)), JoinError::NoInvitation(folder.clone()));
+    assert!(!folder.exists());
+}
+
+#[test]
+fn an_invitation_to_another_run_or_from_another_organiser_is_wrong() {
+    let home = tempdir().unwrap();
+    let (first, folder) = (Volunteer::start(founder(&home.path().join("first"))), home.path().join("new"));
+    let home_made = Organiser::new(charter("toy")).invite(&"eve".parse().unwrap(), 0);
+    for invitation in [invitation("other", "eve"), home_made] {
+        let config = invited(&folder, invitation.with_peers([first.node.listen_address().into()]));
+        assert_eq!(refusal(config), JoinError::WrongInvitation);
+        assert!(!folder.exists());
+    }
+    first.leave();
+}
+
+#[test]
+fn a_revocation_handed_to_one_peer_expels_a_volunteer_from_a_training_swarm_for_good() {
+    let home = tempdir().unwrap();
+    let at = |name: &str| home.path().join(name);
+    let mut first = Volunteer::start(founder(&at("first")));
+    let door = first.node.listen_address();
+    let [ben, cleo, mut eve, mut asleep] = [("ben", "ben"), ("cleo", "cleo"), ("eve", "eve"), ("asleep", "eve")]
+        .map(|(folder, name)| Volunteer::start(invited(&at(folder), through(name, door))));
+    train_together(&mut eve, &ben);
+    asleep.until(|_| true);
+    asleep.leave();
+    cleo.leave();
+
+    assert!(revoke("eve", ben.node.listen_address()));
+    // What a power cut would leave at the moment of the confirmation.
+    copy_files(&at("ben"), &at("after the cut"));
+    assert_expelled(eve, "eve");
+    train_together(&mut first, &ben);
+
+    let revoked = JoinError::Revoked("eve".parse().unwrap());
+    assert_eq!(refusal(invited(&at("eve"), None)), revoked);
+    assert_expelled(Volunteer::start(invited(&at("asleep"), None)), "eve");
+    // Cleo was off at the time.
+    let mut cleo = Volunteer::start(invited(&at("cleo"), None));
+    train_together(&mut cleo, &ben);
+    [first, ben, cleo].into_iter().for_each(Volunteer::leave);
+    for folder in ["first", "after the cut", "cleo"] {
+        let alone = Volunteer::start(invited(&at(folder), None));
+        assert_eq!(refusal(invited(&at("new key"), through("eve", alone.node.listen_address()))), revoked, "{folder}");
+        alone.leave();
+    }
+}
+
+#[test]
+fn the_revoked_volunteers_own_peer_cannot_confirm_a_delivery() {
+    let home = tempdir().unwrap();
+    let first = Volunteer::start(founder(home.path()));
+    assert!(!revoke("ada", first.node.listen_address()));
+    assert_expelled(first, "ada");
+}
+
+#[cfg(unix)]
+#[test]
+fn a_peers_secrets_are_for_its_owner_alone() {
+    use std::os::unix::fs::MetadataExt;
+    let home = tempdir().unwrap();
+    Volunteer::start(founder(home.path())).leave();
+    for name in [disk::IDENTITY_FILE, disk::INVITATION_FILE] {
+        assert_eq!(home.path().join(name).metadata().unwrap().mode() & 0o777, 0o600);
+    }
+}
