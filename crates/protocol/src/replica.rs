@@ -323,7 +323,16 @@ impl Replica {
     /// Replays if no more than `replayable` updates are missing and they are still to be had. Otherwise downloads.
     fn choose_target(&mut self, cx: &Context, exchange: &Exchange, replayable: usize) {
         let outdated = |root: Hash| exchange.whole(root).is_none() && exchange.stalled_for(cx, root) > OUTDATED_AFTER;
-        let download = match (&self.target, self.held.as_ref().and_then(|held| self.chain.after(held.seal.hash()))) {
+        let since = self.held.as_ref().and_then(|held| self.chain.after(held.seal.hash()));
+        let is_in_hand = |seal: &Seal| {
+            self.misstep != Some(seal.hash()) && seal.update_root().is_none_or(|root| exchange.whole(root).is_some())
+        };
+        if since.is_some_and(|since| since.iter().all(is_in_hand)) {
+            // The updates came after all. A download that has stalled beside them must not count against the tip.
+            self.target = None;
+            return;
+        }
+        let download = match (&self.target, since) {
             (Some(target), _) => self.chain.after(target.hash()).is_none_or(|since| {
                 let most = (BACKLOG_BYTES / cx.charter.gradient_bytes().max(1)).max(4);
                 !since.is_empty() && outdated(target.state_root()) || since.len() as u64 > most

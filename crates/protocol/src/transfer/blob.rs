@@ -20,7 +20,8 @@ const MAX_NEIGHBOURS: usize = 512;
 /// A peer that is catching up takes hints until it has this many neighbours.
 const ENOUGH_NEIGHBOURS: usize = 14;
 const HINTS: usize = 3;
-/// The most chunks on order from one neighbour.
+/// The most chunks on order from one neighbour, at first and ever.
+const FIRST_ALLOWANCE: usize = 2;
 const MAX_ALLOWANCE: usize = 48;
 /// What a decider may order from each before it has seen any delivered.
 const DECIDERS_ALLOWANCE: usize = 8;
@@ -28,7 +29,7 @@ const DECIDERS_ALLOWANCE: usize = 8;
 const ORDER_TIMEOUT: Duration = ms(1200);
 /// A neighbour that has declined is left alone for this long.
 const REST: Duration = ms(200);
-const SHUN: Duration = ms(4000);
+pub(super) const SHUN: Duration = ms(4000);
 /// A neighbour that never answers is told again this often, a few times.
 const RETELL: Duration = ms(1000);
 const MAX_RETELLS: u32 = 6;
@@ -142,7 +143,7 @@ impl Blob {
                 uplink: BytesPerSecond(0),
                 catching_up: false,
                 orders: Vec::new(),
-                allowance: 2,
+                allowance: FIRST_ALLOWANCE,
                 rests_until: cx.now,
                 shunned_until: cx.now,
                 spent: false,
@@ -181,11 +182,15 @@ impl Blob {
     /// Takes a chunk from a neighbour. False if it is the wrong one: that neighbour is then passed over.
     pub fn on_piece(&mut self, cx: &Context, from: PeerId, index: u32, payload: &Payload) -> bool {
         let right = self.put(cx.now, index, payload);
+        let shun = match right {
+            true => None,
+            // The only source is asked again soon. Its right chunks are as good as any, and there is no other way.
+            false if !self.has_source(|other| other.contact.id != from && other.shunned_until <= cx.now) => Some(REST),
+            false => Some(SHUN),
+        };
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            neighbour.allowance = (neighbour.allowance + 1).min(MAX_ALLOWANCE);
-            if !right {
-                neighbour.shunned_until = cx.now + SHUN;
-            }
+            neighbour.allowance = if right { (neighbour.allowance + 1).min(MAX_ALLOWANCE) } else { FIRST_ALLOWANCE };
+            neighbour.shunned_until = shun.map_or(neighbour.shunned_until, |time| cx.now + time);
         }
         self.cancel(from, |ordered, _| !right || ordered == index);
         right
@@ -210,13 +215,18 @@ impl Blob {
         }
     }
 
+    /// Whether any neighbour of this kind has a chunk that is missing here.
+    fn has_source(&self, kind: impl Fn(&Neighbour) -> bool) -> bool {
+        let mut offers = self.neighbours.values().filter(|other| kind(other)).filter_map(|other| other.has.as_ref());
+        offers.any(|has| has.without(&self.have).next().is_some())
+    }
+
     /// Whether spent donors are to be passed over for now.
     fn spares_spent(&mut self, cx: &Context) -> bool {
         if !self.catching_up || !self.neighbours.values().any(|neighbour| neighbour.spent) {
             return false;
         }
-        let mut others = self.neighbours.values().filter(|other| !other.spent && other.shunned_until <= cx.now);
-        let starved = !others.any(|other| other.has.iter().any(|has| has.without(&self.have).next().is_some()));
+        let starved = !self.has_source(|other| !other.spent && other.shunned_until <= cx.now);
         !self.restraint.insists(cx, starved, self.have.count() as f64 / self.chunks.len() as f64)
     }
 

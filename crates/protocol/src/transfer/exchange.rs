@@ -4,6 +4,9 @@
 //! A peer serves each chunk as soon as it has verified it, so stragglers feed each other, and it declines what it
 //! cannot send at once, so that orders drift to whoever has room.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;

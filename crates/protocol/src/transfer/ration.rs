@@ -10,12 +10,12 @@ use crate::context::Context;
 use crate::time::{Time, ms};
 
 /// A donor gives this many copies of the state before it is spent, and one more for each `RECOVERY` that passes.
-const COPIES: u32 = 3;
-const RECOVERY: Duration = ms(300_000);
+pub(super) const COPIES: u32 = 3;
+pub(super) const RECOVERY: Duration = ms(300_000);
 /// An asker insists once nobody else has had anything for it for this long, which is time to try a few more.
-const STARVED_AFTER: Duration = ms(1000);
+pub(super) const STARVED_AFTER: Duration = ms(1000);
 /// It also insists while it is behind the schedule of a download that starts after `GRACE` and takes `SCHEDULE`.
-const GRACE: Duration = ms(4000);
+pub(super) const GRACE: Duration = ms(4000);
 const SCHEDULE: Duration = ms(20_000);
 
 /// The donor's side.
@@ -56,6 +56,3 @@ impl Restraint {
             || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
     }
 }
-
-#[cfg(test)]
-mod tests;

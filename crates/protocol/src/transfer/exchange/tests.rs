@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use super::{COPIES, GRACE, RECOVERY, STARVED_AFTER};
 use crate::action::Action;
 use crate::context::Context;
 use crate::fixtures::{CHUNKS, chunks, context, peer};
 use crate::message::{Label, Message};
 use crate::payload::Manifest;
 use crate::time::{Time, ms};
+use crate::transfer::blob::SHUN;
+use crate::transfer::ration::{COPIES, GRACE, RECOVERY, STARVED_AFTER};
 use crate::transfer::{Exchange, Uplink};
 
 struct Party {
@@ -18,12 +19,14 @@ struct Party {
     given: u32,
     /// Whether it takes orders and never sends anything.
     dawdles: bool,
+    /// How many of its next chunks will be wrong.
+    garbles: u32,
 }
 
 impl Party {
     fn new(index: u32) -> Self {
         let (exchange, uplink) = Default::default();
-        Self { cx: context(peer(index)), exchange, uplink, given: 0, dawdles: false }
+        Self { cx: context(peer(index)), exchange, uplink, given: 0, dawdles: false, garbles: 0 }
     }
 
     /// Takes in what `other` has sent to it.
@@ -41,7 +44,9 @@ impl Party {
                 Message::Decline(request) => exchange.on_decline(cx, uplink, from, request),
                 Message::Spent(request) => exchange.on_spent(cx, uplink, from, request),
                 Message::Chunk(ticket, Label::Piece { root, index, .. }) => {
-                    exchange.on_piece(cx, uplink, from, root, index, &payload.unwrap());
+                    let chunk = if other.garbles > 0 { chunks(7.0).remove(0) } else { payload.unwrap() };
+                    other.garbles = other.garbles.saturating_sub(1);
+                    exchange.on_piece(cx, uplink, from, root, index, &chunk);
                     other.uplink.acknowledged(&other.cx, cx.me.id, ticket);
                     other.given += 1;
                 }
@@ -108,4 +113,14 @@ fn a_donor_recovers_in_time() {
     let mut donor = spent_donor();
     donor.cx.set_time(Time(donor.cx.now.0 + 2 * RECOVERY));
     assert!(catch_up(&mut [&mut donor]) < STARVED_AFTER);
+}
+
+#[test]
+fn a_donor_of_wrong_bytes_is_shunned_only_if_there_is_another() {
+    let garbling = || Party { garbles: 6, ..Party::new(0) };
+    assert!(catch_up(&mut [&mut garbling()]) < SHUN);
+
+    let mut shunned = garbling();
+    catch_up(&mut [&mut shunned, &mut Party::new(1)]);
+    assert!((1..=CHUNKS).contains(&shunned.given), "{}", shunned.given);
 }
