@@ -147,6 +147,7 @@ async fn undialable_network(
 ) -> Result<Network, StartError> {
     let listen = (Ipv4Addr::LOCALHOST, 0).into();
     let settings = net::Settings {
+        routing_wait_seconds: net::OPENING_SECONDS,
         identity: identity.clone(),
         incarnation: rand::random(),
         admission: admission.clone(),

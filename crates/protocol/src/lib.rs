@@ -38,6 +38,7 @@ mod tests;
 mod time;
 mod training;
 mod transfer;
+mod turns;
 mod visit;
 
 pub use action::{Action, JobId, PileId, Work};

@@ -22,7 +22,8 @@ use crate::message::{Hail, Message, Standing};
 use crate::plan::{Plan, distance};
 use crate::roster::{Card, MAX_ROSTER};
 use crate::scope::Scope;
-use crate::time::{Time, ms};
+use crate::time::{Millis, Time, ms};
+use crate::turns::{LONGEST_WAIT, Turns};
 
 /// A peer that is searching tries this many addresses this often.
 const SEARCH_WIDTH: usize = 6;
@@ -34,7 +35,8 @@ const SWEEP: Range<Duration> = ms(750)..ms(4500);
 /// How many of a roster's addresses are searched.
 const SEARCH_DEPTH: usize = 256;
 const ENLIST_EVERY: Duration = ms(700);
-/// A host musters once nobody new has enlisted for this long, or it has been host for five times as long.
+/// A host musters once nobody new has enlisted for this long, or it has been host for five times as long and for
+/// as long as the turns take.
 const QUIET: Duration = ms(1500);
 /// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone.
 const ALONE_AFTER: Duration = ms(6000);
@@ -53,6 +55,21 @@ struct Caller {
     /// When it last enlisted with this peer.
     enlisted: Option<Time>,
     at: Time,
+    /// When it may next enlist with this peer, and this peer with it.
+    its_turn: Time,
+    our_turn: Time,
+}
+
+impl Caller {
+    /// Nobody is expected to speak before its turn.
+    fn is_present(&self, cx: &Context) -> bool {
+        let (peer, turn) = (self.card.contact.id, self.its_turn.max(self.our_turn));
+        cx.is_present(peer, self.at) || turn > self.at && cx.since(turn) < SILENCE && !cx.was_lost(peer)
+    }
+
+    fn is_enlisted(&self, cx: &Context) -> bool {
+        self.enlisted.is_some_and(|at| cx.since(at.max(self.its_turn)) < SILENCE)
+    }
 }
 
 struct Search {
@@ -60,6 +77,8 @@ struct Search {
     swept: Option<Time>,
     /// Whom this peer looks to, and since when.
     host: Option<(Contact, Time)>,
+    /// The host of whom its own callers were last told.
+    referred_to: PeerId,
     pulse: Pulse<PeerId>,
     /// When there was last news of a round to join, or of a peer enlisting.
     stirred: Time,
@@ -71,6 +90,7 @@ pub(crate) struct Lobby {
     key: Hash,
     book: AddressBook,
     callers: BTreeMap<PeerId, Caller>,
+    turns: Turns,
     search: Option<Search>,
     has_met: bool,
     has_joined: bool,
@@ -85,6 +105,7 @@ impl Lobby {
             key: Hash::of_value("lobby key", &cx.charter.id()),
             book: AddressBook::new(addresses),
             callers: BTreeMap::new(),
+            turns: Turns::default(),
             search: None,
             has_met: false,
             has_joined: false,
@@ -125,14 +146,41 @@ impl Lobby {
             // The sender may be gone before it has said more.
             hail.hints.iter().take(HINTS).for_each(|&hint| self.book.add(cx.now, hint, None));
         }
-        let before = self.callers.remove(&from).and_then(|caller| caller.enlisted);
+        let known = self.callers.remove(&from);
+        let before = known.as_ref().and_then(|caller| caller.enlisted);
         if round.is_none() && *held == Some(*tip) && self.callers.len() < MAX_ROSTER {
             let enlisted = hail.enlist.then_some(cx.now).or(before);
-            self.callers.insert(from, Caller { card: card.clone(), tip: *tip, enlisted, at: cx.now });
+            let its_turn = match known.map(|caller| caller.its_turn) {
+                Some(turn) if turn > cx.now => turn,
+                turn if !hail.answer => turn.unwrap_or(cx.now),
+                // Those who have yet to enlist go first.
+                _ if hail.enlist => cx.now + Turns::time_for(self.callers.len()),
+                _ => self.turns.take(cx.now, self.callers.len()),
+            };
+            let our_turn = cx.now + hail.turn_in.get().min(LONGEST_WAIT);
+            self.callers
+                .insert(from, Caller { card: card.clone(), tip: *tip, enlisted, at: cx.now, its_turn, our_turn });
             if let Some(search) = self.search.as_mut().filter(|_| hail.enlist && before.is_none()) {
                 search.stirred = cx.now;
             }
         }
+    }
+
+    /// How long `peer` should wait before it enlists here.
+    pub fn turn_of(&self, now: Time, peer: PeerId) -> Duration {
+        self.callers.get(&peer).map_or(Duration::ZERO, |caller| caller.its_turn - now)
+    }
+
+    /// Those who wait for a turn here, and would not hear before it that they should go elsewhere.
+    pub fn waiting(&self, now: Time) -> Vec<Contact> {
+        let waiting = self.callers.values().filter(|caller| caller.its_turn > now + ENLIST_EVERY);
+        waiting.map(|caller| caller.card.contact).collect()
+    }
+
+    /// Whether it is time to tell those who wait here of a new host.
+    pub fn has_new_host(&mut self, cx: &Context) -> bool {
+        let Some(Search { host: Some((host, since)), referred_to, .. }) = &mut self.search else { return false };
+        cx.now - *since >= SEARCH_GAP && std::mem::replace(referred_to, host.id) != host.id
     }
 
     /// What to pass on to a peer that is joining, so that the way to a lost island does not die with this one.
@@ -151,6 +199,11 @@ impl Lobby {
     /// There is a round to join, so mustering can wait.
     pub fn hope(&mut self, now: Time) {
         self.search.iter_mut().for_each(|search| search.hoped = Some(now));
+    }
+
+    /// The round that there is has more callers than it can take at once. Looking for others would only add to that.
+    pub fn hold_off(&mut self, now: Time) {
+        self.search.iter_mut().for_each(|search| search.swept = Some(now + QUIET));
     }
 
     /// The closest peer to the key that could muster on `tip`, this one included.
@@ -197,8 +250,11 @@ impl Lobby {
 
     /// While the round works: looks now and then for peers that are not in it.
     pub fn probe(&mut self, cx: &mut Context, plan: &Plan) {
-        (self.search, self.has_joined) = (None, true);
-        self.callers.retain(|&peer, caller| cx.is_present(peer, caller.at));
+        if self.search.take().is_some() {
+            self.callers.retain(|_, caller| caller.its_turn <= cx.now);
+        }
+        self.has_joined = true;
+        self.callers.retain(|_, caller| caller.is_present(cx));
         if cx.now < self.probe_at {
             return;
         }
@@ -224,13 +280,21 @@ impl Lobby {
     /// While there is no working round: searches and enlists. As the host, gives everyone's cards when it is time to
     /// muster them. `last` is the plan of the round that has failed, or of the tip.
     pub fn search(&mut self, cx: &mut Context, standing: &Standing, last: &Plan) -> Option<Vec<Card>> {
-        self.callers.retain(|&peer, caller| cx.is_present(peer, caller.at));
+        self.callers.retain(|_, caller| caller.is_present(cx));
         let mut search = self.search.take().unwrap_or_else(|| {
             let mut contacts: Vec<Contact> = last.dialable().map(|card| card.contact).collect();
             contacts.sort_by_key(|contact| distance(contact.id, self.key));
             contacts.into_iter().take(SEARCH_DEPTH).for_each(|contact| self.book.add_contact(cx.now, contact));
             self.looked_up = (cx.now - LOOKUP_GAP * 3 / 4).max(self.looked_up);
-            Search { since: cx.now, swept: None, host: None, pulse: Pulse::default(), stirred: cx.now, hoped: None }
+            Search {
+                since: cx.now,
+                swept: None,
+                host: None,
+                referred_to: cx.me.id,
+                pulse: Pulse::default(),
+                stirred: cx.now,
+                hoped: None,
+            }
         });
         let host = self.host(cx, standing.tip);
         if search.swept.is_none_or(|at| cx.now - at >= SEARCH_GAP) {
@@ -243,31 +307,33 @@ impl Lobby {
             let own = cx.me.address;
             cx.actions.extend(addresses.into_iter().filter(|&address| Some(address) != own).map(Action::Greet));
         }
-        if host.id == cx.me.id && cx.now - self.looked_up > LOOKUP_GAP {
+        let hopeful = search.hoped.is_some_and(|at| cx.since(at) < 2 * QUIET);
+        if host.id == cx.me.id && !hopeful && cx.now - self.looked_up > LOOKUP_GAP {
             self.look_up(cx);
         }
         // A peer that has only just come back may know of a swarm that has yet to answer. It joins no muster till then.
         let searched =
             self.has_joined || cx.since(search.since) >= ALONE_AFTER || self.book.have_all_answered(cx.me.address);
         let able = standing.held == Some(standing.tip) && searched;
-        if host.id != cx.me.id && search.pulse.is_due(cx, ENLIST_EVERY, host.id, false) {
-            let hail = Hail { standing: standing.clone(), answer: true, enlist: able, busy: false, hints: Vec::new() };
+        let our_turn = self.callers.get(&host.id).map_or(cx.now, |host| host.our_turn);
+        if our_turn > cx.now {
+            cx.wake_by(our_turn);
+        } else if host.id != cx.me.id && search.pulse.is_due(cx, ENLIST_EVERY, host.id, false) {
+            let (standing, turn_in) = (standing.clone(), Millis::default());
+            let hail = Hail { standing, answer: true, enlist: able, turn_in, busy: false, hints: Vec::new() };
             cx.send(host, Message::Hail(Box::new(hail)));
         }
         search.host.take_if(|(before, _)| before.id != host.id);
         let hosting = cx.since(search.host.get_or_insert((host, cx.now)).1);
 
-        let enlisted = self
-            .callers
-            .values()
-            .filter(|caller| caller.tip == standing.tip && caller.enlisted.is_some_and(|at| cx.since(at) < SILENCE));
+        let enlisted = self.callers.values().filter(|caller| caller.tip == standing.tip && caller.is_enlisted(cx));
         let patience = match enlisted.clone().next() {
             Some(_) => QUIET,
             None if !self.book.has_other_than(cx.me.address) => QUIET,
             None => ALONE_AFTER * if self.has_met { 1 } else { 3 },
         };
-        let settled = hosting >= QUIET && (cx.since(search.stirred) >= QUIET || hosting >= 5 * QUIET);
-        let hopeful = search.hoped.is_some_and(|at| cx.since(at) < 2 * QUIET);
+        let longest = 5 * QUIET + Turns::time_for(self.callers.len());
+        let settled = hosting >= QUIET && (cx.since(search.stirred) >= QUIET || hosting >= longest);
         if host.id == cx.me.id && able && settled && !hopeful && cx.since(search.since) >= patience {
             return Some(enlisted.map(|caller| caller.card.clone()).chain([standing.card.clone()]).collect());
         }

@@ -66,12 +66,16 @@ impl Plan {
             let key = Hash::of_value("group key", &(id, index as u32));
             GroupPlan { key, hosts: closest_strong(&roster, &seats, key, hosts), seats }
         };
-        let groups: Vec<GroupPlan> = members.into_iter().enumerate().map(group).collect();
+        let mut groups: Vec<GroupPlan> = members.into_iter().enumerate().map(group).collect();
 
         let mut deciders = closest_strong(&roster, &everyone, Hash::of_value("swarm key", &id), MAX_DECIDERS);
         if deciders.len().is_multiple_of(2) {
             // An even number survives no more deaths than the odd number below it.
             deciders.pop();
+        }
+        // The swarm key's host has enough to do.
+        if groups.len() > 1 {
+            groups.iter_mut().for_each(|group| group.hosts.sort_by_key(|&seat| seat == deciders[0]));
         }
         let owners = (2 * groups.len()).max(MIN_SWARM_OWNERS);
         let swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
@@ -107,6 +111,11 @@ impl Plan {
             Key::Group(group) => &self.groups[group as usize].hosts,
             Key::Swarm => &self.deciders,
         }
+    }
+
+    /// The second round's owners for an update of so many chunks. Any more would own nothing, and only load the host.
+    pub fn owners_of(&self, chunks: u32) -> &[Seat] {
+        &self.swarm_owners[..self.swarm_owners.len().min(MIN_SWARM_OWNERS.max(chunks as usize))]
     }
 
     /// The deciders, in order.

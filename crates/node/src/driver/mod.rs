@@ -108,6 +108,7 @@ impl Driver {
             listen,
             public_address,
             former_port: survey.former_port(),
+            routing_wait_seconds: rand::random_range(1..=net::OPENING_SECONDS),
             upnp,
             max_chunk_values: charter.chunk_bytes() as usize / size_of::<f32>(),
             max_queued_bytes: 2 * charter.model.state_values() * size_of::<f32>() as u64 + QUEUE_SLACK_BYTES,

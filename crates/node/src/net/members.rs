@@ -14,7 +14,7 @@ use tracing::warn;
 
 use super::frame::{Frame, Signal};
 use super::link::Link;
-use super::{NetEvent, Network, VERSION, routing};
+use super::{NetEvent, Network, VERSION};
 use crate::{JoinError, places};
 
 /// How many peers each question about passes goes to.
@@ -120,7 +120,7 @@ impl Network {
             let links: Vec<_> = self.sessions.links.extract_if(.., |_, link| link.key == key).collect();
             for (id, mut link) in links {
                 link.peer().inspect(|peer| self.sessions.hang_up(*peer));
-                routing::learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, None);
+                self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, None);
                 self.end_dial(id, None);
                 let _ = link.send((Frame::Signal(Signal::Revocation(proof)), Traffic::Control));
                 link.age_seconds = 0;

@@ -42,6 +42,8 @@ use self::housemates::Shortcuts;
 use self::link::{Link, Report};
 use self::members::Members;
 use self::reach::Reach;
+pub(crate) use self::routing::OPENING_SECONDS;
+use self::routing::Porch;
 use self::sessions::Sessions;
 use self::stack::{Behaviour, BehaviourEvent};
 use self::streams::Opened;
@@ -68,6 +70,8 @@ pub(crate) struct Settings {
     /// The port of its last life, which it takes again if it may choose and that is free.
     pub former_port: Option<u16>,
     pub upnp: bool,
+    /// How long after the start it first uses Kademlia, unless it needs it sooner.
+    pub routing_wait_seconds: u32,
     pub max_chunk_values: usize,
     /// A peer that falls this far behind on what is sent to it is lost.
     pub max_queued_bytes: u64,
@@ -95,6 +99,7 @@ pub(crate) struct Network {
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
     reach: Reach,
+    porch: Porch,
     upnp: Option<Upnp>,
     shortcuts: Shortcuts,
     /// The address that the protocol and the other peers were last told.
@@ -122,6 +127,7 @@ impl Network {
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
             reach: Reach::default(),
+            porch: Porch::new(settings.routing_wait_seconds),
             upnp: None,
             shortcuts: Shortcuts::default(),
             announced: None,
@@ -201,6 +207,7 @@ impl Network {
     }
 
     pub(crate) fn look_up(&mut self, key: Hash) {
+        self.porch.open(&mut self.swarm.behaviour_mut().kademlia);
         let known = routing::look_up(&mut self.swarm.behaviour_mut().kademlia, key);
         self.found(known);
     }
@@ -223,6 +230,7 @@ impl Network {
                     self.review_members();
                     self.sessions.pass_second();
                     self.reach.pass_second();
+                    self.porch.pass_second(&mut self.swarm.behaviour_mut().kademlia);
                     self.review_reach();
                 }
             }
@@ -323,7 +331,7 @@ impl Network {
         match (report, link.peer()) {
             (Report::Hello(hello), _) => {
                 link.hello = Some(hello);
-                routing::learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
+                self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
                 if link.dialled {
                     self.reach.seen_as(hello.seen.ip())
                 } else {

@@ -52,7 +52,7 @@ impl Network {
         match word {
             Whereabouts::Address(address) => {
                 hello.address = address;
-                routing::learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
+                self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
                 self.introduce_housemates(id);
             }
             Whereabouts::CallBack { port } => {

@@ -1,5 +1,6 @@
 //! Kademlia, used only to find the peers closest to a key, and kept from dialling for its own sake.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::time::Duration;
@@ -19,6 +20,46 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const MAX_LOOKUPS: usize = 16;
+/// A peer fills its table at a random moment within this many seconds of its start.
+pub(crate) const OPENING_SECONDS: u32 = 20;
+const MAX_WAITING: usize = 256;
+
+/// Keeps acquaintances out of the table for a while after the start.
+///
+/// Kademlia bootstraps as soon as it knows anybody, and at first a peer knows only the few that its invitation names.
+/// A crowd that arrives together would so send all its first requests to them. By the time that the table opens, the
+/// crowd is spread out, and each has met its own group.
+pub(super) struct Porch {
+    wait_seconds: u32,
+    waiting: HashMap<PeerId, SocketAddr>,
+}
+
+impl Porch {
+    pub(super) fn new(wait_seconds: u32) -> Self {
+        Self { wait_seconds, waiting: HashMap::new() }
+    }
+
+    /// Records where a connected peer says that it can be dialled.
+    pub(super) fn learn(&mut self, kademlia: &mut Kademlia, peer: PeerId, address: Option<SocketAddr>) {
+        match address {
+            _ if self.wait_seconds == 0 => learn(kademlia, peer, address),
+            Some(address) if self.waiting.len() < MAX_WAITING => _ = self.waiting.insert(peer, address),
+            _ => _ = self.waiting.remove(&peer),
+        }
+    }
+
+    pub(super) fn pass_second(&mut self, kademlia: &mut Kademlia) {
+        match self.wait_seconds {
+            0 | 1 => self.open(kademlia),
+            _ => self.wait_seconds -= 1,
+        }
+    }
+
+    pub(super) fn open(&mut self, kademlia: &mut Kademlia) {
+        self.wait_seconds = 0;
+        self.waiting.drain().for_each(|(peer, address)| learn(kademlia, peer, Some(address)));
+    }
+}
 
 pub(super) fn kademlia(local: PeerId, run: Hash) -> Kademlia {
     let name = StreamProtocol::try_from_owned(format!("/swarmstep/kad/{run}")).expect("it begins with a slash");
@@ -48,8 +89,7 @@ pub(super) fn serve(kademlia: &mut Kademlia, dialable: bool) {
     }
 }
 
-/// Records where a connected peer says that it can be dialled.
-pub(super) fn learn(kademlia: &mut Kademlia, peer: PeerId, address: Option<SocketAddr>) {
+fn learn(kademlia: &mut Kademlia, peer: PeerId, address: Option<SocketAddr>) {
     let Some(bucket) = kademlia.kbucket(peer) else { return };
     let known = bucket.iter().find(|entry| *entry.node.key.preimage() == peer);
     if known.as_ref().and_then(|entry| socket_address(entry.node.value.first())) == address {
@@ -120,4 +160,23 @@ pub(super) fn digest(kademlia: &mut Kademlia, event: kad::Event) -> Outcome {
     };
     let found = peers.iter().filter_map(|peer| peer.addrs.iter().find_map(socket_address)).collect();
     Outcome { requests: stats.num_requests().into(), found }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn acquaintances_enter_the_table_only_when_the_wait_is_over() {
+        let (mut kademlia, mut porch) = (kademlia(PeerId::random(), Hash::default()), Porch::new(3));
+        let (stays, moves, address) = (PeerId::random(), PeerId::random(), "192.0.2.1:4001".parse().ok());
+        for (peer, address) in [(stays, address), (moves, address), (moves, None)] {
+            porch.learn(&mut kademlia, peer, address);
+        }
+        let known = [(); 3].map(|()| {
+            porch.pass_second(&mut kademlia);
+            kademlia.kbuckets().map(|bucket| bucket.num_entries()).sum::<usize>()
+        });
+        assert_eq!(known, [0, 0, 1]);
+    }
 }

@@ -22,6 +22,8 @@ pub struct Hail {
     pub answer: bool,
     /// Whether it has no working round, and looks to the receiver to muster one.
     pub enlist: bool,
+    /// How long the receiver should wait before it enlists with the sender.
+    pub turn_in: Millis,
     /// Whether it is too busy to hand out papers.
     pub busy: bool,
     /// Where to try next.

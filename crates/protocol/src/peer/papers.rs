@@ -68,7 +68,8 @@ impl Peer {
         let standing = self.standing();
         let plan = self.round.as_ref().filter(|_| standing.round.is_some()).map(|round| &*round.plan);
         let hints = self.lobby.hints(&self.cx, standing.tip, plan, to.id);
-        let hail = Hail { standing, answer, enlist: false, busy: self.is_swamped(), hints };
+        let turn_in = self.lobby.turn_of(self.cx.now, to.id).into();
+        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_swamped(), hints };
         self.cx.send(to, Message::Hail(Box::new(hail)));
     }
 
@@ -94,7 +95,10 @@ impl Peer {
         if ahead || greater {
             self.replica.forgive(*tip);
             self.lobby.hope(now);
-            if !hail.busy && self.desk.asked.is_none_or(|(at, _)| now - at >= ASK_GAP) {
+            if hail.busy {
+                self.desk.asked.take_if(|(_, whom)| *whom == from);
+                self.lobby.hold_off(now);
+            } else if self.desk.asked.is_none_or(|(at, _)| now - at >= ASK_GAP) {
                 self.desk.asked = Some((now, from));
                 self.cx.send(card.contact, Message::AskPapers(ours));
             }
@@ -217,6 +221,9 @@ impl Peer {
             self.desk.has_sat |= round.seat.is_some();
             self.round = Some(round);
             self.deliver_strays(id);
+            if informer != self.cx.me.id {
+                self.tell_waiting();
+            }
         }
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
         for follower in left.iter().flat_map(Round::followers).filter(|follower| told.insert(follower.id)) {
@@ -267,6 +274,10 @@ impl Peer {
         }
     }
 
+    fn tell_waiting(&mut self) {
+        self.lobby.waiting(self.cx.now).into_iter().for_each(|caller| self.hail(caller, false));
+    }
+
     /// Looks for other branches while the round works, and for a round when it does not.
     pub(super) fn look_around(&mut self) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
@@ -276,6 +287,8 @@ impl Peer {
         let standing = self.standing();
         if let Some(cards) = self.lobby.search(&mut self.cx, &standing, &plan) {
             self.convene(plan.roster.succeed(cards, standing.tip.epoch), false);
+        } else if self.lobby.has_new_host(&self.cx) {
+            self.tell_waiting();
         }
     }
 }

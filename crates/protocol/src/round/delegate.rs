@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use super::cadence::Cadence;
 use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
 use super::member::Status;
@@ -34,10 +35,13 @@ type RollGist = (usize, usize);
 /// What makes a group's tally news: its counts, its roll, and how many members can be forecast.
 type GroupGist = (Counts, RollGist, usize);
 
+/// What the swarm waits for: the set that an owner has vouched for, and a group's receipt.
+type Proofs = (Option<Hash>, Option<Hash>);
+
 /// A tally's large parts are repeated less often than the tally.
 #[derive(Default)]
 struct Pulses {
-    tally: Pulse<(Option<Holding>, bool, Option<GroupGist>)>,
+    tally: Cadence<Proofs, (Option<Holding>, bool, Option<GroupGist>)>,
     roll: Pulse<RollGist>,
     receipt: Pulse<Option<Hash>>,
 }
@@ -80,8 +84,11 @@ impl Delegate {
         let roll_gist =
             |host: &GroupHost| (host.roll().count(), host.roll().map(|(card, _)| card.checkpoints.len()).sum());
         let gist = group.map(|host| (host.counts(), roll_gist(host), host.paces()));
-        let heartbeat = self.follower.heartbeat().min(if group.is_some() { HEARTBEAT / 2 } else { HEARTBEAT });
-        if !self.pulses.tally.is_due(cx, heartbeat, (holding.clone(), status.announced, gist), false) {
+        let gap = self.follower.gap(cx, plan);
+        let forecasts = if group.is_some() { (2 * gap).max(HEARTBEAT / 2) } else { HEARTBEAT };
+        let heartbeat = self.follower.heartbeat(gap).min(forecasts);
+        let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt));
+        if !self.pulses.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), status.announced, gist)) {
             return;
         }
         let unheard = !self.follower.answered;

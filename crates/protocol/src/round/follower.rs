@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::cadence;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId, Seat};
 use crate::message::{RoundMessage, View};
@@ -53,8 +54,17 @@ impl Follower {
         &hosts[..self.view.0 as usize % hosts.len()]
     }
 
-    pub fn heartbeat(&self) -> Duration {
-        if self.answered { HEARTBEAT } else { KNOCK }
+    pub fn heartbeat(&self, gap: Duration) -> Duration {
+        if self.answered { HEARTBEAT } else { KNOCK.max(gap) }
+    }
+
+    /// How long mere progress is gathered before it is reported.
+    pub fn gap(&self, cx: &Context, plan: &Plan) -> Duration {
+        let followers = match self.key {
+            Key::Group(group) => plan.groups[group as usize].seats.len(),
+            Key::Swarm => plan.groups.len() + plan.owners_of(cx.charter.model.gradient_chunks()).len(),
+        };
+        cadence::gap(followers, plan.card(self.seat_in(plan, self.view)).uplink).min(HEARTBEAT)
     }
 
     fn turn_to(&mut self, view: View, now: Time) {

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
+use super::cadence::Cadence;
 use super::feeder::Feeder;
 use super::follower::Follower;
 use super::owner::Owner;
-use crate::context::{Context, Pulse};
+use crate::context::Context;
 use crate::ids::{Epoch, Seat};
 use crate::message::{CheckIn, Entry, Level, Notice, RoundMessage};
 use crate::plan::{Key, Plan};
@@ -35,7 +38,7 @@ pub(crate) struct Status<'a> {
 
 pub(super) struct Member {
     pub follower: Follower,
-    pub pulse: Pulse<(Entry, bool, bool)>,
+    pub pulse: Cadence<Option<Hash>, (Entry, bool, bool)>,
     /// Whether any host has answered in this round.
     pub matched: bool,
     outlook: (Time, Outlook),
@@ -50,7 +53,7 @@ impl Member {
     pub fn new(cx: &Context, plan: &Plan) -> Self {
         Self {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
-            pulse: Pulse::default(),
+            pulse: Cadence::default(),
             matched: false,
             outlook: (cx.now, Outlook::Unknown),
             contributions: Feeder::new(plan.id, Level::Group),
@@ -108,7 +111,9 @@ impl Member {
             stuck_in_swarm: stuck(&self.sums),
         };
         let (pace, backlog) = (status.pace.filter(|_| seat.is_some()), self.backlog(cx, status.uplink));
-        if self.pulse.is_due(cx, self.follower.heartbeat(), (entry.clone(), pace.is_some(), backlog.is_zero()), false) {
+        let gap = self.follower.gap(cx, plan);
+        let progress = (entry.clone(), pace.is_some(), backlog.is_zero());
+        if self.pulse.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
             let check_in = CheckIn { group, entry, pace, sending_for: backlog.into() };
             cx.send_in(plan.id, self.follower.host(plan), RoundMessage::CheckIn(check_in));
         }

@@ -4,6 +4,7 @@
 //! ([`group_host`]), a [`delegate`] under the swarm's key, its host ([`swarm_host`]), or a [`decider`]. This file holds
 //! one peer's roles together; [`traffic`] passes them what arrives.
 
+mod cadence;
 mod decider;
 mod delegate;
 mod feeder;
@@ -25,6 +26,8 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use self::cadence::Cadence;
+pub(crate) use self::cadence::HOST_REQUESTS_PER_S;
 use self::decider::Decider;
 use self::delegate::Delegate;
 use self::group_host::{GroupHost, Word};
@@ -33,7 +36,7 @@ pub(crate) use self::member::Status;
 use self::swarm_host::SwarmHost;
 use self::verdict::Ending;
 use crate::branch::Checkpoint;
-use crate::context::{Context, Pulse};
+use crate::context::Context;
 use crate::ids::{Contact, Seat};
 use crate::message::{Turnout, Urgency};
 use crate::note::{Activity, Note, Stage};
@@ -137,7 +140,7 @@ impl Round {
     fn cast(&mut self, cx: &Context) {
         let plan = &*self.plan;
         if self.member.follower.check(cx, plan, self.seat) {
-            self.member.pulse = Pulse::default();
+            self.member.pulse = Cadence::default();
         }
         let Some(seat) = self.seat else { return };
         let follower = &self.member.follower;
@@ -149,7 +152,8 @@ impl Round {
             }
             _ => self.group_host = None,
         }
-        if self.group_host.is_some() || self.decider.is_some() || plan.swarm_owners.contains(&seat) {
+        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        if self.group_host.is_some() || self.decider.is_some() || owners.contains(&seat) {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
         }
         let Some(delegate) = &mut self.delegate else { return };

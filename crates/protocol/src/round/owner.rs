@@ -127,6 +127,11 @@ impl Owner {
         self.holding.clone()
     }
 
+    /// The set whose sums it has signed.
+    pub fn vouched(&self) -> Option<Hash> {
+        Some(self.holding.as_ref()?.voucher.as_ref()?.set)
+    }
+
     #[cfg(test)]
     pub fn slice(&self) -> &[u32] {
         &self.slice

@@ -213,7 +213,7 @@ impl SwarmHost {
             };
             (card.contact == listed.contact).then_some((seat, card.uplink))
         };
-        plan.swarm_owners.iter().filter_map(candidate).collect()
+        plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect()
     }
 
     fn receipt(&self, id: Hash) -> Option<&Receipt> {

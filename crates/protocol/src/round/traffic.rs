@@ -1,9 +1,10 @@
 //! Passes a round's messages and chunks to and from the roles that they concern.
 
 use super::Round;
+use super::cadence::Cadence;
 use super::follower::Follower;
 use crate::action::JobId;
-use crate::context::{Context, Pulse};
+use crate::context::Context;
 use crate::ids::{Contact, PeerId};
 use crate::layout::Layout;
 use crate::message::{Level, Part, RoundMessage, View};
@@ -80,7 +81,7 @@ impl Round {
         let plan = &*self.plan;
         let moved = |follower: &mut Follower| follower.key == key && follower.on_redirect(cx, plan, from, view);
         let orphans: Vec<Contact> = if moved(&mut self.member.follower) {
-            self.member.pulse = Pulse::default();
+            self.member.pulse = Cadence::default();
             self.group_host.take().iter().flat_map(|host| host.followers()).collect()
         } else if let Some(delegate) = &mut self.delegate
             && moved(&mut delegate.follower)

@@ -56,3 +56,11 @@ fn members_have_their_own_seats_and_newcomers_spread_over_the_groups() {
     assert_eq!(plan.seat_of(PeerId { incarnation: 1000, ..peer(0) }), None);
     assert_eq!((100..130).map(|index| plan.home_of(peer(index))).collect::<BTreeSet<_>>(), [0, 1, 2].into());
 }
+
+#[test]
+fn the_swarm_keys_host_is_not_a_groups_host_too() {
+    let roster = roster(96);
+    for plan in (0..100).map(|parent| plan(parent, &roster)) {
+        assert!(plan.groups.iter().all(|group| group.hosts[0] != plan.deciders[0]));
+    }
+}

@@ -30,6 +30,8 @@ pub struct Walk {
 /// Every machine's routing table: addresses by their place in the key space.
 pub struct Kademlia {
     tables: Vec<BTreeMap<u64, SocketAddr>>,
+    /// For a while after its start, a machine keeps what it knows to itself.
+    pub open: Vec<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -41,12 +43,13 @@ enum Standing {
 
 impl Kademlia {
     pub fn new(machines: usize) -> Self {
-        Self { tables: vec![BTreeMap::new(); machines] }
+        Self { tables: vec![BTreeMap::new(); machines], open: vec![false; machines] }
     }
 
     /// A table does not outlast its process.
     pub fn forget(&mut self, machine: usize) {
         self.tables[machine].clear();
+        self.open[machine] = false;
     }
 
     /// Two machines have been in touch. Each keeps the other if that one serves, if need be in another's place.
@@ -118,7 +121,7 @@ impl Kademlia {
     fn closest(&self, machine: usize, key: u64) -> Vec<(u64, SocketAddr)> {
         let mut known: Vec<_> = self.tables[machine].iter().map(|(place, address)| (place ^ key, *address)).collect();
         known.sort_unstable_by_key(|(distance, _)| *distance);
-        known.truncate(K);
+        known.truncate(if self.open[machine] { K } else { 0 });
         known
     }
 }

@@ -42,7 +42,11 @@ const WITNESSES: usize = 3;
 /// How often a peer looks itself up, which keeps it in its neighbours' tables.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 
+/// A peer fills its table at a random moment within this long of its start.
+const OPENING_MS: u64 = 20_000;
+
 enum Due {
+    Opening(usize, PeerId),
     Timeout(StreamId),
     Unanswered(StreamId),
     DialledBack(usize, PeerId),
@@ -90,6 +94,8 @@ impl Network {
     /// A process starts on a machine that has none.
     pub fn attach(&mut self, now: Duration, machine: usize, id: PeerId) {
         self.hosts[machine].sockets = Some(Sockets::new(id));
+        let wait = Duration::from_millis(Hash::of_value("opening", &id).prefix() % OPENING_MS);
+        self.agenda.add(now + wait, Due::Opening(machine, id));
         self.agenda.add(now + REFRESH_EVERY, Due::Refresh(machine, id));
         if self.hosts[machine].named {
             self.announce(machine);
@@ -158,6 +164,7 @@ impl Network {
 
     /// Gives the closest peers in the machine's own table at once, and later those that the lookup finds.
     pub fn look_up(&mut self, now: Duration, machine: usize, key: Hash) {
+        self.open_table(now, machine);
         let (id, known) = (self.sockets(machine).id, self.kademlia.known(machine, key.prefix()));
         let walk = self.walk(now, machine, key.prefix());
         for (at, found) in [(now, known), (now + walk.took, walk.found)] {
@@ -177,6 +184,7 @@ impl Network {
             return self.wire.step(now);
         }
         match self.agenda.pop() {
+            Some(Due::Opening(machine, id)) if self.hosts[machine].is(id) => self.open_table(now, machine),
             Some(Due::Timeout(end)) => self.time_out(now, end),
             Some(Due::Unanswered(end)) => self.miss_welcome(now, end),
             Some(Due::DialledBack(machine, id)) if self.hosts[machine].is(id) => {
@@ -234,6 +242,12 @@ impl Network {
                 self.kademlia.acquaint(&self.hosts, machine, other);
             }
             self.events.push_back((machine, Event::Reachable(Some(address))));
+        }
+    }
+
+    fn open_table(&mut self, now: Duration, machine: usize) {
+        if !std::mem::replace(&mut self.kademlia.open[machine], true) && !self.wire.paths().frozen[machine] {
+            self.walk(now, machine, self.hosts[machine].place);
         }
     }
 

@@ -1,0 +1,37 @@
+//! A simulated crowd on thin links, which finishes in lockstep and grows by a quarter in one second.
+
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{Options, play};
+
+const CROWD: &str = r#"
+seed = 1
+duration_s = 40
+
+[run]
+target_samples = 8192
+padding_mb = 0.5
+checkpoint_every = 10
+staleness = 1
+
+[[class]]
+name = "open"
+count = 256
+spare = 64
+samples_per_s = 3.0
+up_mbit = 20
+down_mbit = 100
+latency_ms = 20
+
+[[event]]
+at_s = 5
+do = "join"
+count = 64
+"#;
+
+#[test]
+fn a_crowd_finds_even_groups_and_no_peer_is_asked_much_more_than_a_host_can_take() {
+    let report = play(&Scenario::parse(CROWD, &[]).unwrap(), &Options::default()).report;
+    assert!(report.violations.is_empty() && report.epochs >= 2, "{report:?}");
+    assert!(report.group_imbalance.max <= 1.25 && report.ungrouped_share <= 0.01, "{report:?}");
+    assert!(report.dht_requests_per_s.max <= 175.0, "{:?}", report.dht_requests_per_s);
+}
