@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-import torch
 from torch import Tensor, nn
 from torch.nn import functional as F
 
@@ -55,7 +54,7 @@ class GPT(nn.Module):
             if parameter.dim() == 2:
                 # Every block adds two terms to one running sum, which should not grow with depth.
                 terms = 2 * shape.layers if name.endswith("_out.weight") else 1
-                # The customary 0.02 at width 1024. A narrow model that starts so small often sticks at byte frequencies.
+                # The customary 0.02 at width 1024. A narrow model that starts so small can stick at byte frequencies.
                 nn.init.normal_(parameter, std=(0.4 / shape.width / terms) ** 0.5)
 
     def forward(self, text: Tensor) -> Tensor:

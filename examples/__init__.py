@@ -1,0 +1,1 @@
+"""Training loops that join a swarm. See README.md."""

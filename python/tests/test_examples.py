@@ -1,0 +1,69 @@
+"""The programs and TOML files of examples/, run as their README says."""
+
+import gzip
+import re
+import subprocess
+import sys
+
+import pytest
+import torch
+from runs import COMMAND, PATIENCE_S, ROOT, command
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+from bench.swarm import free_address
+from examples.gpt import text
+from examples.gpt.model import GPT, PRESETS
+
+EPOCHS = 8
+
+
+def run_example(office, module, *words) -> str:
+    process = office.spawn(sys.executable, "-m", f"examples.{module}", *words, cwd=ROOT)
+    said, _ = process.communicate(timeout=PATIENCE_S)
+    assert process.returncode == 0
+    return said
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    path = tmp_path / "text.gz"
+    path.write_bytes(gzip.compress(b"".join(b"%d times 7 is %d.\n" % (n, 7 * n) for n in range(10_000))))
+    return path
+
+
+@pytest.mark.parametrize(("example", "options"), [("gpt", ["--preset=tiny"]), ("huggingface", [])])
+def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboard(office, corpus, example, options):
+    options = [*options, "--text", corpus]
+    advice = run_example(office, f"{example}.prepare", *options, "--out", office.folder / "weights.safetensors")
+    [rows] = re.findall(r"rows = \d+", advice)
+    recipe = office.folder / "run.toml"
+    recipe.write_text(re.sub(r"rows = \d+", rows, (ROOT / "examples" / example / "run.toml").read_text()))
+    command("init", recipe, "--dir", office.dir)
+    address, invitation, folder = free_address(), office.folder / "invitation", office.folder / "volunteer"
+    office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, stdout=subprocess.DEVNULL)
+    invitation.write_text(office.invite("volunteer", address))
+
+    run_example(office, f"{example}.train", invitation, *options, "--epochs", EPOCHS, "--folder", folder)
+
+    points = EventAccumulator(str(folder / "tensorboard")).Reload().Scalars("loss/swarm")
+    assert points[-1].step >= EPOCHS
+    assert points[-1].value < points[0].value - 0.1
+
+
+def test_the_400m_preset_has_400_million_parameters_and_a_run_that_init_accepts(office, corpus):
+    with torch.device("meta"):
+        assert round(sum(parameter.numel() for parameter in GPT(PRESETS["400M"]).parameters()), -7) == 400_000_000
+    # The tiny model's tensors have the same names, which is all that the file says about them.
+    run_example(
+        office, "gpt.prepare", "--preset=tiny", "--text", corpus, "--out", office.folder / "weights.safetensors"
+    )
+    (office.folder / "run.toml").write_text((ROOT / "examples/gpt/run-400M.toml").read_text())
+    command("init", office.folder / "run.toml", "--dir", office.dir)
+
+
+def test_every_whole_row_of_a_text_is_either_trained_on_or_held_out(tmp_path):
+    rows = [f"{number:04}".encode() for number in range(250)]
+    (tmp_path / "text").write_bytes(b"".join(rows) + b"xy")
+    data, held_out = ([bytes(row.tolist()) for row in part] for part in text.load(tmp_path / "text", context_bytes=3))
+    assert held_out == [b"0000", b"0100", b"0200"]
+    assert sorted(data + held_out) == rows
