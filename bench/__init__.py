@@ -1,0 +1,1 @@
+"""Measurements that need PyTorch. Run them from the top of the repository, as `python -m bench.NAME`."""

@@ -1,0 +1,71 @@
+"""One PyTorch peer of bench/churn.py: the example's loop, which also prints what it saw as lines of JSON."""
+
+import argparse
+import hashlib
+import json
+import os
+import random
+import time
+from pathlib import Path
+
+import swarmstep
+import torch
+from torch.nn.utils import parameters_to_vector
+from torch.utils.data import DataLoader
+
+from examples.gpt import text
+from examples.gpt.model import GPT, PRESETS
+
+BATCH_ROWS = 16
+PAUSE_S = (0.1, 0.3)
+"""Each peer draws a pause to follow its every batch. Without one, a single peer would fill an epoch in a second."""
+KEEP_EVERY_EPOCHS = 10
+
+
+def note(**facts: object) -> None:
+    print(json.dumps(facts), flush=True)
+
+
+def note_seal(seal: swarmstep.Seal) -> None:
+    rows_by_state: dict[str, int] = {}
+    for contribution in seal.contributions:
+        for span in contribution.spans:
+            rows_by_state[span.state] = rows_by_state.get(span.state, 0) + len(span.ids)
+    note(seal=seal.hash, parent=seal.parent, epoch=seal.epoch, state=seal.state, rows_by_state=rows_by_state)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("out", type=Path)
+    parser.add_argument("name")
+    parser.add_argument("text", type=Path)
+    parser.add_argument("listen")
+    parser.add_argument("peers", nargs="*")
+    args = parser.parse_args()
+
+    torch.set_num_threads(1)
+    pause_s = random.Random(args.name).uniform(*PAUSE_S)
+    data, _ = text.load(args.text, PRESETS["small"].context_bytes)
+    model = GPT(PRESETS["small"])
+    invitation, folder = (args.out / "invitation").read_text(), args.out / "peers" / args.name
+    optimizer = swarmstep.Optimizer(model, invitation, folder=folder, listen=args.listen, peers=args.peers)
+    noted = None
+    for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, BATCH_ROWS)):
+        if noted != optimizer.state_hash:
+            noted = optimizer.state_hash
+            values = parameters_to_vector(model.parameters()).detach().numpy().tobytes()
+            note(epoch=optimizer.epoch, state=noted, parameters=hashlib.sha256(values).hexdigest())
+            kept = args.out / "states" / noted
+            if optimizer.epoch % KEEP_EVERY_EPOCHS == 0 and not kept.exists():
+                (folder / "keeping").write_bytes(values)
+                os.replace(folder / "keeping", kept)
+        loss = model.loss(rows)
+        loss.backward()
+        time.sleep(pause_s)
+        optimizer.step(loss=loss)
+        for seal in optimizer.seals():
+            note_seal(seal)
+
+
+if __name__ == "__main__":
+    main()
