@@ -7,8 +7,8 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::program::{Program, swarmstep};
-use crate::swarm::{Swarm, eventually};
+use crate::program::{Program, eventually, swarmstep};
+use crate::swarm::Swarm;
 
 const HOSTILE_NAME: &str = "<img src=x onerror=\"document.title='broken into'\"> & <b>co</b>";
 

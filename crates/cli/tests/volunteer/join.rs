@@ -7,8 +7,8 @@ use swarmstep_node::Status;
 use swarmstep_node::disk::state_files;
 use swarmstep_node::status::Phase;
 
-use crate::program::{Program, swarmstep};
-use crate::swarm::{Swarm, eventually};
+use crate::program::{Program, eventually, swarmstep};
+use crate::swarm::Swarm;
 
 const LOOPBACK: &str = "--listen=127.0.0.1:0";
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use swarmstep_node::trust::Organiser;
 use swarmstep_node::{Batch, Computed, Config, Gradient, Handle, Invitation, Loss, Node, Trainer};
@@ -14,20 +14,6 @@ use tempfile::TempDir;
 pub const PARAMETERS: usize = 50_000;
 const BATCH_SAMPLES: u32 = 4;
 const BATCH_TIME: Duration = Duration::from_millis(50);
-/// Only a failing test waits this long.
-pub const PATIENCE: Duration = Duration::from_secs(120);
-
-/// Asks until there is an answer.
-pub fn eventually<T>(what: &str, mut answer: impl FnMut() -> Option<T>) -> T {
-    let began = Instant::now();
-    loop {
-        if let Some(answer) = answer() {
-            return answer;
-        }
-        assert!(began.elapsed() < PATIENCE, "waited in vain for {what}");
-        std::thread::sleep(BATCH_TIME);
-    }
-}
 
 fn model() -> Model {
     Model::flat(PARAMETERS as u64, 0.02).with_chunk_len(2048)

@@ -1,0 +1,121 @@
+//! Taking the model out of a swarm that is running, one that has stopped training, and one that is failing.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use nix::sys::signal::Signal;
+use swarmstep_node::disk::{identity, state_files};
+use swarmstep_protocol::Seal;
+
+use crate::program::{Program, eventually};
+use crate::run::{Helper, Run};
+use crate::trainer::Training;
+
+const HELPERS: [&str; 3] = ["first", "ada", "ben"];
+
+/// Three helpers and a trainer, halted at a checkpoint that all four have been chosen to hold. Gives its steps too.
+fn swarm(join_options: &str) -> (Run, [Helper; 3], Training, u64) {
+    let (run, first) = Run::begin(join_options);
+    let (ada, ben) = (run.join("ada", &first, join_options), run.join("ben", &first, join_options));
+    let trainer = Training::join(&run, &first);
+    let epoch = trainer.until(|seal| seal.roster.0.len() == 4 && seal.saved.is_some() && seal.closed % 2 == 0);
+    for name in HELPERS {
+        let is_it = |path: &std::path::PathBuf| path.to_string_lossy().contains(&format!("{epoch:012}-"));
+        eventually("the checkpoint", || state_files(&run.path(name)).ok()?.into_iter().find(is_it));
+    }
+    let steps = trainer.seals().last().unwrap().closed;
+    (run, [first, ada, ben], trainer, steps)
+}
+
+#[test]
+fn a_running_swarm_gives_a_saved_checkpoint_to_a_visitor_that_takes_no_seat() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    trainer.go_on();
+    let saved = |seal: &Seal| seal.saved.map(|saved| saved.rank.closed).filter(|closed| closed > steps);
+    let saved_before = eventually("a later checkpoint", || saved(trainer.seals().last()?));
+    for source in [format!("--invitation {}", run.invite("cleo", first)), "--dir ada".into()] {
+        let said = run.succeed(&format!("export model.safetensors {source}"));
+        assert!(said.contains("the newest saved checkpoint"), "{said}");
+        let exported = run.exported_steps();
+        assert!(exported >= saved_before && exported % 2 == 0, "{exported} after {saved_before} was saved");
+    }
+    let exported = run.exported_steps();
+    eventually("more epochs", || trainer.seals().pop().filter(|seal| seal.closed > exported + 4));
+    let members: BTreeSet<_> =
+        HELPERS.iter().chain(&["trainer"]).map(|name| identity(&run.path(name)).unwrap()).collect();
+    let seated =
+        trainer.seals().into_iter().flat_map(|seal| seal.roster.0.to_vec()).map(|member| member.card.contact.id.key);
+    assert_eq!(BTreeSet::from_iter(seated), members);
+}
+
+#[test]
+fn the_last_checkpoint_is_exported_after_training_has_stopped_but_not_to_the_revoked() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    assert!(trainer.seals().iter().all(|seal| seal.saved.is_none_or(|saved| saved.rank.closed < *steps)));
+    let invitation = run.invite("cleo", first);
+    run.succeed(&format!("export model.safetensors --invitation {invitation}"));
+    assert_eq!(run.exported_steps(), *steps);
+
+    run.succeed(&format!("export model.safetensors --invitation {invitation} --optimizer"));
+    assert!(run.exported().1.contains_key("__optimizer__.embed.momentum_buffer"));
+
+    run.succeed(&format!("revoke cleo --dir office --peer {}", first.place));
+    run.attempt(&format!("export other.safetensors --invitation {invitation}")).assert_refused("has revoked cleo's");
+}
+
+#[test]
+fn one_holder_is_enough_when_another_freezes_and_a_third_is_killed_in_mid_download() {
+    // The cap makes the download last, and the trainer, which has none, leaves.
+    let (run, [first, ada, _ben], trainer, steps) = swarm("--max-upload 200kB");
+    drop(trainer);
+    let mut export = Program::start(run.command("export model.safetensors --dir ben --optimizer"));
+    assert!(export.says("Epoch ").contains(": 0% of"));
+    drop(first);
+    ada.program.signal(Signal::SIGSTOP);
+    assert!(!run.path("model.safetensors").exists(), "it was over before the faults");
+    assert!(export.ends().success());
+    let (exported, mut tensors) = run.exported();
+    tensors.retain(|name, _| !name.starts_with("__optimizer__."));
+    assert!(exported == steps && tensors == crate::run::weights_after(steps));
+}
+
+#[test]
+fn a_checkpoint_that_has_rotted_on_some_disks_comes_from_the_sound_one() {
+    let (run, _helpers, trainer, steps) = &swarm("");
+    // Nobody has it in memory any longer.
+    trainer.until(|seal| seal.closed == steps + 1 && seal.saved.is_some_and(|saved| saved.rank.closed == *steps));
+    for path in ["first", "ada", "trainer"].into_iter().flat_map(|name| state_files(&run.path(name)).unwrap()) {
+        let Ok(mut bytes) = fs::read(&path) else { continue };
+        let at = bytes.len() / 4;
+        bytes[at] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    run.succeed("export model.safetensors --dir first");
+    assert_eq!(run.exported_steps(), *steps);
+}
+
+#[test]
+fn without_a_saved_checkpoint_export_says_what_to_do_and_that_works() {
+    let (run, mut first) = Run::begin("");
+    fs::write(run.path("model.safetensors"), "precious").unwrap();
+    run.attempt("export model.safetensors --dir first").assert_refused("takes three peers, and the run has 1");
+    assert_eq!(fs::read(run.path("model.safetensors")).unwrap(), b"precious");
+    run.succeed("export model.safetensors --dir first --newest");
+    assert_eq!(run.exported_steps(), 0);
+
+    let trainer = Training::join(&run, &first);
+    trainer.until(|seal| seal.closed == 3);
+    run.attempt("export model.safetensors --dir first").assert_refused("--newest");
+    drop(trainer);
+    first.program.signal(Signal::SIGINT);
+    first.program.ends();
+    run.attempt("export model.safetensors --dir trainer").assert_refused("--offline");
+    run.succeed("export model.safetensors --dir trainer --offline");
+    assert_eq!(run.exported_steps(), 3);
+}
+
+#[test]
+fn a_file_that_cannot_be_written_is_refused_before_the_swarm_is_asked() {
+    let run = Run::describe("");
+    run.attempt("export nowhere/model.safetensors --dir first").assert_refused("cannot write nowhere/model");
+}

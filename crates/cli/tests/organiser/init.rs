@@ -1,0 +1,68 @@
+//! Making a run, and how its first weights get from the organiser to everyone else.
+
+use std::fs;
+
+use crate::program::eventually;
+use crate::run::{RECIPE, Run};
+use crate::trainer::Training;
+
+const FIRST_WEIGHTS: &str = "first-weights.safetensors";
+
+#[test]
+fn a_mistake_in_the_file_is_named_by_its_line_and_nothing_is_made() {
+    let run = Run::describe(&RECIPE.replace("['frozen']", "['frozn']"));
+    run.attempt("init run.toml --dir office").assert_refused("run.toml, line 6: \"frozn\" matches no tensor");
+    assert!(!run.path("office").exists());
+}
+
+#[test]
+fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces_it() {
+    let run = Run::describe(RECIPE);
+    let said = run.succeed("init run.toml --dir office --peer peer.example.org:4555");
+    for words in ["262144 parameters", "head is embed", "2.1 MB up", "--dir office/first-peer --listen 0.0.0.0:4555"] {
+        assert!(said.contains(words), "no {words:?} in:\n{said}");
+    }
+    let key = fs::read(run.path("office/organiser.key")).unwrap();
+    for file in
+        fs::read_dir(run.path("office/first-peer")).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok())
+    {
+        assert!(!file.windows(key.len()).any(|window| window == key));
+    }
+    run.attempt("init run.toml --dir office").assert_refused("is there already");
+    assert_eq!(fs::read(run.path("office/organiser.key")).unwrap(), key);
+}
+
+#[test]
+fn the_first_weights_are_handed_on_before_any_epoch_and_outlive_the_first_peer() {
+    let (run, first) = Run::begin("");
+    let has_weights =
+        |name| eventually("the first weights", || run.path(name).join(FIRST_WEIGHTS).exists().then_some(()));
+    let ada = run.join("ada", &first, "");
+    has_weights("ada");
+    drop((first, ada));
+    fs::remove_dir_all(run.path("first")).unwrap();
+
+    let ada = run.start("ada", "");
+    let ben = run.join("ben", &ada, "");
+    has_weights("ben");
+    drop(ada);
+
+    let trainer = Training::join(&run, &ben);
+    trainer.until(|seal| seal.closed == 3);
+    run.succeed("export model.safetensors --dir trainer --newest");
+    assert_eq!(run.exported_steps(), 3);
+}
+
+#[test]
+fn damaged_first_weights_are_not_used_but_fetched_again() {
+    let (run, first) = Run::begin("");
+    let (ada, path) = (run.join("ada", &first, ""), run.path("ada").join(FIRST_WEIGHTS));
+    let sound = eventually("the first weights", || fs::read(&path).ok());
+    drop(ada);
+    let mut damaged = sound.clone();
+    damaged[sound.len() / 4] ^= 1;
+    fs::write(&path, damaged).unwrap();
+    let mut ada = run.start("ada", "");
+    ada.program.says("is damaged");
+    eventually("sound weights", || (fs::read(&path).ok()? == sound).then_some(()));
+}

@@ -1,0 +1,9 @@
+//! The organiser's commands, from `init` to `export`, with each helper of the swarm a process of its own.
+#![cfg(target_os = "linux")]
+
+mod export;
+mod init;
+#[path = "../volunteer/program.rs"]
+mod program;
+mod run;
+mod trainer;
