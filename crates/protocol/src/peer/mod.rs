@@ -260,6 +260,7 @@ impl Peer {
     fn send_chunk(&mut self) -> bool {
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
         exchange.is_catch_up_turn() && exchange.serve(cx, uplink, true)
+            || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
             || exchange.serve(cx, uplink, false)
             || exchange.serve(cx, uplink, true)

@@ -24,6 +24,8 @@ use crate::transfer::Uplink;
 const MAX_LOANS: usize = 2;
 /// A loan ends when nothing of it has been ordered for this long, and gives way to another after a fifth of that.
 const LOAN_LIFE: Duration = ms(10_000);
+/// An uplink that is full for minutes still spares one chunk this often, so that the visitor does not give up.
+const TRICKLE: Duration = ms(10_000);
 const MAX_WAITING: usize = 16;
 const MAX_ORDERS: usize = 64;
 pub(super) const MAX_ADDRESSES: usize = 12;
@@ -48,6 +50,8 @@ enum Shelf {
 pub(crate) struct Lender {
     loans: Vec<Loan>,
     orders: VecDeque<(PeerId, Hash, u32)>,
+    /// Since when orders have waited without one being served.
+    unserved_since: Time,
     next_tip_at: Time,
     next_loan_at: Time,
 }
@@ -78,6 +82,9 @@ impl Lender {
             Visit::Order(root, chunks) => match self.loans.iter_mut().find(|loan| loan.seal.state_root() == root) {
                 Some(loan) => {
                     loan.used_at = cx.now;
+                    if self.orders.is_empty() {
+                        self.unserved_since = cx.now;
+                    }
                     let room = MAX_ORDERS - self.orders.len();
                     self.orders.extend(chunks.into_iter().take(room).map(|index| (from, root, index)));
                 }
@@ -140,8 +147,12 @@ impl Lender {
 
     /// Ends the loans that nobody uses, and tells visitors of those that are ready.
     pub fn advance(&mut self, cx: &mut Context) {
-        let is_ordered = |loan: &Loan| self.orders.iter().any(|(_, root, _)| *root == loan.seal.state_root());
-        self.loans.retain(|loan| !loan.is_ready() || is_ordered(loan) || cx.now - loan.used_at < LOAN_LIFE);
+        for loan in &mut self.loans {
+            if self.orders.iter().any(|(_, root, _)| *root == loan.seal.state_root()) {
+                loan.used_at = cx.now;
+            }
+        }
+        self.loans.retain(|loan| !loan.is_ready() || cx.now - loan.used_at < LOAN_LIFE);
         for loan in self.loans.iter_mut().filter(|loan| loan.is_ready()) {
             if cx.now >= self.next_loan_at
                 && let Some(visitor) = loan.waiting.pop_first()
@@ -152,10 +163,16 @@ impl Lender {
         }
     }
 
+    /// Whether its next chunk should go ahead of the round's.
+    pub fn is_starved(&self, cx: &Context) -> bool {
+        !self.orders.is_empty() && cx.now - self.unserved_since >= TRICKLE
+    }
+
     /// Sends one ordered chunk, if there is one whose visitor is taking them.
     pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
         let next = self.orders.iter().position(|(visitor, ..)| uplink.load_on(cx, *visitor).is_some());
         let Some((visitor, root, index)) = next.and_then(|at| self.orders.remove(at)) else { return false };
+        self.unserved_since = cx.now;
         match self.loans.iter().find(|loan| loan.seal.state_root() == root).map(|loan| &loan.shelf) {
             Some(Shelf::Ready(state)) if (index as usize) < state.len() => {
                 let label = Label::Piece { root, index, catching_up: true };

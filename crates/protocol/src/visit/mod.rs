@@ -1,7 +1,7 @@
 //! Taking a copy of a state out of a swarm without joining it.
 //!
 //! A [`Visitor`] is no peer: it never hails and never checks in, so no roster, group or vote can include it. The peers
-//! that it calls on lend it a state, and send the chunks only when their uplinks have nothing else to do.
+//! that it calls on lend it a state, and send its chunks when their uplinks have nothing else to do.
 
 mod download;
 mod lender;

@@ -1,12 +1,17 @@
-//! Which state a visitor takes, and what it does about peers that lie, die or stall.
+//! Which state a visitor takes, what it does about peers that lie, die or stall, and what a peer will lend.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::*;
+use crate::checkpoints::Checkpoints;
+use crate::context::Context;
 use crate::fixtures::*;
+use crate::mark::Mark;
 use crate::message::{Catalogue, Holdings, Label, Ticket, Visit};
+use crate::replica::Replica;
+use crate::transfer::{Exchange, Uplink};
 use crate::*;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -163,4 +168,58 @@ fn one_honest_holder_is_enough_and_without_one_the_visit_fails() {
 fn when_the_only_lender_of_the_newest_state_dies_the_next_best_is_taken() {
     let peers = vec![script(3, &[], Conduct::DiesAfterOneChunk), script(2, &[], Conduct::Honest)];
     assert_eq!(visit(Wish::Newest, peers).0, Ok(2));
+}
+
+/// A peer with the state of epoch 0 that has yet to say so.
+struct Holder(Context, Replica, Lender);
+
+impl Holder {
+    fn new() -> Self {
+        let (mut cx, genesis) = (context(peer(0)), Seal::genesis(&CHARTER));
+        let mut replica = Replica::new(genesis.clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, genesis, chunks(0.0).into());
+        Self(cx, replica, Lender::default())
+    }
+
+    fn catch_up(&mut self) {
+        self.1.advance(&mut self.0, &Exchange::default(), None);
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.0.set_time(self.0.now + Duration::from_secs(seconds));
+        self.2.advance(&mut self.0);
+    }
+
+    fn ask(&mut self, visit: Visit) -> Option<Visit> {
+        let Self(cx, replica, lender) = self;
+        lender.on_visit(cx, (replica, &Checkpoints::default(), replica.tip().plan()), peer(1), visit);
+        lender.advance(cx);
+        cx.actions.drain(..).find_map(|action| match action {
+            Action::Send { message: Message::Visit(visit), .. } => Some(*visit),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn a_peer_that_has_not_caught_up_lists_and_lends_nothing() {
+    let mut holder = Holder::new();
+    let answer = holder.ask(Visit::Inquire(Rank::default()));
+    assert!(matches!(answer, Some(Visit::Catalogue(Catalogue { holdings: None, .. }))));
+    assert!(holder.ask(Visit::Borrow(None)).is_none());
+    holder.catch_up();
+    assert!(matches!(holder.ask(Visit::Borrow(None)), Some(Visit::Loan(None))));
+}
+
+#[test]
+fn a_loan_outlasts_a_full_uplink_and_ends_when_it_is_not_used() {
+    let (mut holder, order) = (Holder::new(), Visit::Order(CHARTER.initial_state.root(), vec![0]));
+    holder.catch_up();
+    holder.ask(Visit::Borrow(None));
+    assert!(holder.ask(order.clone()).is_none() && !holder.2.is_starved(&holder.0));
+    holder.wait(60);
+    assert!(holder.2.is_starved(&holder.0) && holder.2.serve(&mut holder.0, &mut Uplink::default()));
+    assert!(matches!(holder.0.actions.pop_back(), Some(Action::Send { payload: Some(_), .. })));
+    holder.wait(60);
+    assert!(matches!(holder.ask(order), Some(Visit::Recalled(_))));
 }

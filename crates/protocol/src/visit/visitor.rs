@@ -11,7 +11,7 @@ use crate::action::Action;
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::charter::Charter;
 use crate::event::Event;
-use crate::ids::{Epoch, PeerId, PeerKey};
+use crate::ids::{BytesPerSecond, Epoch, PeerId, PeerKey};
 use crate::keys::Verifier;
 use crate::message::{Catalogue, Holdings, Label, Message, Visit};
 use crate::note::{Note, Refusal};
@@ -28,6 +28,8 @@ const SURVEY: Duration = ms(3000);
 const SILENCE: Duration = ms(6000);
 /// The visit fails after this long without a new chunk. A peer that has restarted alone needs half of it to answer.
 const PATIENCE: Duration = ms(45_000);
+/// It waits longer by the time that a holder needs to read a state at this speed.
+const SLOW_DISK: BytesPerSecond = BytesPerSecond(30_000_000);
 /// It fails after this long if nobody at all has picked up.
 const DIAL_PATIENCE: Duration = ms(12_000);
 const MAX_ADDRESSES_KEPT: usize = 256;
@@ -204,9 +206,9 @@ impl Visitor {
         let (epoch, target) =
             (self.tip.epoch, self.download.as_ref().map(|download| download.seal.rank()).or(self.target()));
         let is_deserted = self.sources.is_empty() && self.first_answer_at.is_none();
-        if self.now - self.progress_at > if is_deserted { DIAL_PATIENCE } else { PATIENCE }
-            || self.downloads > MAX_DOWNLOADS
-        {
+        let patience =
+            if is_deserted { DIAL_PATIENCE } else { PATIENCE + SLOW_DISK.time_for(self.charter.state_bytes()) };
+        if self.now - self.progress_at > patience || self.downloads > MAX_DOWNLOADS {
             return Some(target.map_or(VisitError::NoAnswer, |rank| VisitError::NoLender(rank.epoch)));
         }
         let peers = self.holdings().map(|(_, holdings)| holdings.peers).max()?;
