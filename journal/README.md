@@ -19,3 +19,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
+| [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |

@@ -14,8 +14,9 @@ use crate::Failure;
 
 /// The port in the advice, if the organiser has named no peer.
 const EXAMPLE_PORT: &str = "4001";
-/// A modest home uplink, for the estimate of an epoch's length.
+/// A modest home uplink, for the estimate of the most that a run can cost.
 const UPLINK_BITS_PER_S: u64 = 20_000_000;
+const MONTH_S: u64 = 30 * 24 * 3600;
 
 #[derive(Args)]
 pub struct Command {
@@ -60,8 +61,8 @@ fn describe(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
 fn estimate_traffic(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
     let size = |bytes| ByteSize(bytes).display().si();
     let payload = charter.gradient_bytes();
-    let epoch_minutes = (2 * payload * 8).div_ceil(UPLINK_BITS_PER_S * 60);
-    let monthly = size(4 * payload * 30 * 24 * 60 / epoch_minutes);
+    let epoch_s = (2 * payload * 8) as f64 / UPLINK_BITS_PER_S as f64;
+    let (megabits, monthly) = (UPLINK_BITS_PER_S / 1_000_000, size(2 * UPLINK_BITS_PER_S / 8 * MONTH_S));
     writeln!(out, "\nTell your volunteers to expect, roughly:")?;
     writeln!(out, "  {} to download on joining", size(charter.model.state_values() * size_of::<f32>() as u64))?;
     writeln!(
@@ -69,7 +70,9 @@ fn estimate_traffic(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
         "  {} up and as much down in each epoch; several times that on the fastest links",
         size(2 * payload)
     )?;
-    writeln!(out, "  {monthly} a month, if they are always on and an epoch takes {epoch_minutes} min")
+    writeln!(out, "  {} a month for each epoch an hour, if they are always on", size(4 * payload * MONTH_S / 3600))?;
+    writeln!(out, "  {monthly} a month if epochs fill a {megabits} Mbit/s uplink, as one every {epoch_s:.2} s would")?;
+    writeln!(out, "They can set caps with --max-upload and --max-monthly.")
 }
 
 fn advise(out: &mut impl Write, founded: &Founded, dir: &Path, first: Option<&Place>) -> io::Result<()> {
