@@ -13,7 +13,8 @@ use swarmstep_node::status::{Phase, Warning};
 use swarmstep_node::transport::{self, RawTransport, Socket};
 use swarmstep_node::{Config, Node, StopError};
 
-use crate::swarm::{Bowl, Swarm, eventually};
+use crate::program::eventually;
+use crate::swarm::{Bowl, Swarm};
 
 #[test]
 fn a_capped_peer_stays_under_its_cap_plans_by_it_and_is_told_that_it_is_never_counted() {
