@@ -45,7 +45,7 @@ export function drawChart(svg, history, { value, format, empty, fromZero = false
 
   const values = points.map((point) => point[1]);
   const [least, most] = [fromZero ? 0 : Math.min(...values), Math.max(...values)];
-  const step = Math.max(leastStep, roundStep(most - least || Math.abs(most) || 1, height / 45));
+  const step = Math.max(leastStep, roundStep(most - least || Math.abs(most) || 1, height / 34));
   const [low, high] = [Math.floor(least / step) * step, (Math.floor(most / step) + 1) * step];
   const [first, last] = [history[0].epoch, Math.max(history.at(-1).epoch, history[0].epoch + 1)];
   const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
@@ -56,7 +56,7 @@ export function drawChart(svg, history, { value, format, empty, fromZero = false
     shape(svg, "line", { class: "grid", x1: MARGIN.left, x2: right, y1: y(tick), y2: y(tick) });
     shape(svg, "text", { x: MARGIN.left - 8, y: y(tick) + 4, "text-anchor": "end" }, label(tick || 0));
   }
-  for (const tick of multiples(Math.max(1, roundStep(last - first, width / 70)), first, last)) {
+  for (const tick of multiples(Math.max(1, roundStep(last - first, width / 50)), first, last)) {
     shape(svg, "text", { x: x(tick), y: height - 4, "text-anchor": "middle" }, label(tick));
   }
   history.forEach((record, index) => {

@@ -1,17 +1,18 @@
 //! Turns a peer's statuses into the lines that its user is told, each once.
 
-use std::mem::discriminant;
+use std::collections::HashSet;
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use swarmstep_node::Status;
-use swarmstep_node::status::{CatchUp, Phase};
+use swarmstep_node::status::{CatchUp, Phase, Warning};
 
 use crate::words::{bytes, count, harmless, seconds};
 
 /// Lines that stand in for a progress bar come no more often than this.
 const GAP: Duration = Duration::from_secs(5);
-/// A round that is lost for less than this is not worth a word.
-const SEARCH_GRACE: Duration = Duration::from_secs(5);
+/// To be without other peers for less than this is not worth a word.
+const ALONE_GRACE: Duration = Duration::from_secs(20);
 /// Monthly traffic is forecast again if it changes by this factor.
 const FORECAST_CHANGE: u64 = 2;
 
@@ -20,9 +21,11 @@ pub(crate) struct Narrator {
     /// Whether to tell of the download, and of epochs, for want of a bar that does.
     tells_download: bool,
     tells_epochs: bool,
-    last: Option<Status>,
+    introduced: bool,
+    warned: HashSet<Discriminant<Warning>>,
     in_swarm: bool,
-    searching_since: Option<Duration>,
+    alone_since: Option<Duration>,
+    told_alone: bool,
     dialable: Option<bool>,
     forecast_bytes: Option<u64>,
     told_epoch: u64,
@@ -37,10 +40,11 @@ impl Narrator {
     /// What is new in `status`, which was taken `now`.
     pub(crate) fn news(&mut self, now: Duration, status: &Status) -> Vec<String> {
         let mut lines = Vec::new();
-        if self.last.is_none() {
+        if !std::mem::replace(&mut self.introduced, true) {
             lines.push(introduction(status));
         }
-        lines.extend(self.membership(now, status));
+        lines.extend(self.company(now, status));
+        lines.extend(self.membership(status));
         if self.told_at.is_none_or(|at| now - at >= GAP) {
             let download = status.catch_up.filter(|_| self.tells_download).map(|catch_up| download(status, catch_up));
             let sealed = self.tells_epochs && self.in_swarm && status.epoch > self.told_epoch;
@@ -50,20 +54,25 @@ impl Narrator {
             }
         }
         lines.extend(self.forecast(status));
-        let before = self.last.as_ref().map_or(&[][..], |last| &last.warnings);
-        let new = status.warnings.iter().filter(|new| before.iter().all(|old| discriminant(old) != discriminant(new)));
+        let new = status.warnings.iter().filter(|warning| self.warned.insert(discriminant(warning)));
         lines.extend(new.map(|warning| format!("Warning: {warning}.")));
-        self.last = Some(status.clone());
         lines
     }
 
-    fn membership(&mut self, now: Duration, status: &Status) -> Option<String> {
-        if status.phase == Phase::Searching {
-            let lost =
-                now - *self.searching_since.get_or_insert(now) >= SEARCH_GRACE && std::mem::take(&mut self.in_swarm);
-            return lost.then(|| "Lost touch with the swarm, and looking for it again.".into());
+    fn company(&mut self, now: Duration, status: &Status) -> Option<String> {
+        if status.peers_online > 1 || status.phase == Phase::CatchingUp {
+            self.alone_since = None;
+            return std::mem::take(&mut self.told_alone).then(|| "In touch with other peers again.".into());
         }
-        self.searching_since = None;
+        let alone = now - *self.alone_since.get_or_insert(now) >= ALONE_GRACE;
+        (alone && !std::mem::replace(&mut self.told_alone, true)).then(|| {
+            "No other peer is online, or none can be reached. This one keeps looking: if others should be there, check \
+             this machine's connection, or ask the organiser for a fresh invitation."
+                .into()
+        })
+    }
+
+    fn membership(&mut self, status: &Status) -> Option<String> {
         if !matches!(status.phase, Phase::Training | Phase::Helping | Phase::Averaging) {
             return None;
         }
@@ -131,7 +140,7 @@ pub(crate) fn headline(status: &Status) -> String {
 
 #[cfg(test)]
 mod tests {
-    use swarmstep_node::status::{Traffic, Warning};
+    use swarmstep_node::status::Traffic;
 
     use super::*;
 
@@ -141,11 +150,21 @@ mod tests {
         let status = |second: u64| Status {
             warnings: vec![Warning::UplinkTooSlow { bytes_per_s: 1000 + second, needed_bytes_per_s: 9000 }],
             traffic: Traffic { expected_monthly_bytes: Some(3_000_000_000_000 + second), ..Traffic::default() },
+            peers_online: 2,
             ..Status::default()
         };
         let lines: Vec<String> = (0..60).flat_map(|at| narrator.news(Duration::from_secs(at), &status(at))).collect();
         assert_eq!(lines.len(), 3, "{lines:?}");
         assert!(lines[1].contains("about 3.0 TB a month") && lines[2].contains("not being counted"), "{lines:?}");
+    }
+
+    #[test]
+    fn a_peer_that_stays_alone_says_so_once_and_a_short_spell_passes_unmentioned() {
+        let mut narrator = Narrator::new(true, false);
+        let alone = |second| (10..20).contains(&second) || (30..200).contains(&second);
+        let status = |second| Status { peers_online: if alone(second) { 1 } else { 5 }, ..Status::default() };
+        let told = (0..300).filter(|&second| !narrator.news(Duration::from_secs(second), &status(second)).is_empty());
+        assert_eq!(told.collect::<Vec<_>>(), [0, 50, 200]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use swarmstep_node::Status;
-use swarmstep_node::status::{Phase, Traffic};
+use swarmstep_node::status::{Phase, Progress, Traffic};
 
 use crate::words::{bytes, count, harmless, seconds};
 
@@ -53,12 +53,9 @@ fn epoch(status: &Status) -> String {
     let mut parts = vec![status.epoch.to_string()];
     parts.extend(last.and_then(|record| record.loss).map(|loss| format!("loss {loss:.4}")));
     parts.extend(last.and_then(|record| record.duration_s).map(|took_s| format!("took {}", seconds(took_s))));
-    parts.extend(status.progress.map(|progress| {
-        format!(
-            "the next is about {:.0}% of the way to {}",
-            100.0 * progress.fraction,
-            count(status.run.target_samples, "sample")
-        )
+    parts.extend(status.progress.map(|Progress { fraction, due_in_s }| match due_in_s > 0.0 {
+        true => format!("the next is about {:.0}% of the way to its target", 100.0 * fraction),
+        false => "the next is closing".into(),
     }));
     parts.join(", ")
 }
