@@ -18,5 +18,6 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [model-checking](model-checking.md) | exhaustive models, hostile peers and fuzzed decoders |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |
+| [slow-links-and-caps](slow-links-and-caps.md) | where the volunteer's caps act, and when a link is too slow |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
