@@ -202,10 +202,10 @@ impl Watcher {
 }
 
 impl Drop for Watcher {
-    /// However the node ends, whoever still has its handle sees that it has.
+    /// However the node ends, whoever still has its handle sees that it has, and the same epochs as its folder keeps.
     fn drop(&mut self) {
-        let Present { trains, epoch, closed, traffic, .. } = self.present;
-        self.present = Present { phase: Phase::Stopped, trains, epoch, closed, traffic, ..Present::default() };
+        let Present { trains, traffic, .. } = self.present;
+        self.present = Present { phase: Phase::Stopped, trains, traffic, ..Present::default() };
         self.post();
     }
 }
