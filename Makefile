@@ -6,7 +6,7 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 # No test or demo may ask a real router for anything.
 export SWARMSTEP_UPNP := 0
 
-.PHONY: demo test planted
+.PHONY: demo test test-python planted
 
 demo:
 	@.ci/toolchain
@@ -18,6 +18,16 @@ test:
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings
 	cargo test --locked --workspace
+	@$(MAKE) --no-print-directory test-python
+
+test-python:
+	@.ci/toolchain python
+	@.ci/python
+	.venv/bin/ruff format --check
+	.venv/bin/ruff check
+	.venv/bin/mypy
+	cargo build --locked --package swarmstep-node --example later_version
+	.venv/bin/python -m pytest --quiet --numprocesses 3
 
 # Tests the fuzzer: it must find one planted bug against each promise. See journal/planted-bugs.md.
 planted:

@@ -21,3 +21,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [slow-links-and-caps](slow-links-and-caps.md) | where the volunteer's caps act, and when a link is too slow |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
+| [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |

@@ -105,9 +105,10 @@ def test_the_status_command_shows_a_python_peer_with_its_samples_and_caps(office
     peer = office.first(max_upload_bytes_per_s=10**6, max_monthly_bytes=10**9)
     while peer.epoch < 2:
         peer.step([1], 16, loss=2.5)
-    wait_until(lambda: peer.status()["samples_counted"] == 32)
+    samples = sum(seal.samples for seal in peer.seals())
+    wait_until(lambda: peer.status()["samples_counted"] == samples)
     status = json.loads(command("status", "--json", "--dir", peer.folder))
-    assert (status["peer"], status["trains"], status["samples_counted"]) == (peer.key, True, 32)
+    assert (status["peer"], status["trains"], status["samples_counted"]) == (peer.key, True, samples)
     assert status["phase"] != "stopped"
     assert status["history"][-1]["loss"] == 2.5
     assert (status["traffic"]["max_upload_bytes_per_s"], status["traffic"]["max_monthly_bytes"]) == (10**6, 10**9)

@@ -18,7 +18,9 @@ def test_the_package_and_the_peer_need_no_torch(office):
         sys.modules["torch"] = None
         from swarmstep import *
         with Peer(**first) as peer:
-            print(peer.step([1], 16))
+            while peer.epoch < 1:
+                peer.step([1], 16)
+            print(peer.parameters)
         try:
             swarmstep.Optimizer
         except ImportError as error:
@@ -147,7 +149,10 @@ def test_a_forked_child_cannot_use_the_peer_and_does_not_end_it(office):
                 peer.step([1], 16)
             except swarmstep.StoppedError as error:
                 sys.exit(7)
-        print(os.waitstatus_to_exitcode(os.wait()[1]), peer.step([1], 16))
+        code = os.waitstatus_to_exitcode(os.wait()[1])
+        while peer.epoch < 1:
+            peer.step([1], 16)
+        print(code, peer.parameters)
     """)
     assert process.communicate(timeout=PATIENCE_S)[0] == "7 [-1.]\n"
 

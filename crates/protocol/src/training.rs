@@ -178,8 +178,11 @@ impl Training {
             let (pile, contribution) = self.piles.remove(at);
             self.gathering = Some((cx.run(Work::Gather { pile, contribution: contribution.clone() }), contribution));
         }
-        // With no forecast, samples may be short, and a top-up is better begun now.
-        let wanted = invited && !cuts || task.outlook == Outlook::Unknown;
+        // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
+        // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
+        let cut = self.offers.iter().map(|offer| &offer.contribution).chain(self.gathering.iter().map(|(_, cut)| cut));
+        let short = cut.map(Contribution::samples).sum::<Samples>() < cx.charter.target;
+        let wanted = invited && !cuts || task.outlook == Outlook::Unknown && short;
         self.hand_out(cx, task, wanted, in_reach);
     }
 

@@ -1,0 +1,38 @@
+# Distinct rows
+
+**The problem.** Sample ids came from an endless range for each peer, which says nothing of a real data set's rows. A
+DataLoader's workers draw rows several batches before the loop computes on them, so a row cannot depend on its epoch.
+
+**The design** (`crates/protocol/src/rows`). An id is a position in one shuffle of the rows, keyed by the run, and the
+trainer reports the ids that it used. The seal's check that ids are disjoint then *is* the check that rows are distinct,
+and a collision can cost a contribution but never give a wrong update. To make collisions rare, the round's roster cuts
+the ring of ids into equal lanes, and each peer walks round its own. A peer that used more than half of a lane in the
+last epoch gets a wider one. The ring turns every 32 epochs, so no row stays with a slow peer or one without a trainer.
+A peer that has used up its lane waits for the others, and crosses into theirs only if they do not close the epoch.
+
+**Measured** in virtual time with the real protocol: 16 peers that differ tenfold in speed, each four batches ahead, one
+frozen for 20 s after every ten epochs; 160 epochs of 256 samples; one seed. Each cell is the share of contributions
+lost to a collision and the time taken, at staleness 0 and then 1.
+
+    cargo test -p swarmstep-protocol --test hostile come_and_go -- --nocapture
+
+| rows, in epochs' worth | no lanes: a random start | lanes; strays left out (7872517) | lanes (f9f4d1c) |
+| --- | --- | --- | --- |
+| 4 | 20%, 770 s; 21%, 640 s | 0%, 683 s; 0.3%, 635 s | 3.5%, 595 s; 5.0%, 535 s |
+| 16 | 8.6%, 624 s; 4.3%, 534 s | 0%, 603 s; 0.1%, 541 s | 0.5%, 575 s; 0.3%, 511 s |
+| 64 | 0.4%, 573 s; 0.2%, 512 s | 0.1%, 572 s; 0.2%, 507 s | the same |
+
+All three were run on the round as it was at c85afe6. On the round of f9f4d1c, which aims less far over the target, the
+smallest set lost 4.6% and 6.9%. Every row of the two smaller sets was used.
+
+**A wrong guess.** A *stray* is a batch that was drawn before its lane moved. Leaving strays out on small data sets
+prevents nearly every collision, and was slower than suffering them. The test's bound on lost contributions was 5% for
+that design; it became 10% when that design was taken out.
+
+**A stall that this found.** The round had never seen two peers offer the same sample, and with two such peers it closed
+no epoch at all. A group's host refused the second contribution, and then forecast that peer as one that had yet to
+offer, so nobody was asked to top up. `tests/hostile/collisions.rs` now has overlaps within a group and across groups.
+
+**What it does not give.** Passes without replacement: lanes shift with the roster, so across epochs a row's turns are
+uneven. A data set must have four times the target in rows, which leaves a lane room for a peer twice as fast as the
+mean; smaller ones were not tried.
