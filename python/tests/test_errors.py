@@ -94,10 +94,11 @@ def throttle(door, address):
     """Passes calls on at 100 kB/s."""
 
     def pump(source, sink):
-        with suppress(OSError), source, sink:
+        with suppress(OSError):
             while piece := source.recv(5000):
                 sink.sendall(piece)
                 time.sleep(len(piece) / 100_000)
+            sink.shutdown(socket.SHUT_WR)
 
     host, port = address.split(":")
     with suppress(OSError):

@@ -123,3 +123,13 @@ def test_a_peer_that_is_closed_and_made_again_goes_on_where_it_was(office):
         peer.step([1], 16)
     again = office.first()
     assert (again.epoch, again.key, again.parameters.tolist()) == (2, peer.key, [-2])
+
+
+def test_one_peer_after_another_catches_up_with_a_lone_donor_whose_epochs_are_very_short(office):
+    office.init(2)
+    first = office.first()
+    office.keep_busy(first, pause_s=0.01)
+    for name in ["ann", "bob", "cat", "dan", "eve"]:
+        epoch = first.epoch
+        with office.join(name, first.address) as peer:
+            assert peer.epoch >= epoch

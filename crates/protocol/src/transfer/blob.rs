@@ -66,7 +66,7 @@ pub(super) struct Blob {
     copies: Vec<u32>,
     neighbours: BTreeMap<PeerId, Neighbour>,
     pub catching_up: bool,
-    restraint: Restraint,
+    pub restraint: Restraint,
     pub progress_at: Time,
     /// When a neighbour that has it was last too busy, and when any was last asked.
     pub declined_at: Option<Time>,

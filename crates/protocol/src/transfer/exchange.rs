@@ -72,7 +72,12 @@ impl Exchange {
     pub fn want(&mut self, cx: &Context, root: Hash, manifest: &Manifest, catching_up: bool) -> bool {
         self.wanted.push(root);
         let new = !self.blobs.contains_key(&root);
-        let blob = self.blobs.entry(root).or_insert_with(|| Blob::new(root, manifest.clone(), cx.now));
+        if new {
+            let mut blob = Blob::new(root, manifest.clone(), cx.now);
+            self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
+            self.blobs.insert(root, blob);
+        }
+        let blob = self.blobs.get_mut(&root).expect("it is there now");
         blob.catching_up = catching_up && blob.whole.is_none();
         if new {
             for (_, from, have) in self.early.iter().filter(|(_, _, have)| have.root == root) {

@@ -42,17 +42,31 @@ pub(super) struct Restraint {
     began: Time,
     /// Since when only spent donors have had anything that is missing.
     starved_since: Option<Time>,
+    /// How long that may last, and when it last had lasted longer.
+    patience: Duration,
+    starved_out_at: Option<Time>,
 }
 
 impl Restraint {
     pub fn new(now: Time) -> Self {
-        Self { began: now, starved_since: None }
+        Self { began: now, starved_since: None, patience: STARVED_AFTER, starved_out_at: None }
+    }
+
+    /// Does not wait for other donors if the download `before` has just waited in vain. With epochs shorter than that
+    /// wait, to pay it for every update would keep a peer several epochs behind for good.
+    pub fn learn_from(&mut self, before: &Self) {
+        if before.starved_out_at.is_some_and(|at| self.began - at < STARVED_AFTER) {
+            self.patience = Duration::ZERO;
+        }
     }
 
     /// Whether to order from spent donors too, with `share_here` of the chunks fetched.
     pub fn insists(&mut self, cx: &Context, starved: bool, share_here: f64) -> bool {
         self.starved_since = starved.then(|| self.starved_since.unwrap_or(cx.now));
-        self.starved_since.is_some_and(|at| cx.now - at >= STARVED_AFTER)
-            || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
+        let starved_out = self.starved_since.is_some_and(|at| cx.now - at >= self.patience);
+        if starved_out {
+            self.starved_out_at = Some(cx.now);
+        }
+        starved_out || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
     }
 }
