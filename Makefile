@@ -26,7 +26,7 @@ test-python:
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
-	cargo build --locked --package swarmstep-node --example later_version
+	cargo build --locked --example later_version
 	.venv/bin/python -m pytest --quiet --numprocesses 3
 
 # Tests the fuzzer: it must find one planted bug against each promise. See journal/planted-bugs.md.

@@ -73,7 +73,7 @@ def test_a_revoked_invitation_ends_a_running_peer_and_keeps_out_a_new_one(office
 
 def test_another_protocol_version(office, dead_address):
     office.init(1)
-    example = ["cargo", "run", "--quiet", "--package=swarmstep-node", "--example=later_version"]
+    example = ["cargo", "run", "--quiet", "--example=later_version"]
     member = office.spawn(*example, office.invite("future", dead_address), cwd=ROOT, stdin=subprocess.DEVNULL)
     with raises(swarmstep.ProtocolVersionError, "install a newer swarmstep"):
         office.join("ann", member.stdout.readline().strip())
