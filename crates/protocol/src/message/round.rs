@@ -30,6 +30,8 @@ pub enum RoundMessage {
     Redirect(Key, View),
     /// The update that is likely to be sealed, so that it can spread while the deciders agree.
     Draft(Manifest),
+    /// A decider's word to a proposer that is slow to fetch the draft: this update leads to this state.
+    Rehearsed(Hash, Manifest),
     /// Between deciders.
     Paxos(Paxos),
 }

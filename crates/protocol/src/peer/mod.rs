@@ -128,7 +128,10 @@ impl Peer {
         for peer in self.cx.begin_tick() {
             self.on_lost(peer);
         }
-        if let Some(peer) = self.uplink.overdue(&self.cx) {
+        // Only on its group's word, since a peer that is merely cut off from some looks the same to itself.
+        let relieved = self.round.as_ref().is_some_and(Round::is_relieved);
+        let clogged = if relieved { self.uplink.unclog(&self.cx) } else { Vec::new() };
+        for peer in clogged.into_iter().chain(self.uplink.overdue(&self.cx)) {
             self.cx.act(Action::Hangup(peer));
             self.on_lost(peer);
         }
@@ -169,7 +172,7 @@ impl Peer {
 
     fn card(&self) -> Card {
         let checkpoints = self.checkpoints.listed(self.replica.tip());
-        Card { contact: self.cx.me, uplink: self.uplink.advertised(), checkpoints }
+        Card { contact: self.cx.me, uplink: self.uplink.promised(&self.cx), checkpoints }
     }
 
     /// Brings every state machine up to date with the others, and with the time.

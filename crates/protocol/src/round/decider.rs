@@ -15,12 +15,15 @@ use crate::ids::{Contact, PeerId};
 use crate::keys::Signature;
 use crate::message::{Paxos, RoundMessage};
 use crate::note::Refusal;
+use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::seal::{Ballot, PackedProposal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal};
 use crate::time::{Time, ms};
 
 /// Deciders that have not answered are asked again this often.
 const REPEAT: Duration = ms(1500);
+/// A proposer that has not proposed this long after a decider was ready is slow to fetch the draft.
+const PROMPT_AFTER: Duration = ms(500);
 /// A ballot that has not succeeded in this long is given up for a new one: the only holder of its value may be gone.
 const BALLOT_LIFE: Duration = ms(6000);
 
@@ -39,6 +42,8 @@ pub(super) struct Decider {
     phase: (Ballot, std::mem::Discriminant<Phase<Proposal, Signature>>, Time),
     sent_at: Option<Time>,
     backoff: Duration,
+    /// When to tell the proposer what the draft leads to.
+    prompt_at: Option<Time>,
 }
 
 impl Decider {
@@ -53,6 +58,7 @@ impl Decider {
             phase,
             sent_at: None,
             backoff: Duration::ZERO,
+            prompt_at: None,
         }
     }
 
@@ -119,6 +125,15 @@ impl Decider {
             Err(promised) => Paxos::Reject(promised),
         };
         cx.send_in(plan.id, proposer, RoundMessage::Paxos(answer));
+    }
+
+    /// Tells a proposer that is slow to propose what the draft leads to, so that it need not wait for its own copy.
+    pub fn prompt(&mut self, cx: &mut Context, plan: &Plan, proposer: Contact, rehearsed: Option<(Hash, &Manifest)>) {
+        let Some((update, state)) = rehearsed.filter(|_| !self.is_engaged()) else { return self.prompt_at = None };
+        if *self.prompt_at.get_or_insert(cx.now + PROMPT_AFTER) <= cx.now {
+            self.prompt_at = Some(cx.now + REPEAT);
+            cx.send_in(plan.id, proposer, RoundMessage::Rehearsed(update, state.clone()));
+        }
     }
 
     pub fn is_free(&self) -> bool {

@@ -16,8 +16,8 @@ use crate::transfer::Uplink;
 
 /// An owner that has refused a part, or dropped its connection, is tried again after this long.
 const RETRY: Duration = ms(250);
-/// An owner that still has parts to take this long after most others had all theirs is too slow to own them.
-const LAGGING: Duration = ms(5000);
+/// An owner that is this far behind most others in taking its parts is too slow to own them.
+const LAGGING: Duration = ms(1500);
 
 struct Input {
     id: Hash,
@@ -34,7 +34,7 @@ struct Outgoing {
 /// What one owner has yet to get.
 struct Lane {
     queue: VecDeque<(Hash, u32)>,
-    /// How long the queue was at first.
+    /// How many parts were left when the lanes were last drawn up.
     length: usize,
     unacknowledged: usize,
     /// When the owner last kept a part, or was first sent one.
@@ -49,11 +49,13 @@ pub(super) struct Feeder {
     inputs: Vec<Input>,
     lanes: BTreeMap<Seat, Lane>,
     started: bool,
+    /// When the first part was sent since the lanes were last drawn up.
+    began: Option<Time>,
 }
 
 impl Feeder {
     pub fn new(round: RoundId, level: Level) -> Self {
-        Self { round, level, layout: None, inputs: Vec::new(), lanes: BTreeMap::new(), started: false }
+        Self { round, level, layout: None, inputs: Vec::new(), lanes: BTreeMap::new(), started: false, began: None }
     }
 
     pub fn layout(&self) -> Option<&Layout> {
@@ -63,6 +65,7 @@ impl Feeder {
     pub fn set_layout(&mut self, now: Time, layout: &Layout) {
         if self.layout.as_ref() != Some(layout) {
             self.layout = Some(layout.clone());
+
             self.requeue(now);
         }
     }
@@ -91,6 +94,7 @@ impl Feeder {
     fn requeue(&mut self, now: Time) {
         let Some(layout) = &self.layout else { return };
         let before = std::mem::take(&mut self.lanes);
+        self.began = None;
         for input in &self.inputs {
             for (&index, outgoing) in &input.chunks {
                 let owner = layout.owner(index);
@@ -105,7 +109,7 @@ impl Feeder {
                     Some((to, kept)) if to == owner => lane.unacknowledged += usize::from(!kept),
                     _ => lane.queue.push_back((input.id, index)),
                 }
-                lane.length = lane.queue.len();
+                lane.length = lane.left();
             }
         }
     }
@@ -127,6 +131,7 @@ impl Feeder {
         }
         lane.unacknowledged += 1;
         self.started = true;
+        self.began.get_or_insert(cx.now);
         let part = Part { round: self.round, level: self.level, input: id, samples: input.samples, index };
         uplink.send(cx, plan.contact(seat), Label::Part(part), outgoing.payload.clone());
         true
@@ -182,20 +187,43 @@ impl Feeder {
         }
     }
 
+    /// When the lanes began, how long the median one takes in all, and until when this link is known to have worked.
+    fn usual_pace(&self, cx: &Context) -> Option<(Time, Duration, Time)> {
+        let mut lanes: Vec<&Lane> = self.lanes.values().filter(|lane| lane.length > 0).collect();
+        lanes.sort_by(|a, b| b.share_done(0).total_cmp(&a.share_done(0)).then(a.moved_at.cmp(&b.moved_at)));
+        let median = lanes.get(lanes.len() / 2).filter(|lane| lane.left() < lane.length)?;
+        let (began, moved_at) = (self.began?, median.moved_at?);
+        let until = if median.left() == 0 { moved_at + cx.since(moved_at) } else { moved_at };
+        Some((began, (moved_at - began).div_f64(median.share_done(0)), until))
+    }
+
     /// The owners that take nothing, or far too little.
-    pub fn stuck(&self, cx: &Context, uplink: &Uplink) -> Vec<Seat> {
-        let done = self.lanes.values().filter(|lane| lane.left() == 0).filter_map(|lane| lane.moved_at);
-        let most_done_at = done.clone().max().filter(|_| 3 * done.count() >= 2 * self.lanes.len());
-        let patience = SILENCE + uplink.time_for(4 * cx.charter.chunk_bytes());
-        let lagging = most_done_at.is_some_and(|at| cx.since(at) > LAGGING + patience - SILENCE);
-        let stuck = |lane: &Lane| lane.stalled_for(cx) > patience || lagging && lane.unacknowledged > 0;
-        self.lanes.iter().filter(|(_, lane)| stuck(lane)).map(|(&seat, _)| seat).collect()
+    pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
+        let slack = uplink.time_for(4 * cx.charter.chunk_bytes());
+
+        let allowed = LAGGING + slack;
+        let pace = self.usual_pace(cx);
+        let lagging = |lane: &Lane| {
+            pace.is_some_and(|(began, whole, until)| until - began > whole.mul_f64(lane.share_done(1)) + allowed)
+        };
+        let sound = uplink.is_sound(cx);
+        let patience = if sound { SILENCE } else { 3 * SILENCE } + slack;
+        let stuck = |seat: Seat, lane: &Lane| {
+            lane.stalled_for(cx) > patience
+                || sound && uplink.load_on(cx, plan.contact(seat).id).is_none() && lagging(lane)
+        };
+        self.lanes.iter().filter(|(seat, lane)| stuck(**seat, lane)).map(|(&seat, _)| seat).collect()
     }
 }
 
 impl Lane {
     fn left(&self) -> usize {
         self.queue.len() + self.unacknowledged
+    }
+
+    /// The share of its parts that would be done with `more` of them.
+    fn share_done(&self, more: usize) -> f64 {
+        ((self.length + more).saturating_sub(self.left()) as f64 / self.length.max(1) as f64).min(1.0)
     }
 
     /// How long the owner has kept us waiting. A lane that only waits for its turn on our uplink has not stalled.

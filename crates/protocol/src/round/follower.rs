@@ -91,6 +91,12 @@ impl Follower {
         true
     }
 
+    /// As the host, passes the key to the next in line, and sends its followers there.
+    pub fn resign(&mut self, cx: &mut Context, plan: &Plan, followers: impl Iterator<Item = Contact>) {
+        self.turn_to(View(self.view.0.wrapping_add(1)), cx.now);
+        followers.for_each(|follower| cx.send_in(plan.id, follower, RoundMessage::Redirect(self.key, self.view)));
+    }
+
     /// Takes a host's answer. False if it is not from our host.
     pub fn on_answer(&mut self, cx: &Context, plan: &Plan, from: PeerId, view: View) -> bool {
         let ours = self.host(plan).id == from && self.seat_in(plan, view) == self.seat_in(plan, self.view);

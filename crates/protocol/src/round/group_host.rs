@@ -175,10 +175,12 @@ impl GroupHost {
             }
         }
         let enough = senders.count().div_ceil(2).min(3);
-        self.reducer.barred.extend(owners.iter().filter(|seat| complaints.get(seat).is_some_and(|&n| n >= enough)));
+        let blamed = complaints.into_iter().filter(|(seat, count)| *count >= enough && owners.contains(seat));
+        let worst = blamed.max_by_key(|(_, count)| *count).map(|(seat, _)| seat);
         let failing =
             self.entries.values().filter(|entry| entry.stuck_at.is_some_and(|at| cx.since(at) > FEEDING_PATIENCE));
-        self.reducer.barred.extend(failing.filter_map(|entry| entry.seat));
+        let failing = failing.filter_map(|entry| entry.seat).find(|seat| owners.contains(seat));
+        self.reducer.relieve(cx, worst.or(failing));
     }
 
     /// The members that everyone can dial. For the first few seconds, those who have yet to check in count too.

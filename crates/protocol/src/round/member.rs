@@ -97,13 +97,13 @@ impl Member {
 
         let Key::Group(group) = self.follower.key else { return };
         let paused = self.outlook.1 == Outlook::Drafted;
-        let stuck = |feeder: &Feeder| if paused { Vec::new() } else { feeder.stuck(cx, status.uplink) };
+        let stuck = |feeder: &Feeder| if paused { Vec::new() } else { feeder.stuck(cx, plan, status.uplink) };
         let entry = Entry {
             card: status.card.clone(),
             seated: seat.is_some(),
             ready: status.ready,
             lagging: status.behind_for.is_some_and(|time| seat.is_some() || time > CATCH_UP_GRACE),
-            may_own: status.announced,
+            may_own: status.announced && !self.owner.is_relieved(),
             mark: status.mark,
             offered: offers.iter().map(|offer| offer.contribution.clone()).collect(),
             holding: self.owner.holding(),

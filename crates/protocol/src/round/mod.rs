@@ -87,6 +87,7 @@ pub(crate) struct Round {
     saved: Option<Checkpoint>,
     /// As last told to the user.
     stage: Option<Stage>,
+    stepped_down: bool,
 }
 
 impl Round {
@@ -110,6 +111,7 @@ impl Round {
             draft: None,
             saved: parent.saved,
             stage: None,
+            stepped_down: false,
             plan,
             parent,
         }
@@ -168,6 +170,26 @@ impl Round {
         }
     }
 
+    /// Whether its group has found this peer too slow to own chunks.
+    pub fn is_relieved(&self) -> bool {
+        self.member.owner.is_relieved()
+    }
+
+    /// A peer that is too slow to own chunks gives up its keys too, once, since its orders would queue behind its data.
+    fn step_down(&mut self, cx: &mut Context) {
+        if !self.is_relieved() || std::mem::replace(&mut self.stepped_down, true) {
+            return;
+        }
+        if let Some(host) = self.group_host.take() {
+            self.member.follower.resign(cx, &self.plan, host.followers());
+            self.member.pulse = Cadence::default();
+        }
+        if let Some((host, delegate)) = self.swarm_host.take().zip(self.delegate.as_mut()) {
+            delegate.follower.resign(cx, &self.plan, host.followers());
+            delegate.on_new_host();
+        }
+    }
+
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -175,6 +197,7 @@ impl Round {
         replica: &Replica,
         exchange: &mut Exchange,
     ) -> Option<Outcome> {
+        self.step_down(cx);
         self.cast(cx);
         let plan = &*self.plan;
         self.member.advance(cx, plan, self.seat, status);
@@ -281,6 +304,10 @@ impl Round {
         if let Some(seal) = decider.seal(plan) {
             return Some(Outcome::Sealed(seal));
         }
+        let rehearsed = self.draft.as_ref().and_then(|(root, _)| Some((*root, replica.outcome(parent, Some(*root))?)));
+        if let Some(delegate) = &self.delegate {
+            decider.prompt(cx, plan, delegate.follower.host(plan), rehearsed);
+        }
         let host = self.swarm_host.as_ref()?;
         if let Some((checkpoint, holders)) = host.register.saved(cx)
             && Some(checkpoint) > self.saved
@@ -292,7 +319,8 @@ impl Round {
         let upload = status.uplink.time_for(cx.charter.gradient_bytes());
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
         let update = host.draft.as_ref().filter(|_| !host.awaits_stragglers(cx, status.uplink)).and_then(|draft| {
-            let state = replica.outcome(parent, Some(draft.contents.0)).filter(|_| decider.is_free())?;
+            let state = replica.outcome(parent, Some(draft.contents.0)).or_else(|| host.rehearsed(plan));
+            let state = state.filter(|_| decider.is_free())?;
             Some(Ending::Update(draft.update.clone(), state.clone()))
         });
         if host.lacks_quorum_for(cx) > QUORUM_PATIENCE && verdict::speaks_for_survivors(host, plan) {

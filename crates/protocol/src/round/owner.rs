@@ -141,6 +141,11 @@ impl Owner {
         self.sums.as_ref()
     }
 
+    /// Whether its chunks were taken from it after it had begun to receive them.
+    pub fn is_relieved(&self) -> bool {
+        self.slice.is_empty() && self.has_parts()
+    }
+
     pub fn has_parts(&self) -> bool {
         !self.parts.is_empty()
     }

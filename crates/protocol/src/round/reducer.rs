@@ -2,6 +2,7 @@
 //! names the set, and gathers the vouchers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
@@ -11,9 +12,14 @@ use crate::layout::{Layout, SliceId};
 use crate::message::{Holding, Orders};
 use crate::note::Refusal;
 use crate::receipt::{self, ReceiptError, Set, Voucher};
+use crate::time::{Time, ms};
 
 /// The most inputs that an owner may report.
 const MAX_HELD: usize = 1 << 16;
+/// Sending an owner's chunks again is quicker than waiting for it, once its uplink is this many times slower.
+const COLLAPSE: f64 = 3.0;
+/// After each owner that is relieved, the next waits this much longer.
+const RELIEF_GAP: Duration = ms(1000);
 
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Reducer {
@@ -24,6 +30,10 @@ pub(super) struct Reducer {
     pub fixed: bool,
     /// Owners that are alive, but that others cannot feed.
     pub barred: BTreeSet<Seat>,
+    /// The best speed that each candidate has had on its card.
+    best: BTreeMap<Seat, BytesPerSecond>,
+    /// How many owners were relieved, and when the last was.
+    relieved: (u32, Time),
     holdings: BTreeMap<Seat, Holding>,
 }
 
@@ -37,6 +47,8 @@ impl Reducer {
             candidates: Vec::new(),
             fixed: inherited.is_some(),
             barred: BTreeSet::new(),
+            best: BTreeMap::new(),
+            relieved: (0, cx.now),
             holdings: BTreeMap::new(),
         }
     }
@@ -62,12 +74,14 @@ impl Reducer {
     /// Deals the chunks among `candidates`, or to `own` seat if there are none. A named set lapses as soon as an owner
     /// lacks any of it.
     pub fn staff(&mut self, cx: &Context, own: Seat, mut candidates: Vec<(Seat, BytesPerSecond)>) {
+        self.bar_collapsed(&candidates);
         candidates.retain(|(seat, _)| !self.barred.contains(seat));
         if candidates.is_empty() {
             candidates.push((own, BytesPerSecond(0)));
         }
         if candidates != self.candidates {
             let before = self.fixed.then_some(&self.orders.layout);
+
             self.orders.layout = Layout::deal(cx.charter.model.gradient_chunks(), &candidates, before);
             self.slices =
                 self.orders.layout.slices().into_iter().map(|(seat, own)| (seat, SliceId::of(&own))).collect();
@@ -76,6 +90,28 @@ impl Reducer {
         if self.orders.set.as_ref().is_some_and(|set| !set.inputs.iter().all(|&input| self.is_complete(input))) {
             self.orders.set = None;
         }
+    }
+
+    /// Takes the chunks from an owner that others find too slow, unless another was relieved just now. Each one makes
+    /// the rest busier, so a swarm that is slow all round would otherwise be left with its worst.
+    pub fn relieve(&mut self, cx: &Context, suspect: Option<Seat>) {
+        let (count, at) = self.relieved;
+        if cx.now - at >= RELIEF_GAP * count && suspect.is_some_and(|seat| self.barred.insert(seat)) {
+            self.relieved = (count + 1, cx.now);
+        }
+    }
+
+    /// Takes the chunks from an owner whose uplink has fallen far more than the others', since it was dealt them.
+    fn bar_collapsed(&mut self, candidates: &[(Seat, BytesPerSecond)]) {
+        let mut left = Vec::new();
+        for &(seat, uplink) in candidates {
+            let best = self.best.entry(seat).or_default();
+            *best = uplink.max(*best);
+            left.push((f64::from(uplink.0.max(1)) / f64::from(best.0.max(1)), seat));
+        }
+        left.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let Some(&(usual, _)) = left.get(left.len() / 2).filter(|_| self.fixed) else { return };
+        self.barred.extend(left.iter().filter(|(share, _)| share * COLLAPSE < usual).map(|(_, seat)| *seat));
     }
 
     /// Each owner's report, or `None` where it is missing or about another slice.

@@ -69,6 +69,8 @@ pub(super) struct SwarmHost {
     /// The receipts in the named set.
     named: Vec<Receipt>,
     pub draft: Option<Draft>,
+    /// The update that each decider last said it had rehearsed, and the state that it got.
+    pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
     pub outlook: Outlook,
     /// When there last was a forecast.
     pub forecast_at: Time,
@@ -94,6 +96,7 @@ impl SwarmHost {
             reducer: Reducer::new(cx, seat, layout),
             named: Vec::new(),
             draft: None,
+            rehearsals: BTreeMap::new(),
             outlook: Outlook::Unknown,
             forecast_at: cx.now,
             open_at: cx.now,
@@ -157,9 +160,10 @@ impl SwarmHost {
         let gone = self.entries.extract_if(.., |&peer, entry| !cx.is_present(peer, entry.at));
         gone.for_each(|(peer, _)| self.register.strike(peer));
         self.register.expire(cx);
-        // Once this peer has the whole draft, the owners are no longer needed.
-        if self.draft.as_ref().is_none_or(|draft| exchange.whole(draft.contents.0).is_none()) {
-            self.bar_stuck_owners();
+        // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
+        let fetched = self.draft.as_ref().is_some_and(|draft| exchange.whole(draft.contents.0).is_some());
+        if !fetched && self.rehearsed(plan).is_none() {
+            self.bar_stuck_owners(cx);
             self.bar_barren_owners(cx, exchange);
             self.reducer.staff(cx, self.seat, self.candidates(cx, plan));
             self.exclude_overlaps();
@@ -182,15 +186,23 @@ impl SwarmHost {
         }
     }
 
+    /// The state that the draft leads to, if a majority of the deciders are present and have said the same.
+    pub fn rehearsed(&self, plan: &Plan) -> Option<&Manifest> {
+        let root = self.draft.as_ref()?.contents.0;
+        let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.contains_key(&plan.contact(**seat).id));
+        let states = present.filter(|(_, (update, _))| *update == root).map(|(_, (_, state))| state);
+        states.clone().find(|&state| 2 * states.clone().filter(|&other| other == state).count() > plan.deciders.len())
+    }
+
     fn counts(&self) -> impl Iterator<Item = &Counts> + Clone {
         self.entries.values().filter_map(|entry| Some(&entry.group.as_ref()?.counts))
     }
 
-    fn bar_stuck_owners(&mut self) {
+    fn bar_stuck_owners(&mut self, cx: &Context) {
         let enough = self.counts().count().div_ceil(2).clamp(1, 2);
-        let stuck = |seat: &Seat| self.counts().filter(|counts| counts.stuck.contains(seat)).count() >= enough;
-        let barred: Vec<Seat> = self.reducer.orders().layout.owners().into_iter().filter(stuck).collect();
-        self.reducer.barred.extend(barred);
+        let complaints = |seat: Seat| (self.counts().filter(|counts| counts.stuck.contains(&seat)).count(), seat);
+        let worst = self.reducer.orders().layout.owners().into_iter().map(complaints).max();
+        self.reducer.relieve(cx, worst.filter(|(count, _)| *count >= enough).map(|(_, seat)| seat));
     }
 
     /// Takes the chunks from an owner that vouched for them, and does not serve them or serves other bytes.

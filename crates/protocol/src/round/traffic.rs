@@ -64,13 +64,19 @@ impl Round {
                     self.member.set_outlook(cx.now, Outlook::Drafted);
                 }
             }
+            RoundMessage::Rehearsed(update, state) if state.0.len() == cx.charter.model.state_chunks() as usize => {
+                let decider = plan.seat_of(from).filter(|seat| plan.deciders.contains(seat));
+                if let Some((host, seat)) = self.swarm_host.as_mut().zip(decider) {
+                    host.rehearsals.insert(seat, (update, state));
+                }
+            }
             RoundMessage::Redirect(key, view) => self.on_redirect(cx, from, key, view),
             RoundMessage::Paxos(message) => {
                 self.decider
                     .iter_mut()
                     .for_each(|decider| decider.on_message(cx, plan, &self.parent, from, message.clone()));
             }
-            RoundMessage::Notice(_) | RoundMessage::Brief(_) | RoundMessage::Draft(_) => {
+            RoundMessage::Notice(_) | RoundMessage::Brief(_) | RoundMessage::Draft(_) | RoundMessage::Rehearsed(..) => {
                 cx.refuse(Some(from), Refusal::Malformed)
             }
         }

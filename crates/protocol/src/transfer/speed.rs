@@ -29,6 +29,13 @@ impl Speedometer {
         self.slack_at = now;
     }
 
+    /// Starts again from a far lower speed: the link has delivered only `bytes` since `from`.
+    pub fn collapse(&mut self, from: Time, now: Time, bytes: u64) {
+        self.bytes_per_s = self.bytes_per_s.min(bytes as f64 / (now - from).max(ms(1)).as_secs_f64());
+        self.advertised = self.estimate();
+        self.marks = VecDeque::from([(from, 0), (now, bytes)]);
+    }
+
     /// Forgets the spell so far.
     pub fn interrupt(&mut self) {
         self.marks.clear();

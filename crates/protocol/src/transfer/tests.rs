@@ -2,6 +2,7 @@
 
 use super::speed::Speedometer;
 use super::uplink::Uplink;
+use crate::context::Context;
 use crate::fixtures::{chunks, context, peer};
 use crate::message::{Label, Ticket};
 use crate::time::{Time, ms};
@@ -71,4 +72,37 @@ fn a_stalled_chunk_that_arrives_just_after_a_new_one_leaves_is_not_taken_for_spe
     cx.set_time(cx.now + ms(1));
     assert!(uplink.acknowledged(&cx, peer(1), Ticket(1)).is_some());
     assert!(uplink.speed().bytes_in(ms(5000)) <= cx.charter.chunk_bytes(), "{:?}", uplink.speed());
+}
+
+/// An uplink that has measured itself at a chunk every 10 ms, and has then sent one chunk each to `receivers` peers.
+fn sending_to(receivers: u32) -> (Context, Uplink, Vec<Ticket>) {
+    let (mut cx, mut uplink, chunk) = (context(peer(0)), Uplink::default(), chunks(1.0).remove(0));
+    uplink.send(&mut cx, peer(1).into(), Label::Filler, chunk.clone());
+    cx.set_time(cx.now + ms(10));
+    uplink.acknowledged(&cx, peer(1), Ticket(1));
+    (1..=receivers).for_each(|to| uplink.send(&mut cx, peer(to).into(), Label::Filler, chunk.clone()));
+    for _ in 0..12 {
+        cx.set_time(cx.now + ms(250));
+    }
+    (cx, uplink, (1..=receivers).map(|to| Ticket(u64::from(to) + 1)).collect())
+}
+
+#[test]
+fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_nothing() {
+    let (cx, mut uplink, _) = sending_to(1);
+    assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised());
+    assert_eq!(uplink.unclog(&cx), []);
+
+    let (cx, mut uplink, _) = sending_to(4);
+    let before = uplink.advertised();
+    assert!(!uplink.is_sound(&cx) && uplink.promised(&cx).0 < before.0 / 10);
+    assert_eq!(uplink.unclog(&cx).len(), 4);
+    assert!(uplink.speed().0 < before.0 / 10);
+}
+
+#[test]
+fn chunks_that_are_very_late_everywhere_lower_the_speed_at_once() {
+    let (cx, mut uplink, tickets) = sending_to(4);
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
+    assert!(uplink.speed().bytes_in(ms(3000)) <= 4 * cx.charter.chunk_bytes(), "{:?}", uplink.speed());
 }

@@ -3,7 +3,7 @@
 //! Bulk data would otherwise fill the router's queue and starve the heartbeats. It also means that what is sent next
 //! is chosen late, so that an urgent chunk never waits behind a long queue.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::speed::Speedometer;
@@ -25,6 +25,22 @@ const MEASURE_FOR: Duration = ms(1500);
 /// No link that can take part at all needs this long for a chunk. Its receiver has swallowed it.
 const OVERDUE: Duration = ms(60_000);
 
+/// When so many receivers are very late, and none is prompt, the cause is taken to be this peer's own link.
+const WITNESSES: usize = 3;
+/// A chunk is very late when it has taken this many times as long as the window should.
+const VERY_LATE: u32 = 4;
+/// While nothing at all gets through, the speed is unknown. Others are told this many times less than it was.
+const CHOKED: u32 = 16;
+/// After the speed has fallen, the chunks that were under way are late for this long.
+const RECOVERY: Duration = ms(3000);
+
+/// The chunks that were acknowledged very late, since any was prompt.
+struct Delays {
+    receivers: BTreeSet<PeerId>,
+    bytes: u64,
+    since: Time,
+}
+
 struct Flight {
     ticket: Ticket,
     label: Label,
@@ -44,6 +60,9 @@ pub(crate) struct Uplink {
     acked_at: Option<Time>,
     /// When a chunk last got through without meeting a queue.
     prompt_at: Time,
+    delays: Option<Delays>,
+    /// When the speed last fell.
+    slowed_at: Option<Time>,
     measured_at: Option<Time>,
     /// Whether this peer had a seat in the last round, and offered nothing.
     pub left_out: bool,
@@ -57,6 +76,62 @@ impl Uplink {
     /// The speed to tell others.
     pub fn advertised(&self) -> BytesPerSecond {
         self.speed.advertised()
+    }
+
+    /// The speed to put on this peer's card, by which it is given work. It falls as soon as the link seems to.
+    pub fn promised(&self, cx: &Context) -> BytesPerSecond {
+        BytesPerSecond(self.advertised().0 / if self.is_choked(cx) { CHOKED } else { 1 })
+    }
+
+    fn is_choked(&self, cx: &Context) -> bool {
+        let late = VERY_LATE * self.expected(cx);
+        self.kept_waiting(cx, late) >= WITNESSES && cx.since(self.prompt_at) > late / 2
+    }
+
+    /// If the link is choked, takes it for as slow as was promised, and gives the receivers to hang up on. What is
+    /// queued for them would hold up every message for as long as it takes to leave.
+    pub fn unclog(&mut self, cx: &Context) -> Vec<PeerId> {
+        if !self.is_choked(cx) {
+            return Vec::new();
+        }
+        self.speed.collapse(cx.now - ms(1000), cx.now, self.promised(cx).0.into());
+        self.speed.interrupt();
+        (self.measured_at, self.slowed_at) = (None, Some(cx.now));
+        self.flights.keys().copied().collect()
+    }
+
+    /// Whether a receiver that is late has only itself to blame.
+    pub fn is_sound(&self, cx: &Context) -> bool {
+        self.kept_waiting(cx, 2 * self.expected(cx)) < WITNESSES
+            && self.slowed_at.is_none_or(|at| cx.now - at > RECOVERY)
+    }
+
+    /// How many receivers have had a chunk on its way for longer than `time`.
+    fn kept_waiting(&self, cx: &Context, time: Duration) -> usize {
+        self.flights.values().filter(|flights| cx.since(flights[0].sent) > time).count()
+    }
+
+    /// How long a chunk should take with the window full.
+    fn expected(&self, cx: &Context) -> Duration {
+        self.window_time().max(self.speed().time_for(self.window(cx)))
+    }
+
+    /// Lowers the speed at once if the link has collapsed. Its chunks have then all stalled, and time no busy spell.
+    fn note_delay(&mut self, cx: &Context, from: PeerId, flight: &Flight) {
+        let (took, expected) = (cx.now - flight.sent, self.expected(cx));
+        if took <= 2 * expected {
+            self.delays = None;
+        } else if took > VERY_LATE * expected {
+            let since = flight.sent.max(self.prompt_at);
+            let delays = self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), bytes: 0, since });
+            delays.receivers.insert(from);
+            delays.bytes += flight.bytes;
+            if let Some(Delays { bytes, since, .. }) = self.delays.take_if(|delays| delays.receivers.len() >= WITNESSES)
+            {
+                self.speed.collapse(since, cx.now, bytes);
+                self.spell = (flight.sent.min(since), 0);
+            }
+        }
     }
 
     /// How long `bytes` will take to be acknowledged.
@@ -129,7 +204,12 @@ impl Uplink {
             // This process was frozen meanwhile, which says nothing of its link.
             self.speed.interrupt();
         } else if from != cx.me.id {
-            let took = cx.now - flight.sent;
+            let (took, before) = (cx.now - flight.sent, self.advertised());
+            // Those who ask for pieces may have any downlink, so their pace is no measure of this link.
+            let telling = !matches!(flight.label, Label::Piece { .. });
+            if !telling {
+                self.speed.had_slack(cx.now);
+            }
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
             if took <= self.window_time() {
                 self.prompt_at = cx.now;
@@ -138,8 +218,12 @@ impl Uplink {
             if flight.sent >= self.spell.0 {
                 self.speed.delivered(cx.now, flight.bytes);
             }
+            self.note_delay(cx, from, &flight);
             self.acked_at = Some(cx.now);
-            if cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= cx.charter.gradient_bytes() / 2 {
+            if self.advertised() < before {
+                self.slowed_at = Some(cx.now);
+            }
+            if telling && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= cx.charter.gradient_bytes() / 2) {
                 self.measured_at = Some(cx.now);
             }
         }

@@ -1,0 +1,52 @@
+//! Slow and full links, in the simulator: they cost their peer some of its work, and never its place in the run.
+
+use swarmstep_lab::record::Entry;
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played};
+
+/// Two groups whose every uplink is full for much of each epoch, and then `event`.
+fn play(event: &str) -> Played {
+    let text = format!(
+        r#"
+        seed = 1
+        duration_s = 120
+        run = {{ target_samples = 2048, padding_mb = 20, checkpoint_every = 10, staleness = 1 }}
+        class = [
+            {{ name = "strong", count = 10, samples_per_s = 3.0, up_mbit = 200, down_mbit = 400, latency_ms = 10 }},
+            {{ name = "weak", count = 40, samples_per_s = 3.0, up_mbit = 20, down_mbit = 100, latency_ms = 40 }},
+        ]
+        event = [{event}]
+        "#
+    );
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+    assert!(played.report.passed() && played.halt.is_none(), "{}", played.report);
+    played
+}
+
+/// The sizes of the groups in every epoch after the second must add up to everyone.
+fn assert_nobody_lost_a_seat(played: &Played) {
+    let mut seated = std::collections::BTreeMap::<u64, u32>::new();
+    for line in played.lines.iter().filter(|line| line.t > 0.0) {
+        match line.entry {
+            Entry::Grouped { epoch, size, .. } if epoch > 2 => *seated.entry(epoch).or_default() += size,
+            Entry::Mustered { .. } => panic!("{line:?}"),
+            _ => {}
+        }
+    }
+    assert!(seated.len() >= 4 && seated.values().all(|&heads| heads == 50), "{seated:?}");
+}
+
+#[test]
+fn a_peer_whose_link_is_full_is_not_taken_for_dead() {
+    assert_nobody_lost_a_seat(&play(""));
+}
+
+#[test]
+fn a_peer_whose_link_slows_tenfold_in_mid_round_is_not_taken_for_dead() {
+    for (pick, up_mbit, down_mbit) in [("random", 2, 20), ("busiest", 20, 40), ("decider", 20, 40)] {
+        let class = if pick == "random" { "weak" } else { "strong" };
+        assert_nobody_lost_a_seat(&play(&format!(
+            r#"{{ at_s = 30, do = "throttle", count = 1, class = "{class}", pick = "{pick}", during = "averaging", up_mbit = {up_mbit}, down_mbit = {down_mbit} }}"#
+        )));
+    }
+}
