@@ -39,6 +39,7 @@ mod time;
 mod training;
 mod transfer;
 mod turns;
+mod variant;
 mod visit;
 
 pub use action::{Action, JobId, PileId, Work};
