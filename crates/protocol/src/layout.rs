@@ -79,21 +79,9 @@ fn weights(candidates: &[(Seat, BytesPerSecond)]) -> Vec<f64> {
         uplink => uplink,
     };
     let mut weights: Vec<f64> = candidates.iter().map(weight).collect();
-    let best = weights.iter().copied().fold(0.0, f64::max);
-    if crate::variant::is("strong-reduce") {
-        return weights.into_iter().map(|weight| if weight >= best / 2.0 { weight } else { 0.0 }).collect();
-    }
-    if crate::variant::is("weak-reduce") && best > 3.0 * median {
-        weights.iter_mut().filter(|weight| **weight > 3.0 * median).for_each(|weight| *weight = 0.0);
-    }
-    if crate::variant::is("equal-slices") {
-        return vec![1.0; weights.len()];
-    }
     let total: f64 = weights.iter().sum();
     weights.iter_mut().filter(|weight| **weight < (median / 2.0).min(total / 50.0)).for_each(|weight| *weight = 0.0);
-    let share = crate::variant::number("share")
-        .map_or(MAX_SHARE, |parts| 1.0 / parts)
-        .max(1.5 / weights.iter().filter(|&&weight| weight > 0.0).count() as f64);
+    let share = MAX_SHARE.max(1.5 / weights.iter().filter(|&&weight| weight > 0.0).count() as f64);
     // Capping the largest lowers the total and so the cap. A few passes come close enough.
     for _ in 0..8 {
         let cap = share * weights.iter().sum::<f64>();

@@ -39,7 +39,6 @@ mod time;
 mod training;
 mod transfer;
 mod turns;
-mod variant;
 mod visit;
 
 pub use action::{Action, JobId, PileId, Work};

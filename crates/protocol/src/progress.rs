@@ -114,9 +114,7 @@ impl Outlook {
         mut first: Vec<(Duration, Samples)>,
         extra: Vec<(Duration, Samples)>,
     ) -> Self {
-        let share = crate::variant::number("overshoot")
-            .map_or(MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64), |percent| percent / 100.0);
-        let goal = target + Samples((target.0 as f64 * share) as u64);
+        let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
         let plain = due(&mut first, target, goal);
         let topped_up = if extra.is_empty() { None } else { due(&mut [first, extra].concat(), target, goal) };
         match (plain, topped_up) {

@@ -65,13 +65,11 @@ impl Roster {
         let unique: BTreeMap<PeerId, Card> = present.into_iter().map(|card| (card.contact.id, card)).collect();
         let mut cards: Vec<Card> = unique.into_values().take(MAX_ROSTER).collect();
         let dialable = cards.iter().filter(|card| card.contact.address.is_some()).count();
-        let size = crate::variant::number("group").map_or(GROUP_SIZE, |size| size as usize);
-        let groups = ((cards.len() + size / 2) / size).min(dialable / DIALABLE_PER_GROUP).max(1);
+        let groups = ((cards.len() + GROUP_SIZE / 2) / GROUP_SIZE).min(dialable / DIALABLE_PER_GROUP).max(1);
         cards.sort_by_key(|card| std::cmp::Reverse(card.strength()));
 
         let mut members = Vec::with_capacity(cards.len());
         let mut sizes = vec![0; groups];
-        let reshuffles = crate::variant::is("reshuffle");
         // Measured speeds jitter, so peers of about the same strength are dealt together, as one tier.
         for tier in tiers(&cards) {
             let level = (members.len() + tier.len()) / groups;
@@ -81,7 +79,7 @@ impl Roster {
             for card in tier {
                 let old = before.get(&card.contact.id);
                 let member = |group| Member { card: card.clone(), group, since: old.map_or(epoch, |old| old.since) };
-                match old.map(|old| old.group).filter(|&group| (group as usize) < groups && !reshuffles) {
+                match old.map(|old| old.group).filter(|&group| (group as usize) < groups) {
                     Some(group) if sizes[group as usize] < level + usize::from(above_level > 0) => {
                         sizes[group as usize] += 1;
                         above_level -= usize::from(sizes[group as usize] > level);
@@ -89,10 +87,6 @@ impl Roster {
                     }
                     _ => movers.push(member(0)),
                 }
-            }
-            if reshuffles {
-                movers
-                    .sort_by_key(|mover| swarmstep_tensor::Hash::of_value("shuffle", &(epoch, mover.card.contact.id)));
             }
             for mover in movers {
                 let group = (0..groups).min_by_key(|&group| sizes[group]).expect("there is a group");

@@ -64,8 +64,6 @@ pub(super) struct GroupHost {
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
     receipt: Option<(Hash, Receipt)>,
-    /// Whether the group has given up this round, and leaves the others to make up for it.
-    dropped: bool,
 }
 
 impl GroupHost {
@@ -81,7 +79,6 @@ impl GroupHost {
             reducer: Reducer::new(cx, seat, layout),
             complete: Vec::new(),
             excluded: Vec::new(),
-            dropped: false,
             receipt: None,
         }
     }
@@ -143,16 +140,10 @@ impl GroupHost {
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         self.bar_stuck_owners(cx);
-        let before = self.reducer.orders().layout.clone();
-        if !self.dropped {
-            self.reducer.staff(cx, self.seat, self.candidates(cx, plan));
-        }
-        let under_way = self.samples.count().0 * 8 * plan.groups.len() as u64 > cx.charter.target.0;
-        let lost_owner = before != self.reducer.orders().layout && under_way && cx.since(self.since) > SILENCE;
-        self.dropped |= lost_owner && crate::variant::is("drop-group") && plan.groups.len() > 1;
+        self.reducer.staff(cx, self.seat, self.candidates(cx, plan));
 
         self.excluded.clone_from(&word.ask.exclude);
-        let counts = |id: &Hash| !self.dropped && !self.excluded.contains(id) && self.reducer.is_complete(*id);
+        let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
         self.complete = self.offers.keys().copied().filter(counts).collect();
         if self.named().iter().any(|id| self.excluded.contains(id)) {
             self.reducer.name(None);
@@ -210,7 +201,6 @@ impl GroupHost {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
         let orders = self.reducer.orders();
         let owners = orders.layout.owners();
-        let word = &Word { outlook: if self.dropped { Outlook::Drafted } else { word.outlook }, ..*word };
         for (&peer, entry) in &mut self.entries {
             let owns = entry.seat.is_some_and(|seat| owners.contains(&seat));
             let orders = Orders { layout: orders.layout.clone(), set: orders.set.as_ref().filter(|_| owns).cloned() };
@@ -282,9 +272,6 @@ impl GroupHost {
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
             let curve = if entry.has_cut { &mut extra } else { &mut first };
             curve.extend(entry.check_in.pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
-        }
-        if self.dropped {
-            (first, extra) = Default::default();
         }
         GroupTally {
             counts: self.counts(),
