@@ -28,6 +28,7 @@ test-python:
 	.venv/bin/mypy
 	cargo build --locked --example later_version
 	.venv/bin/python -m pytest --quiet --numprocesses 3
+	. .venv/bin/activate && python .ci/smoke.py
 
 # Tests the fuzzer: it must find one planted bug against each promise. See journal/planted-bugs.md.
 planted:
