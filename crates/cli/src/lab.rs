@@ -1,6 +1,7 @@
 //! The `swarmstep lab` commands.
 
 mod fuzz;
+mod plot;
 #[cfg(target_os = "linux")]
 mod run;
 mod sim;
@@ -33,6 +34,8 @@ pub enum Command {
     Sim(sim::Sim),
     /// Simulate swarms and storms of faults drawn from seeds, and demand that each recovers
     Fuzz(fuzz::Fuzz),
+    /// Draw where a run's time and memory went, as SVG files beside its record
+    Plot(plot::Plot),
 }
 
 impl Command {
@@ -45,6 +48,7 @@ impl Command {
             Self::Peer { .. } => Ok(swarmstep_lab::launch::peer().map(|()| ExitCode::SUCCESS)?),
             Self::Sim(sim) => sim.execute(),
             Self::Fuzz(fuzz) => fuzz.execute(),
+            Self::Plot(plot) => plot.execute(),
             Self::Show(source) => {
                 say(format_args!("{}", source.load()?.to_toml().trim_end()));
                 Ok(ExitCode::SUCCESS)

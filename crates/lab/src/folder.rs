@@ -4,6 +4,8 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use crate::plot;
+
 const SCENARIO: &str = "scenario.toml";
 const NAMES: &str = "names.json";
 const CHARTER: &str = "charter";
@@ -59,9 +61,9 @@ impl Folder {
         if fs::read_to_string(self.path.join(SCENARIO)).is_ok_and(|text| text.starts_with(MARK)) {
             return Ok(true);
         }
-        // These two alone can only be a lab's.
+        // These alone can only be a lab's.
         let names: Vec<_> = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
-        Ok(names.iter().all(|name| name == RECORD || name == REPORT))
+        Ok(names.iter().all(|name| [RECORD, REPORT].iter().chain(&plot::FILES).any(|ours| name == ours)))
     }
 
     fn lay_out(&self, scenario_toml: &str) -> io::Result<()> {
@@ -73,7 +75,7 @@ impl Folder {
             self.path.join(SCENARIO),
             format!("{MARK}`. A later run in this folder replaces this one's files.\n\n{scenario_toml}"),
         )?;
-        for file in [REPORT, RECORD, CHECKPOINT, NAMES, CHARTER] {
+        for file in [REPORT, RECORD, CHECKPOINT, NAMES, CHARTER].into_iter().chain(plot::FILES) {
             unless_absent(fs::remove_file(self.path.join(file)))?;
         }
         [PEERS, LOGS].iter().try_for_each(|folder| unless_absent(fs::remove_dir_all(self.path.join(folder))))

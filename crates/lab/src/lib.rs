@@ -11,6 +11,7 @@ pub mod launch;
 pub mod link;
 #[cfg(target_os = "linux")]
 pub mod netns;
+pub mod plot;
 pub mod recompute;
 pub mod record;
 pub mod report;

@@ -42,7 +42,7 @@ impl Run {
         if *overrun_packets > 0 {
             writeln!(output, "The machine was too busy to carry {overrun_packets} packets, which no link lost")?;
         }
-        writeln!(output, "The report, the record and each peer's log are in {}", self.out.display())?;
+        writeln!(output, "The report, the plots, the record and each peer's log are in {}", self.out.display())?;
         if let Some((epoch, file)) = checkpoint {
             writeln!(output, "The checkpoint saved at epoch {epoch} is {}", file.display())?;
         }

@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use clap::Args;
 use swarmstep_lab::folder::{Folder, FolderError};
+use swarmstep_lab::plot;
 use swarmstep_lab::sim::{self, Options, Played, say};
 
 use super::source::Source;
@@ -28,7 +29,9 @@ impl Sim {
         let (began, scenario) = (Instant::now(), self.source.load()?);
         let _claim = Folder::claim(&self.out, &scenario.to_toml())?;
         let played = sim::play(&scenario, &Options { talks: true, trace: self.tracing.trace(), ..Options::default() });
-        played.report.write(&self.out, &played.lines).map_err(|error| FolderError::Unusable(self.out, error))?;
+        let written =
+            played.report.write(&self.out, &played.lines).and_then(|()| plot::write(&self.out, &played.lines));
+        written.map_err(|error| FolderError::Unusable(self.out, error))?;
         say(format_args!("{}", played.report));
         if let Some(halt) = &played.halt {
             say(format_args!("halted: {halt}"));

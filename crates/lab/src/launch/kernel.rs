@@ -32,6 +32,15 @@ pub(super) fn peak_rss_bytes(pid: Pid) -> Option<u64> {
     field_bytes(&format!("/proc/{pid}/status"), "VmHWM:")
 }
 
+/// What a living process has in memory now.
+pub(super) fn rss_bytes(pid: Pid) -> Option<u64> {
+    field_bytes(&format!("/proc/{pid}/status"), "VmRSS:")
+}
+
+pub(super) fn open_files(pid: Pid) -> Option<u64> {
+    Some(fs::read_dir(format!("/proc/{pid}/fd")).ok()?.count() as u64)
+}
+
 /// The time that all of a process's threads have run.
 pub(super) fn cpu_time(pid: Pid) -> Option<Duration> {
     Some(clock_gettime(clock_getcpuclockid(pid).ok()?).ok()?.into())

@@ -33,6 +33,7 @@ use swarmstep_tensor::Model;
 use troupe::Troupe;
 
 use crate::folder::Folder;
+use crate::plot;
 use crate::record::{self, Entry, History, Line};
 use crate::report::Report;
 use crate::scenario::Scenario;
@@ -103,6 +104,7 @@ pub fn run(
     }
     let report = Report::new(scenario, &lines, &outcome, &measurements);
     report.write(out, &lines)?;
+    plot::write(out, &lines)?;
     let overrun_packets = homes.map_or(Ok(0), |homes| homes.internet.overruns())?;
     Ok(Finished { report, checkpoint, overrun_packets })
 }

@@ -14,14 +14,14 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::{mpsc, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::disks::{self, Backup};
 use super::kernel;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
 use crate::director::Order;
 use crate::netns::Host;
-use crate::record::{Line, Name};
+use crate::record::{Entry, FOOTPRINT_EVERY, Line, Name};
 use crate::report::PeerMeasurements;
 
 /// A peer that has not left this long after SIGTERM is killed, and that fails the run.
@@ -84,6 +84,7 @@ struct Life {
     pid: Pid,
     /// The order that ends it, and when that was carried out.
     ending: Option<(Order, Instant)>,
+    frozen: bool,
     cpu: Duration,
     tally: Tally,
 }
@@ -115,7 +116,7 @@ impl Keeper {
         }
         let mut child = self.spawn()?;
         let pid = Pid::from_raw(child.id().expect("it has not been reaped") as i32);
-        let mut life = Life { pid, ending: None, cpu: Duration::ZERO, tally: Tally::default() };
+        let mut life = Life { pid, ending: None, frozen: false, cpu: Duration::ZERO, tally: Tally::default() };
         let followed = self.follow(&mut child, &mut life).await;
         if followed.is_err() {
             life.signal(Signal::SIGKILL);
@@ -159,6 +160,8 @@ impl Keeper {
         let mut briefer = std::pin::pin!(brief(input, self.assignment.clone(), self.briefing.clone()));
         let (mut output, mut bytes) = (BufReader::new(child.stdout.take().expect("it is piped")), Vec::new());
         let mut phase = *self.phase.borrow_and_update();
+        let mut looks = interval_at(Instant::now() + FOOTPRINT_EVERY, FOOTPRINT_EVERY);
+        looks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
             let quitting_since = life.ending.filter(|(order, _)| *order == Order::Quit).map(|(_, since)| since);
             tokio::select! {
@@ -182,6 +185,7 @@ impl Keeper {
                     bytes.clear();
                 }
                 () = sleep(QUIT_SAMPLING), if quitting_since.is_some() => self.measure(life, phase),
+                _ = looks.tick(), if life.ending.is_none() && !life.frozen => self.look_at(life.pid).await,
                 () = &mut briefer => {}
             }
             if quitting_since.is_some_and(|since| since.elapsed() > QUIT_PATIENCE) {
@@ -191,6 +195,7 @@ impl Keeper {
     }
 
     fn carry_out(&mut self, order: Order, life: &mut Life, phase: Phase) {
+        life.frozen = order == Order::Freeze || life.frozen && order != Order::Wake;
         let signal = match order {
             Order::Freeze => return life.signal(Signal::SIGSTOP),
             Order::Wake => return life.signal(Signal::SIGCONT),
@@ -225,6 +230,13 @@ impl Keeper {
             *self.usage.cpu_s.get_or_insert_default() += (cpu - life.cpu).as_secs_f64();
         }
         life.cpu = cpu;
+    }
+
+    async fn look_at(&self, pid: Pid) {
+        if let Some((rss_bytes, open_files)) = kernel::rss_bytes(pid).zip(kernel::open_files(pid)) {
+            let (t, entry) = (self.assignment.clock.now().as_secs_f64(), Entry::Footprint { rss_bytes, open_files });
+            self.tell(News::Line(Line { t, entry, peer: Some(self.name.clone()) })).await;
+        }
     }
 
     async fn tell(&self, news: News) {

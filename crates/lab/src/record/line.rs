@@ -1,6 +1,7 @@
 //! The typed lines of record.jsonl. docs/lab-formats.md says what each field means.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::Stage;
@@ -10,6 +11,9 @@ use crate::scenario::{Activity, Deed};
 
 /// The name of a peer or of a contribution. It is shared, since a record repeats each many times.
 pub type Name = Arc<str>;
+
+/// How often the lab writes a `footprint` line for each real peer.
+pub const FOOTPRINT_EVERY: Duration = Duration::from_secs(5);
 
 /// One line of the record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +86,8 @@ pub enum Entry {
     Mustered { epoch: u64, size: u32 },
     /// The small network's held-out loss after an epoch.
     Loss { epoch: u64, value: f64 },
+    /// The lab has looked at what the peer's process holds.
+    Footprint { rss_bytes: u64, open_files: u64 },
     /// An event that this version does not know.
     #[serde(other)]
     Unknown,

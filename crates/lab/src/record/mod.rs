@@ -14,5 +14,5 @@ mod tests;
 pub use digest::Digest;
 pub use file::{ReadError, read, write};
 pub use history::{History, Known};
-pub use line::{Entry, Exit, Line, Name, Offered, Sealed, Span};
+pub use line::{Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span};
 pub use merge::Merger;

@@ -2,8 +2,10 @@
 
 mod attendance;
 mod epochs;
+mod footprint;
 mod healings;
 mod measurements;
+mod phases;
 mod spread;
 mod summary;
 #[cfg(test)]
@@ -16,8 +18,11 @@ use std::path::Path;
 
 use attendance::{Attendance, Attendee};
 use epochs::Epochs;
+pub use footprint::{Footprint, Trend, Window};
 pub use healings::Healing;
 pub use measurements::{Machine, Measurements, PeerMeasurements};
+pub use phases::Phase;
+pub(crate) use phases::{Phased, mean_s};
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
 
@@ -39,6 +44,9 @@ pub struct Report {
     pub closed_at_s: Vec<f64>,
     /// From one close to the next. The open gap at the end counts if it is above the median.
     pub epoch_s: Spread,
+    /// The mean seconds of each phase of an epoch, from seal to seal.
+    #[serde(default)]
+    pub phases_s: BTreeMap<Phase, f64>,
     /// From the launch to the first close. `None` if no epoch closed.
     pub first_epoch_s: Option<f64>,
     /// Epochs sealed on branches that were abandoned.
@@ -66,6 +74,8 @@ pub struct Report {
     pub peak_rss_mb: Option<Spread>,
     /// Over peers. Real processes only.
     pub cpu_s_per_epoch: Option<Spread>,
+    /// Memory and open files over time. Real processes only.
+    pub footprint: Option<Footprint>,
     /// By the class's name.
     pub by_class: BTreeMap<String, ClassReport>,
     /// The small network's held-out loss. Real processes only.
@@ -130,6 +140,7 @@ impl Report {
             compute_limit_per_hour: 3600.0 * mean_samples_per_s / scenario.run.target_samples as f64,
             closed_at_s: epochs.closed_at_s().collect(),
             epoch_s: epochs.lengths_s(),
+            phases_s: mean_s(&Phased::all(lines, &history)),
             first_epoch_s: first_close_s.map(|at_s| at_s - launch_s),
             epochs_discarded: epochs.discarded,
             samples_per_epoch: epochs.samples(),
@@ -143,6 +154,7 @@ impl Report {
             state_sent_mb: peers.iter().map(|peer| peer.measured.state_sent_bytes as f64 / 1e6).collect(),
             peak_rss_mb: if_measured(peers.iter().filter_map(Participant::peak_rss_mb).collect()),
             cpu_s_per_epoch: if_measured(peers.iter().filter_map(|peer| peer.cpu_s_per_epoch(&epochs)).collect()),
+            footprint: Footprint::of(lines),
             by_class: by_class(scenario, &peers, &epochs),
             loss: loss(lines),
             checkpoints_saved: checkpoints_saved(lines),

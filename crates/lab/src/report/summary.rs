@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::Report;
 use super::healings::AFTER_S;
+use super::{Footprint, Report};
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -43,6 +43,10 @@ impl Report {
             "Epoch time   median {:.1} s, longest {:.1} s, first {first_epoch_s:.1} s",
             epoch_s.p50, epoch_s.max
         )?;
+        if !self.phases_s.is_empty() {
+            let phases: Vec<_> = self.phases_s.iter().map(|(phase, s)| format!("{} {s:.1}", phase.name())).collect();
+            writeln!(f, "Mean epoch   {} s", phases.join(", "))?;
+        }
         if *epochs_discarded > 0 {
             writeln!(f, "Discarded    {epochs_discarded} epochs, on abandoned branches")?;
         }
@@ -63,6 +67,11 @@ impl Report {
         }
         if let Some(rss_mb) = self.peak_rss_mb {
             writeln!(f, "Memory       median {:.0} MB a peer, at most {:.0} MB", rss_mb.p50, rss_mb.max)?;
+        }
+        if let Some(Footprint { rss_mb, open_files }) = &self.footprint
+            && let Some((memory, files)) = rss_mb.growth_percent().zip(open_files.growth_percent())
+        {
+            writeln!(f, "Growth       memory {memory:+.1}%, open files {files:+.1}%, second quarter to last")?;
         }
         if let Some(loss) = self.loss {
             writeln!(f, "Loss         from {:.4} to {:.4}", loss.first, loss.last)?;

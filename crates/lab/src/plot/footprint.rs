@@ -1,0 +1,54 @@
+//! The plot of the peers' memory and open files over a run.
+
+use plotters::prelude::*;
+use plotters::style::text_anchor::HPos;
+
+use super::page::{Area, Drawn, GRID, MARGIN_PX, MUTED, colour, key, page, text, tick};
+use crate::report::{Footprint, Phase, Trend, Window};
+
+pub(super) fn draw(footprint: &Footprint) -> Drawn<String> {
+    let subtitle = match (footprint.rss_mb.growth_percent(), footprint.open_files.growth_percent()) {
+        (Some(memory), Some(files)) => format!(
+            "From the second quarter to the last, the median of the {} peers that stayed: memory {memory:+.1}%, open files {files:+.1}%",
+            footprint.rss_mb.growth.count
+        ),
+        _ => "No peer stayed long enough to tell whether they grow".into(),
+    };
+    page(560, "A peer's memory and open files", &subtitle, |area| {
+        key(&area, (MARGIN_PX, 12), colour(Phase::Voting), "the largest")?;
+        key(&area, (MARGIN_PX + 110, 12), colour(Phase::Gathering), "the median")?;
+        let (upper, lower) = area.margin(24, 6, 0, 0).split_vertically(270);
+        lines(&upper, &footprint.rss_mb, "resident memory, MB", "")?;
+        lines(&lower, &footprint.open_files, "open files", "minutes since the first epoch closed")
+    })
+}
+
+fn lines(area: &Area, trend: &Trend, y_label: &str, x_label: &str) -> Drawn {
+    let most = |of: fn(&Window) -> f64| trend.over_time.iter().map(of).fold(0.001, f64::max);
+    let mut chart = ChartBuilder::on(area)
+        .margin_top(8)
+        .margin_left(MARGIN_PX)
+        .margin_right(MARGIN_PX)
+        .x_label_area_size(if x_label.is_empty() { 24 } else { 44 })
+        .y_label_area_size(56)
+        .build_cartesian_2d(0.0..most(|window| window.t) / 60.0, 0.0..1.08 * most(|window| window.max))?;
+    chart
+        .configure_mesh()
+        .disable_x_mesh()
+        .max_light_lines(0)
+        .bold_line_style(GRID)
+        .axis_style(GRID)
+        .label_style(text(15, MUTED, HPos::Center))
+        .y_labels(8)
+        .x_label_formatter(&tick)
+        .y_label_formatter(&tick)
+        .x_desc(x_label)
+        .y_desc(y_label)
+        .draw()?;
+    let line = |of: fn(&Window) -> f64, phase| {
+        let points: Vec<_> = trend.over_time.iter().map(|window| (window.t / 60.0, of(window))).collect();
+        PathElement::new(points, colour(phase).stroke_width(2))
+    };
+    chart.draw_series([line(|window| window.max, Phase::Voting), line(|window| window.p50, Phase::Gathering)])?;
+    Ok(())
+}
