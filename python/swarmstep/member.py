@@ -58,7 +58,7 @@ class Member:
         forks.guard(self._node)
         self.run = _run(self._node.run())
         self._turn: _core.Turn | None = None
-        self._loaded: _core.Turn | None = None
+        self._loaded_state: str | None = None
         try:
             self._check(self.run)
             self._take_turn()
@@ -77,11 +77,12 @@ class Member:
         """Waits until a batch is wanted, and loads the state that it must be computed on."""
         turn = self._node.wait()
         planes = turn.take_planes()
-        if reload or self._loaded is None or self._loaded.state != turn.state:
+        if reload or self._loaded_state != turn.state:
             # An interrupt may leave the user with half of each state, on which nothing may be computed.
-            self._loaded = None
+            self._loaded_state = None
             self._load(*planes)
-        self._turn = self._loaded = turn
+        self._loaded_state, self._last_turn = turn.state, turn
+        self._turn = turn
 
     def _hand_in(
         self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
@@ -101,26 +102,20 @@ class Member:
         """Ends the turn with nothing."""
         self._hand_in([], 1.0, [], None)
 
-    def _current(self) -> _core.Turn:
-        if self._loaded is None:
-            self._take_turn()
-        assert self._loaded is not None
-        return self._loaded
-
     @property
     def epoch(self) -> int:
         """The epoch whose parameters the user has: 0 at the start of a run. It never goes down."""
-        return self._current().epoch
+        return self._last_turn.epoch
 
     @property
     def state_hash(self) -> str:
         """The hash of that epoch's state, as its seal names it."""
-        return self._current().state
+        return self._last_turn.state
 
     @property
     def tag(self) -> int:
         """The epoch that the next gradient counts toward, if it is in time, and otherwise toward none."""
-        return self._current().tag
+        return self._last_turn.tag
 
     @property
     def key(self) -> str:

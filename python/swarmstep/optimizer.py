@@ -154,7 +154,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         for group, shown in zip(self.param_groups, self._shown_groups, strict=False):
             if any(group.get(name) != value for name, value in shown.items()):
                 warnings.warn("the run's schedule applies: an LR scheduler or param_groups has no effect", stacklevel=5)
-        rate = self._current().rate
+        rate = self._last_turn.rate
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
             group.update(shown)
