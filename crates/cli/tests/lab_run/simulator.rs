@@ -12,7 +12,7 @@ fn a_simulation_leaves_nothing_of_the_real_run_that_it_replaces() {
     assert!(lab.subcommand("sim").output().unwrap().status.success());
     let mut names: Vec<_> = fs::read_dir(lab.out()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     names.sort();
-    assert_eq!(names, ["record.jsonl", "report.json", "scenario.toml"]);
+    assert_eq!(names, ["epochs.svg", "record.jsonl", "report.json", "scenario.toml", "timeline.svg"]);
 }
 
 #[test]
