@@ -277,7 +277,14 @@ impl Replica {
     }
 
     /// Says what to fetch and what to keep for others. True if it has given up the tip and gone back to its own state.
-    pub fn fetch(&mut self, cx: &mut Context, exchange: &mut Exchange, mates: &[Contact], guest: bool) -> bool {
+    pub fn fetch(
+        &mut self,
+        cx: &mut Context,
+        exchange: &mut Exchange,
+        mates: &[Contact],
+        guest: bool,
+        closing: bool,
+    ) -> bool {
         let (update_bytes, state_bytes) = (cx.charter.gradient_bytes(), cx.charter.state_bytes());
         let kept_updates = (KEPT_BYTES / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
         self.choose_target(cx, exchange, kept_updates + 1);
@@ -302,8 +309,9 @@ impl Replica {
             exchange.want(cx, target.state_root(), &target.state, true);
             needed.push(target.state_root());
         }
-        // Only a peer that can be dialled is likely to be asked for what it has finished with.
-        let updates = self.chain.newest(kept_updates + usize::from(cx.me.address.is_some())).iter();
+        // Only a peer that can be dialled is likely to be asked for what it has finished with. While an epoch
+        // is `closing` its parts and its update need the memory, and whoever is still asking keeps the old one alive.
+        let updates = self.chain.newest(kept_updates + usize::from(cx.me.address.is_some() && !closing)).iter();
         let states = self.chain.newest((KEPT_BYTES / state_bytes.max(1)).min(MAX_KEPT_STATES) as usize).iter();
         let spare = updates.filter_map(|seal| seal.update_root()).chain(states.map(|seal| seal.state_root()));
         spare.for_each(|root| exchange.keep(root));

@@ -181,7 +181,9 @@ impl Peer {
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.exchange));
         self.replica.advance(&mut self.cx, &self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
-        if self.replica.fetch(&mut self.cx, &mut self.exchange, mates, guest) {
+        let closing =
+            self.round.as_ref().is_some_and(|round| round.outlook(self.cx.now).within() == Some(Duration::ZERO));
+        if self.replica.fetch(&mut self.cx, &mut self.exchange, mates, guest, closing) {
             self.round = None;
         }
         self.train();

@@ -115,7 +115,7 @@ impl State {
         let (mut cx, mut exchange) = (context(peer(0)), Exchange::default());
         let (mut machine, update) = (Machine::clone(&self.machines[who]), chunks(1.0));
         let before = machine.held().clone();
-        machine.replica.fetch(&mut cx, &mut exchange, &[], false);
+        machine.replica.fetch(&mut cx, &mut exchange, &[], false, false);
         exchange.seed(&cx, Manifest::of(&update).root(), (0..).zip(&update));
         if let Some(target) = &machine.replica.target {
             exchange.seed(&cx, target.state_root(), (0..).zip(&self.seals[&target.hash()].1));
