@@ -14,6 +14,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
 | [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
+| [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
 | [planted-bugs](planted-bugs.md) | whether the fuzzer can fail |
 | [fault-scenarios](fault-scenarios.md) | the bugs that scripted faults found |
 | [model-checking](model-checking.md) | exhaustive models, hostile peers and fuzzed decoders |

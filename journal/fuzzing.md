@@ -63,17 +63,22 @@ it never thought it full.
 
 ## What still fails
 
-Eight of the 30,000 seeds from 10000 on, at 9eee316, all against promise 4. None gave a wrong answer.
+Eight of the 30,000 seeds from 10000 on failed at 9eee316, all against promise 4. None gave a wrong answer. We thought
+that in five of them the swarm could keep the promise only by not sealing. They were two bugs, and pass at b295868:
+
+| seeds | bug |
+| --- | --- |
+| 26968, 37643, 37691, 38224 | The only dialable peer served wrong bytes half the time, and was shunned for 4 s after each wrong chunk. A peer now shuns a donor only if it has another. (37691 had stopped failing before that, by chance) |
+| 35737 | A slow update made peers ask for the state as well. When the update did come, that stalled download was all that they lacked, so they gave up the tip. It is now dropped instead |
+
+These are not fixed:
 
 | seeds | what happens |
 | --- | --- |
-| 26968, 37643, 37691, 38224 | The only dialable peer serves wrong bytes, and goes on sealing. The others fall two epochs behind while it does |
-| 35737 | The only dialable peer is throttled to 0.44 Mbit/s, and seals just as that ends |
-| 12990, 28336 | The only way in moves a few seconds before a kill or a cut, and the new address has not reached everyone |
-| 29154 | Two newcomers that could have been told of each other were not. Not traced further |
+| 12990, 28336 | The only way in moves a few seconds before a kill or a cut, and the new address has not reached everyone. (28336 now passes, by chance) |
+| 29154 | Two newcomers that could have been told of each other were not. One had gone to sleep before the other came, and everyone whom both knew was then away or cut off |
 
-In the first two rows the swarm could keep the promise only by not sealing. In the others the checker takes an address as
-told the moment that it could have been. We left the checker as it is.
+There the checker takes an address as told the moment that it could have been. We left the checker as it is.
 
 ## Wrong guesses
 
