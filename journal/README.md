@@ -24,3 +24,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
+| [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
