@@ -38,7 +38,8 @@ const ENLIST_EVERY: Duration = ms(700);
 /// A host musters once nobody new has enlisted for this long, or it has been host for five times as long and for
 /// as long as the turns take.
 const QUIET: Duration = ms(1500);
-/// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone.
+/// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone
+/// or is in a crowd.
 const ALONE_AFTER: Duration = ms(6000);
 /// Kademlia is asked for the lobby's hosts this often while searching, and now and then otherwise.
 const LOOKUP_GAP: Duration = ms(8000);
@@ -58,6 +59,8 @@ struct Caller {
     /// When it may next enlist with this peer, and this peer with it.
     its_turn: Time,
     our_turn: Time,
+    /// How long it last told this peer to wait.
+    wait: Duration,
 }
 
 impl Caller {
@@ -80,6 +83,10 @@ struct Search {
     /// The host of whom its own callers were last told.
     referred_to: PeerId,
     pulse: Pulse<PeerId>,
+    /// Whether there are signs of a crowd, in which answers may be slow and going on alone gains nothing.
+    in_crowd: bool,
+    /// With whom it last enlisted, and when.
+    enlisted: Option<(PeerId, Time)>,
     /// When there was last news of a round to join, or of a peer enlisting.
     stirred: Time,
     /// When there was last news of a round to join.
@@ -141,6 +148,7 @@ impl Lobby {
     pub fn on_hail(&mut self, cx: &mut Context, from: PeerId, hail: &Hail) {
         let Standing { card, tip, held, round } = &hail.standing;
         self.has_met = true;
+        self.search.iter_mut().for_each(|search| search.in_crowd |= hail.busy || hail.turn_in > Millis::default());
         self.book.add_contact(cx.now, card.contact);
         if round.is_some() {
             // The sender may be gone before it has said more.
@@ -157,9 +165,10 @@ impl Lobby {
                 _ if hail.enlist => cx.now + Turns::time_for(self.callers.len()),
                 _ => self.turns.take(cx.now, self.callers.len()),
             };
-            let our_turn = cx.now + hail.turn_in.get().min(LONGEST_WAIT);
-            self.callers
-                .insert(from, Caller { card: card.clone(), tip: *tip, enlisted, at: cx.now, its_turn, our_turn });
+            let wait = hail.turn_in.get().min(LONGEST_WAIT);
+            let our_turn = cx.now + wait;
+            let caller = Caller { card: card.clone(), tip: *tip, enlisted, at: cx.now, its_turn, our_turn, wait };
+            self.callers.insert(from, caller);
             if let Some(search) = self.search.as_mut().filter(|_| hail.enlist && before.is_none()) {
                 search.stirred = cx.now;
             }
@@ -277,6 +286,19 @@ impl Lobby {
         cx.act(Action::Lookup(self.key));
     }
 
+    fn is_our_turn(&mut self, cx: &mut Context, search: &Search, host: PeerId) -> bool {
+        let Some(caller) = self.callers.get_mut(&host) else { return false };
+        // A crowd that has lost its host turns to the next all at once, so a turn that has passed is waited for anew.
+        if caller.our_turn < cx.now && search.host.is_none_or(|(before, _)| before.id != host) {
+            caller.our_turn = cx.now + caller.wait;
+        }
+        if caller.our_turn > cx.now {
+            cx.wake_by(caller.our_turn);
+        }
+        // A host that is slow to answer is not helped by being asked again.
+        caller.our_turn <= cx.now && search.enlisted.is_none_or(|(with, at)| with != host || at <= caller.at)
+    }
+
     /// While there is no working round: searches and enlists. As the host, gives everyone's cards when it is time to
     /// muster them. `last` is the plan of the round that has failed, or of the tip.
     pub fn search(&mut self, cx: &mut Context, standing: &Standing, last: &Plan) -> Option<Vec<Card>> {
@@ -292,6 +314,8 @@ impl Lobby {
                 host: None,
                 referred_to: cx.me.id,
                 pulse: Pulse::default(),
+                in_crowd: !Turns::time_for(last.roster.0.len()).is_zero(),
+                enlisted: None,
                 stirred: cx.now,
                 hoped: None,
             }
@@ -315,10 +339,8 @@ impl Lobby {
         let searched =
             self.has_joined || cx.since(search.since) >= ALONE_AFTER || self.book.have_all_answered(cx.me.address);
         let able = standing.held == Some(standing.tip) && searched;
-        let our_turn = self.callers.get(&host.id).map_or(cx.now, |host| host.our_turn);
-        if our_turn > cx.now {
-            cx.wake_by(our_turn);
-        } else if host.id != cx.me.id && search.pulse.is_due(cx, ENLIST_EVERY, host.id, false) {
+        if self.is_our_turn(cx, &search, host.id) && search.pulse.is_due(cx, ENLIST_EVERY, host.id, false) {
+            search.enlisted = Some((host.id, cx.now));
             let (standing, turn_in) = (standing.clone(), Millis::default());
             let hail = Hail { standing, answer: true, enlist: able, turn_in, busy: false, hints: Vec::new() };
             cx.send(host, Message::Hail(Box::new(hail)));
@@ -330,7 +352,7 @@ impl Lobby {
         let patience = match enlisted.clone().next() {
             Some(_) => QUIET,
             None if !self.book.has_other_than(cx.me.address) => QUIET,
-            None => ALONE_AFTER * if self.has_met { 1 } else { 3 },
+            None => ALONE_AFTER * if self.has_met && !search.in_crowd { 1 } else { 3 },
         };
         let longest = 5 * QUIET + Turns::time_for(self.callers.len());
         let settled = hosting >= QUIET && (cx.since(search.stirred) >= QUIET || hosting >= longest);

@@ -301,6 +301,7 @@ impl Network {
             }
             SwarmEvent::NewListenAddr { listener_id, address } if Some(listener_id) == self.listener => {
                 socket_address(&address).inspect(|address| self.listen_address.set_port(address.port()));
+                self.porch.on_listening(&mut self.swarm.behaviour_mut().kademlia);
             }
             SwarmEvent::ExpiredListenAddr { listener_id, .. } if Some(listener_id) == self.listener => {
                 self.begin_afresh()

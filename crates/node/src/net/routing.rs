@@ -55,6 +55,13 @@ impl Porch {
         }
     }
 
+    /// A new listener sets a timer for a bootstrap, which with nobody in the table would only log a warning.
+    pub(super) fn on_listening(&self, kademlia: &mut Kademlia) {
+        if self.wait_seconds > 0 {
+            call_off_bootstrap(kademlia);
+        }
+    }
+
     pub(super) fn open(&mut self, kademlia: &mut Kademlia) {
         self.wait_seconds = 0;
         self.waiting.drain().for_each(|(peer, address)| learn(kademlia, peer, Some(address)));
@@ -86,6 +93,13 @@ pub(super) fn serve(kademlia: &mut Kademlia, dialable: bool) {
     if dialable {
         // With nobody known yet, Kademlia does this by itself when somebody is.
         let _ = kademlia.bootstrap();
+    }
+}
+
+/// Kademlia has no other way to stop the timer of an automatic bootstrap than to begin one.
+fn call_off_bootstrap(kademlia: &mut Kademlia) {
+    if let Some(mut query) = kademlia.bootstrap().ok().and_then(|id| kademlia.query_mut(&id)) {
+        query.finish();
     }
 }
 
@@ -154,6 +168,10 @@ pub(super) fn digest(kademlia: &mut Kademlia, event: kad::Event) -> Outcome {
             // fill up anyway with the peers that the protocol talks to.
             if let Some(mut rest) = kademlia.query_mut(&id) {
                 rest.finish();
+            }
+            // The peers that it met while the table was small have set off another, which would find the same.
+            if stats.num_successes() as usize >= CLOSEST.get() {
+                call_off_bootstrap(kademlia);
             }
             Vec::new()
         }
