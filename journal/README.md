@@ -13,6 +13,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [link-emulation](link-emulation.md) | home links without root |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
+| [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
 | [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
 | [planted-bugs](planted-bugs.md) | whether the fuzzer can fail |
