@@ -78,6 +78,13 @@ fn three_lines_give_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
 }
 
 #[test]
+fn adamw_has_less_momentum_at_staleness_1_unless_the_file_gives_betas() {
+    let optimizer = |more| load(more).charter.model.groups()[0].optimizer;
+    assert_eq!(optimizer("staleness = 1"), Optimizer::AdamW(Moments { beta1: 0.6, beta2: 0.95, ..Moments::default() }));
+    assert_eq!(optimizer("staleness = 1\noptimizer.betas = [0.9, 0.999]"), Optimizer::AdamW(Moments::default()));
+}
+
+#[test]
 fn every_setting_reaches_the_charter() {
     let charter = load(
         "rows = 100000\nstaleness = 1\ncheckpoint_every = 7\ngradient_limit = 50\nfrozen = ['head.*']

@@ -9,6 +9,7 @@ use crate::payload::Manifest;
 /// How old a state a gradient may be computed on.
 ///
 /// The default here is the only one: an organiser's file and the lab's scenarios both fall back on it.
+/// journal/staleness.md says how it was chosen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Staleness {
     /// Only the newest: exactly large-batch training, and machines idle while they average.

@@ -81,7 +81,7 @@ impl Recipe {
         };
         let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
         let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
-        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group)?;
+        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
         let in_weights = |flaw| Mistake::at(&file.weights, flaw);

@@ -1,7 +1,8 @@
 //! The tables that say how to train: the optimizer, the schedule and the parameter groups. Keys that PyTorch has a
-//! name for have that name, and its default.
+//! name for have that name, and its default, but for AdamW's betas at staleness 1.
 
 use serde::Deserialize;
+use swarmstep_protocol::Staleness;
 use swarmstep_tensor::{Decay, Moments, Optimizer, ParameterGroup, Schedule};
 use toml::Spanned;
 
@@ -9,6 +10,8 @@ use super::error::{Mistake, checked};
 
 const DEFAULT_RATE: f64 = 1e-3;
 const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
+/// A late gradient acts like added momentum, and PyTorch's betas then need far more epochs (journal/staleness.md).
+const STALE_ADAMW_BETAS: (f64, f64) = (0.6, 0.95);
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -74,9 +77,10 @@ pub(super) fn resolve(
     optimizer: &OptimizerTable,
     schedule: &ScheduleTable,
     groups: &[Group],
+    staleness: Staleness,
 ) -> Result<(Schedule, Vec<ParameterGroup>), Mistake> {
     let peak_rate = checked(optimizer.lr.as_ref(), "lr", "above 0", is_positive)?.unwrap_or(DEFAULT_RATE);
-    let rest = optimizer.group()?;
+    let rest = optimizer.group(staleness)?;
     let mut resolved = vec![rest];
     for group in groups {
         checked(Some(&group.names), "names", "a list of at least one pattern", |names| !names.is_empty())?;
@@ -92,7 +96,7 @@ pub(super) fn resolve(
 }
 
 impl OptimizerTable {
-    fn group(&self) -> Result<ParameterGroup, Mistake> {
+    fn group(&self, staleness: Staleness) -> Result<ParameterGroup, Mistake> {
         let is_sgd = self.kind == Kind::Sgd;
         checked(self.momentum.as_ref(), "momentum", "left out, unless `kind` is \"sgd\"", |_| is_sgd)?;
         checked(self.betas.as_ref(), "betas", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
@@ -105,7 +109,11 @@ impl OptimizerTable {
         let weight_decay = checked(self.weight_decay.as_ref(), "weight_decay", "0 or more", is_amount)?;
 
         let usual = Moments::default();
-        let (beta1, beta2) = betas.map_or((usual.beta1, usual.beta2), |betas| (betas[0], betas[1]));
+        let usual_betas = match (self.kind, staleness) {
+            (Kind::AdamW, Staleness::One) => STALE_ADAMW_BETAS,
+            _ => (usual.beta1, usual.beta2),
+        };
+        let (beta1, beta2) = betas.map_or(usual_betas, |betas| (betas[0], betas[1]));
         let moments = Moments { beta1, beta2, epsilon: epsilon.unwrap_or(usual.epsilon) };
         let optimizer = match self.kind {
             Kind::AdamW => Optimizer::AdamW(moments),
