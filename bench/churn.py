@@ -148,7 +148,7 @@ def main() -> None:
     parser.add_argument("out", type=Path, help="a folder that does not exist yet")
     parser.add_argument("--staleness", type=int, choices=[0, 1], default=0)
     parser.add_argument("--peers", type=int, default=16)
-    parser.add_argument("--epochs", type=int, default=300)
+    parser.add_argument("--epochs", type=int, default=200)
     parser.add_argument("--target", type=int, default=1024)
     parser.add_argument("--lr", type=float, default=0.01)
     parser.add_argument("--beta1", type=float, default=0.9)

@@ -51,9 +51,9 @@ def main() -> None:
             panel.plot(epochs, values, label=f"{label}: {values[-1]:.3f} at epoch {epochs[-1]}", **style)
         trial = run["trial"]
         settings = f"{run['stale_share']:.0%} of rows stale, lr {trial['peak_rate']}, β₁ {trial['beta1']}"
-        panel.set(title=f"staleness {run['staleness']}\n{settings}", xlabel="epoch", ylim=(1.4, 3.4))
+        panel.set(title=f"staleness {run['staleness']}\n{settings}", xlabel="epoch", ylim=(1.5, 4.2))
         panel.grid(alpha=0.3)
-        panel.legend()
+        panel.legend(loc="upper right")
     panels[0].set_ylabel("held-out loss, nats a byte")
     figure.savefig(args.picture, dpi=110)
 
