@@ -140,6 +140,12 @@ impl Context {
         self.since(self.signs.get(&peer).map(|signs| signs.heard).unwrap_or_default())
     }
 
+    /// Whether a connection to `peer` is sure to be open still.
+    pub fn has_heard_lately(&self, peer: PeerId) -> bool {
+        let recent = |signs: &Signs| signs.lost.is_none() && signs.heard > Time::default();
+        peer == self.me.id || self.signs.get(&peer).is_some_and(recent)
+    }
+
     /// Whether a peer that owes a word every second, and gave its last at `spoke`, still counts as there. Bytes are a
     /// sign of life too, so a peer on a slow or full link is not taken for dead.
     pub fn is_present(&self, peer: PeerId, spoke: Time) -> bool {

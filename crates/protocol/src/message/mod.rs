@@ -45,6 +45,8 @@ pub enum Message {
     Spent(Request),
     /// To or from one who is no peer, and only wants a copy of a state.
     Visit(Box<Visit>),
+    /// Says nothing. It opens a connection that will soon be needed.
+    Knock,
 }
 
 /// What a message's bytes are spent on.

@@ -99,6 +99,8 @@ pub enum Urgency {
     Computing,
     /// The same, but the asker could also be served by peers that cannot be dialled, whose uplinks are less in demand.
     Choosy,
+    /// The asker's trainer will, but not for a while.
+    Patient,
     /// Next to nothing does: the asker adds few samples or none.
     Following,
 }

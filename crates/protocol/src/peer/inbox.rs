@@ -30,6 +30,7 @@ impl Peer {
                     round.on_ack(cx, from, part, kept);
                 }
             }
+            (Message::Knock, None) => {}
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
                 let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);

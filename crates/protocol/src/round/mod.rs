@@ -17,6 +17,7 @@ mod owner;
 mod paxos;
 mod reducer;
 mod register;
+mod spread;
 mod swarm_host;
 mod traffic;
 mod verdict;
@@ -38,7 +39,7 @@ use self::verdict::Ending;
 use crate::branch::Checkpoint;
 use crate::context::Context;
 use crate::ids::{Contact, Seat};
-use crate::message::{Turnout, Urgency};
+use crate::message::Turnout;
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
 use crate::plan::{Key, Plan};
@@ -88,6 +89,8 @@ pub(crate) struct Round {
     /// As last told to the user.
     stage: Option<Stage>,
     stepped_down: bool,
+    /// Whether it has dialled its partners for the close.
+    warm: bool,
 }
 
 impl Round {
@@ -112,6 +115,7 @@ impl Round {
             saved: parent.saved,
             stage: None,
             stepped_down: false,
+            warm: false,
             plan,
             parent,
         }
@@ -226,6 +230,7 @@ impl Round {
                 }
             }
         }
+        self.warm_up(cx, status);
         self.fetch_updates(cx, status, exchange);
         let outcome = self.decide(cx, status, replica);
         self.note_stage(cx);
@@ -240,49 +245,6 @@ impl Round {
             && let Some(stage) = stage
         {
             cx.note(Note::Reached { epoch: self.parent.epoch.next(), stage });
-        }
-    }
-
-    /// What will wait for this peer to have the update.
-    fn urgency(&self, cx: &Context, status: &Status) -> Urgency {
-        let plan = &*self.plan;
-        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
-        let best = mates.filter(|mate| mate.contact.address.is_some()).map(|mate| mate.uplink.0).max();
-        let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
-        let matters = samples * 4 * plan.roster.0.len() as u64 >= cx.charter.target.0;
-        match cx.me.address {
-            _ if self.decider.is_some() => Urgency::Deciding,
-            Some(_) if best.is_none_or(|best| status.card.uplink.0 >= best / 2) => Urgency::Seeding,
-            _ if !matters => Urgency::Following,
-            Some(_) => Urgency::Choosy,
-            None => Urgency::Computing,
-        }
-    }
-
-    /// Fetches the draft, and as a decider whatever it is asked to vote for.
-    fn fetch_updates(&self, cx: &Context, status: &Status, exchange: &mut Exchange) {
-        let plan = &*self.plan;
-        let drafted = |outlook| outlook == Outlook::Drafted;
-        let live = drafted(self.outlook(cx.now)) || self.delegate.as_ref().is_some_and(|d| drafted(d.outlook(cx.now)));
-        let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
-        let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
-        let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));
-        self.draft.iter().for_each(|(root, _)| exchange.keep(*root));
-        for (root, manifest) in proposed.chain(draft.filter(|_| live)) {
-            if !exchange.want(cx, root, manifest, false) {
-                continue;
-            }
-            exchange.urgency = self.urgency(cx, status);
-            let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
-            exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
-            // The update enters a group through its strongest servers.
-            let layout = self.member.sums.layout().filter(|_| exchange.urgency <= Urgency::Seeding);
-            let mut seeds: Vec<Seat> = layout.iter().flat_map(|layout| layout.owners()).collect();
-            if let (Some(_), Some(delegate)) = (&self.decider, &self.delegate) {
-                seeds.extend(delegate.layout.iter().flat_map(|layout| layout.owners()).chain(plan.deciders.clone()));
-            }
-            let seeds = seeds.into_iter().map(|seat| plan.contact(seat));
-            exchange.introduce(cx, root, seeds.chain(self.mates.iter().copied()));
         }
     }
 

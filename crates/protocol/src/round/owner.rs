@@ -132,7 +132,6 @@ impl Owner {
         Some(self.holding.as_ref()?.voucher.as_ref()?.set)
     }
 
-    #[cfg(test)]
     pub fn slice(&self) -> &[u32] {
         &self.slice
     }

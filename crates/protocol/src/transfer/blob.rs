@@ -8,6 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
+use super::claim::Claim;
 use super::ration::Restraint;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
@@ -263,9 +264,10 @@ impl Blob {
     }
 
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
-    pub fn order(&mut self, cx: &mut Context, room: usize, urgency: Urgency) -> usize {
+    pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
-        let least_allowance = if urgency == Urgency::Deciding && !self.catching_up { DECIDERS_ALLOWANCE } else { 0 };
+        let claim = if self.catching_up { Claim::default() } else { claim };
+        let least_allowance = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { 0 };
         let spares_spent = room > 0 && self.spares_spent(cx);
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
@@ -280,15 +282,12 @@ impl Blob {
             let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
             // Ties are broken at random, so that peers with the same view do not all order the same chunk.
             let salt = cx.rng.random::<u32>() | 1;
-            let rarity = |&index: &u32| (self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt));
+            let rarity = |&index: &u32| {
+                (!claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
+            };
             let Some(index) = has.without(covered).min_by_key(rarity) else { break };
             orders.push((index, now));
-            let urgency = match urgency {
-                _ if self.catching_up => Urgency::default(),
-                Urgency::Seeding if self.copies[index as usize] > 1 => Urgency::Computing,
-                Urgency::Choosy if contact.address.is_none() => Urgency::Computing,
-                urgency => urgency,
-            };
+            let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
             requests.entry((contact.id, urgency)).or_default().push(index);
             self.covered.set(index, true);
         }

@@ -14,6 +14,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::blob::Blob;
+use super::claim::Claim;
 use super::download::Download;
 use super::ration::Ration;
 use super::uplink::Uplink;
@@ -63,7 +64,7 @@ pub(crate) struct Exchange {
     ration: Ration,
     served_state_at: Option<Time>,
     /// What waits for the updates that this peer fetches.
-    pub urgency: Urgency,
+    pub claim: Claim,
 }
 
 impl Exchange {
@@ -200,14 +201,14 @@ impl Exchange {
         while self.arrivals.pop_front_if(|at| cx.now - *at > ORDER_TIME).is_some() {}
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
         // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
-        let eager = if self.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
+        let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
         let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes()) as usize);
         let mut room = (least + self.arrivals.len()).saturating_sub(on_order);
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
                 // Each gets a trickle at least, so that its donors keep it.
                 let trickle = usize::from(blob.on_order() == 0 && cx.now - blob.ordered_at > LINGER / 2);
-                room = room.saturating_sub(blob.order(cx, room.max(trickle), self.urgency));
+                room = room.saturating_sub(blob.order(cx, room.max(trickle), self.claim));
                 // Where donors are scarce, what is less urgent would only take their time from this.
                 if blob.declined_at.is_some_and(|at| cx.now - at < LINGER / 3) {
                     room = 0;

@@ -1,6 +1,7 @@
 //! Moving chunks: pacing the uplink, and fetching states and updates from whoever has them.
 
 mod blob;
+mod claim;
 mod download;
 mod exchange;
 mod ration;
@@ -9,6 +10,7 @@ mod speed;
 mod tests;
 mod uplink;
 
+pub(crate) use claim::Claim;
 pub use download::Download;
 pub(crate) use exchange::Exchange;
 pub(crate) use uplink::Uplink;

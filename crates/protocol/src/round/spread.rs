@@ -1,0 +1,94 @@
+//! How the draft gets to a peer: from whom, and ahead of whom.
+//!
+//! Most peers cannot be dialled, and only the few strong ones that can are able to serve them. So those serve first
+//! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can.
+
+use std::time::Duration;
+
+use super::{Round, Status};
+use crate::charter::Staleness;
+use crate::context::Context;
+use crate::ids::{Contact, Seat};
+use crate::message::{Message, Urgency};
+use crate::progress::Outlook;
+use crate::time::ms;
+use crate::transfer::{Claim, Exchange};
+
+/// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
+const WARM_UP: Duration = ms(4000);
+
+impl Round {
+    /// What will wait for this peer to have the update.
+    fn claim(&self, cx: &Context, status: &Status) -> Claim {
+        let plan = &*self.plan;
+        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
+        let servers = mates.clone().filter(|mate| mate.contact.address.is_some());
+        let strong = servers.map(|mate| mate.uplink.0 / 2).max().unwrap_or_default();
+        let carriers = mates.filter(|mate| mate.contact.address.is_none() && mate.uplink.0 >= strong);
+        let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
+        let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
+        let matters = samples.saturating_mul(4 * plan.roster.0.len() as u64) >= cx.charter.target.0;
+        let urgency = match cx.me.address {
+            _ if self.decider.is_some() => Urgency::Deciding,
+            Some(_) if status.card.uplink.0 >= strong => Urgency::Seeding,
+            _ if !matters => Urgency::Following,
+            Some(_) => Urgency::Choosy,
+            // It uploads last, and until then has the state before to compute on.
+            None if place.is_some() && cx.charter.staleness == Staleness::One => Urgency::Patient,
+            None => Urgency::Computing,
+        };
+        let count = carriers.count() as u32;
+        Claim { urgency, stripe: place.map(|place| (place as u32, count)) }
+    }
+
+    /// Those beyond its group with whom this peer will exchange the group's sum or the update.
+    fn partners(&self, urgency: Urgency) -> Vec<Contact> {
+        let plan = &*self.plan;
+        let mut seats: Vec<Seat> = Vec::new();
+        if let (Some(_), Some(delegate)) = (&self.decider, &self.delegate) {
+            seats.extend(delegate.layout.iter().flat_map(|layout| layout.owners()).chain(plan.deciders.clone()));
+        } else if let Some(layout) = self.member.sums.layout() {
+            // The update enters a group through its strongest servers.
+            match urgency {
+                Urgency::Seeding => seats.extend(layout.owners()),
+                _ => seats.extend(self.member.owner.slice().iter().map(|&chunk| layout.owner(chunk))),
+            }
+        }
+        seats.sort_unstable();
+        seats.dedup();
+        seats.into_iter().map(|seat| plan.contact(seat)).collect()
+    }
+
+    pub(super) fn warm_up(&mut self, cx: &mut Context, status: &Status) {
+        let near = self.outlook(cx.now).within().is_some_and(|within| within < WARM_UP);
+        if near && self.member.sums.layout().is_some() && !std::mem::replace(&mut self.warm, true) {
+            for partner in self.partners(self.claim(cx, status).urgency) {
+                if !cx.has_heard_lately(partner.id) {
+                    cx.send(partner, Message::Knock);
+                }
+            }
+        }
+    }
+
+    /// Fetches the draft, and as a decider whatever it is asked to vote for.
+    pub(super) fn fetch_updates(&self, cx: &Context, status: &Status, exchange: &mut Exchange) {
+        let drafted = |outlook| outlook == Outlook::Drafted;
+        let live = drafted(self.outlook(cx.now)) || self.delegate.as_ref().is_some_and(|d| drafted(d.outlook(cx.now)));
+        let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
+        let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
+        let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));
+        self.draft.iter().for_each(|(root, _)| exchange.keep(*root));
+        for (root, manifest) in proposed.chain(draft.filter(|_| live)) {
+            if !exchange.want(cx, root, manifest, false) {
+                continue;
+            }
+            exchange.claim = self.claim(cx, status);
+            let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
+            exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
+            if exchange.claim.urgency <= Urgency::Seeding {
+                exchange.introduce(cx, root, self.partners(exchange.claim.urgency));
+            }
+            exchange.introduce(cx, root, self.mates.iter().copied());
+        }
+    }
+}
