@@ -24,8 +24,6 @@ const MAX_OVERSHOOT: f64 = 0.03;
 const OVERSHOOT_PATIENCE: Duration = ms(3000);
 /// Top-ups are asked for only if they save a quarter of the time, and this much besides.
 const TOP_UP_PENALTY: Duration = ms(2000);
-/// The swarm's rate is read from this much of the forecast.
-const RATE_SPAN: Duration = ms(4000);
 
 /// How a peer's next contribution is coming along.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,8 +99,6 @@ pub enum Outlook {
         within: Millis,
         /// Whether peers that have contributed already should contribute again.
         top_up: bool,
-        /// How much sooner than that requires those still computing may stop, as there will be enough without.
-        spare: Millis,
     },
     /// Enough has arrived, and is being summed.
     Closing,
@@ -120,14 +116,12 @@ impl Outlook {
     ) -> Self {
         let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
         let plain = due(&mut first, target, goal);
-        let topped_up = if extra.is_empty() { None } else { due(&mut [&first[..], &extra].concat(), target, goal) };
+        let topped_up = if extra.is_empty() { None } else { due(&mut [first, extra].concat(), target, goal) };
         match (plain, topped_up) {
             (plain, Some(sooner)) if plain.is_none_or(|plain| plain > sooner + sooner / 4 + TOP_UP_PENALTY) => {
-                Self::Due { within: sooner.into(), top_up: true, spare: Millis::default() }
+                Self::Due { within: sooner.into(), top_up: true }
             }
-            (Some(plain), _) => {
-                Self::Due { within: plain.into(), top_up: false, spare: spare(&first, plain, goal).into() }
-            }
+            (Some(plain), _) => Self::Due { within: plain.into(), top_up: false },
             (None, _) => Self::Unknown,
         }
     }
@@ -135,9 +129,7 @@ impl Outlook {
     /// The same outlook, `age` later.
     pub fn aged(self, age: Duration) -> Self {
         match self {
-            Self::Due { within, top_up, spare } => {
-                Self::Due { within: within.get().saturating_sub(age).into(), top_up, spare }
-            }
+            Self::Due { within, top_up } => Self::Due { within: within.get().saturating_sub(age).into(), top_up },
             other => other,
         }
     }
@@ -154,22 +146,12 @@ impl Outlook {
     /// Whether it is worth a message to someone who was told `told`, aged to now.
     pub fn is_news(self, told: Self) -> bool {
         match (self, told) {
-            (Self::Due { within: a, top_up, spare: x }, Self::Due { within: b, top_up: before, spare: y }) => {
-                let shift = a.get().abs_diff(b.get()).max((a.get() + y.get()).abs_diff(b.get() + x.get()));
-                top_up != before || shift > a.min(b).get() / 10 + ms(150)
+            (Self::Due { within: a, top_up }, Self::Due { within: b, top_up: before }) => {
+                top_up != before || a.get().abs_diff(b.get()) > a.min(b).get() / 10 + ms(150)
             }
             _ => self != told,
         }
     }
-}
-
-/// The time in which those still computing make as many samples as will be `due` beyond the goal. There is such a
-/// surplus when the close waits for slow uploads that have already begun.
-fn spare(arrivals: &[(Duration, Samples)], due: Duration, goal: Samples) -> Duration {
-    let by =
-        |time: Duration| arrivals.iter().filter(|(at, _)| *at <= time).map(|(_, samples)| *samples).sum::<Samples>().0;
-    let (surplus, further) = (by(due).saturating_sub(goal.0), by(due + RATE_SPAN) - by(due));
-    if further == 0 { Duration::ZERO } else { RATE_SPAN.mul_f64((surplus as f64 / further as f64).min(8.0)) + ms(300) }
 }
 
 /// When `goal` is reached, or `target` if that is much sooner.

@@ -159,12 +159,10 @@ impl Training {
         let has_cut = !self.offers.is_empty() || self.gathering.is_some();
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
-            Outlook::Due { within, top_up, spare } => {
+            Outlook::Due { within, top_up } => {
                 // The forecast is a moment old, and counted on this peer if it could just have made it then.
                 let in_reach = task.upload <= within.get() + task.upload / 8 + ms(1200);
-                // At staleness 1 a batch that this epoch can spare goes to the next. At 0 it is free insurance.
-                let spare = if cx.charter.staleness == Staleness::One { spare.get() } else { Duration::ZERO };
-                let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload + spare);
+                let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 (!has_cut || top_up, in_reach, self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute))
             }

@@ -18,7 +18,7 @@ fn forecast(first: &[(u64, u64)], extra: &[(u64, u64)]) -> Outlook {
 }
 
 fn due(within_ms: u64, top_up: bool) -> Outlook {
-    Outlook::Due { within: ms(within_ms).into(), top_up, spare: Default::default() }
+    Outlook::Due { within: ms(within_ms).into(), top_up }
 }
 
 fn pace(samples: u64, batch: u32, [period, next_in, upload]: [Duration; 3]) -> Pace {
