@@ -12,7 +12,7 @@ from . import text
 from .model import GPT, PRESETS
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("invitation", type=Path, help="a file with the organiser's invitation")
+parser.add_argument("invitation", help="the organiser's invitation, or a file that holds it")
 parser.add_argument("--preset", choices=PRESETS, default="small")
 parser.add_argument("--text", type=Path, default=text.GCIDE)
 parser.add_argument("--batch-size", type=int, default=16)
@@ -24,7 +24,7 @@ args = parser.parse_args()
 shape = PRESETS[args.preset]
 data, held_out = text.load(args.text, shape.context_bytes)
 model = GPT(shape).to(args.device)
-optimizer = swarmstep.Optimizer(model, args.invitation.read_text(), folder=args.folder)  # 1: not torch.optim.AdamW
+optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
 loader = DataLoader(data, batch_sampler=optimizer.sampler(data, args.batch_size))  # 2: not shuffle=True
 
 with SummaryWriter(args.folder / "tensorboard") as board:

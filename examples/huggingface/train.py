@@ -11,7 +11,7 @@ from transformers import AutoConfig, AutoModelForCausalLM
 from ..gpt import text
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("invitation", type=Path, help="a file with the organiser's invitation")
+parser.add_argument("invitation", help="the organiser's invitation, or a file that holds it")
 parser.add_argument("--text", type=Path, default=text.GCIDE)
 parser.add_argument("--batch-size", type=int, default=16)
 parser.add_argument("--epochs", type=int, default=400, help="leave once the swarm has closed this many")
@@ -22,7 +22,7 @@ args = parser.parse_args()
 config = AutoConfig.from_pretrained(Path(__file__).parent)
 data, _ = text.load(args.text, config.max_position_embeddings - 1)
 model = AutoModelForCausalLM.from_config(config).to(args.device)
-optimizer = swarmstep.Optimizer(model, args.invitation.read_text(), folder=args.folder)  # 1: not torch.optim.AdamW
+optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
 loader = DataLoader(data, batch_sampler=optimizer.sampler(data, args.batch_size))  # 2: not shuffle=True
 
 with SummaryWriter(args.folder / "tensorboard") as board:

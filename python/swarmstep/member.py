@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 
 import numpy as np
 
-from . import _core, forks
+from . import _core, forks, signals
 from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
 
 if TYPE_CHECKING:
@@ -32,7 +32,7 @@ class Settings(TypedDict, total=False):
     public_address: str | None
     """The `ip:port` at which others can dial it. Without this it finds out for itself."""
     peers: Sequence[str]
-    """More `ip:port`s at which to look for the swarm, beside the invitation's."""
+    """More `host:port`s at which to look for the swarm, beside the invitation's."""
     upnp: bool
     """Whether it asks the router to forward a port. The default is that it does."""
     max_upload_bytes_per_s: int | None
@@ -52,9 +52,15 @@ class Member:
     """What the run's charter says."""
 
     def _join(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> None:
+        if unknown := sorted(settings.keys() - Settings.__annotations__.keys()):
+            raise TypeError(
+                f"{unknown[0]!r} is not among a peer's settings ({', '.join(Settings.__annotations__)}): the learning "
+                "rate and the rest of the optimizer's are the run's, and are in its organiser's TOML file"
+            )
         self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
         # This runs when the interpreter exits, too.
-        self._leave = weakref.finalize(self, self._node.close)
+        self._leave = leave = weakref.finalize(self, self._node.close)
+        signals.leave_on_sigterm(lambda: leave.alive)
         forks.guard(self._node)
         self.run = _run(self._node.run())
         self._turn: _core.Turn | None = None

@@ -17,6 +17,10 @@ from .sampler import Sampler
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
+DROPS_BEFORE_WARNING = 5
+# A GradScaler halves its scale at each overflow, and may need a few dozen to find one that fits.
+OVERFLOWS_BEFORE_WARNING = 50
+
 
 class Optimizer(Member, torch.optim.Optimizer):
     """Joins a run from a PyTorch loop.
@@ -35,7 +39,10 @@ class Optimizer(Member, torch.optim.Optimizer):
     _step_supports_amp_scaling = True
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
+        if not isinstance(model, nn.Module):
+            raise TypeError("pass the model itself, not its parameters: their groups are in the run's TOML file")
         self._model = model
+        self._dropped = 0
         self._sampler: Sampler | None = None
         self._versions: list[int] = []
         self._join(invitation, False, **settings)
@@ -45,6 +52,10 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
         self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
         self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
+        if idle := [tensor.name for tensor, ours in self._frozen if ours.requires_grad]:
+            advice = "it will never change, so save the work with requires_grad_(False)"
+            others = f", like {len(idle) - 1} more," if len(idle) > 1 else ""
+            warnings.warn(f"{idle[0]}{others} is frozen in the run and not here: {advice}", stacklevel=4)
         groups = [
             {"params": [ours for tensor, ours in self._trained if tensor.group == index], **group}
             for index, group in enumerate(run.groups)
@@ -92,6 +103,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         `loss` is that mean, for the run's loss curve.
         """
         if closure is not None:
+            if not callable(closure):
+                raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
             with torch.enable_grad():
                 loss = closure()
         used = self._used(batches, samples)
@@ -104,8 +117,13 @@ class Optimizer(Member, torch.optim.Optimizer):
             warnings.warn(
                 "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=3
             )
+        flaw = _flaw(bool(parts), mean_loss, bool(overflowed))
+        self._dropped = self._dropped + 1 if flaw else 0
+        if self._dropped == (OVERFLOWS_BEFORE_WARNING if overflowed else DROPS_BEFORE_WARNING):
+            message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw}"
+            warnings.warn(message, stacklevel=3)
         try:
-            if edited or overflowed or not parts or not math.isfinite(mean_loss or 0.0):
+            if edited or flaw:
                 self._pass()
             else:
                 self._hand_in(parts, 1.0 if scale is None else 1.0 / float(scale), used, mean_loss)
@@ -158,6 +176,15 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
             group.update(shown)
+
+
+def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | None:
+    """Why a batch cannot be handed in, if it cannot."""
+    if not has_gradients:
+        return "there are no gradients: call backward() before step(), and zero_grad() only after it"
+    if not math.isfinite(loss or 0.0):
+        return "the loss is not finite: check the data, and whether the run has diverged"
+    return "the gradients overflow at every scale" if overflowed else None
 
 
 def _flat(gradient: torch.Tensor) -> Values:

@@ -5,10 +5,13 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import pytest
 import swarmstep
-from runs import ROOT, Office, command
+from runs import ROOT, Office, command, wait_until
+
+SLOW_BYTES_PER_S = 100_000
 
 
 @contextmanager
@@ -25,10 +28,12 @@ def dead_address():
         yield "{}:{}".format(*never_listens.getsockname())
 
 
-def test_no_route(office, dead_address):
+def test_no_route_once_patience_has_run_out_and_not_before(office, dead_address):
     office.init(1)
+    began = time.monotonic()
     with raises(swarmstep.NoRouteError, dead_address):
-        office.join("ann", dead_address)
+        office.join("ann", dead_address, patience_s=14)
+    assert time.monotonic() - began >= 14
 
 
 def test_no_route_for_a_peer_that_has_the_charter_and_no_state(office):
@@ -79,33 +84,48 @@ def test_another_protocol_version(office, dead_address):
         office.join("ann", member.stdout.readline().strip())
 
 
-def test_a_link_too_slow_to_keep_up(office):
+def test_a_link_too_slow_to_keep_up(office, dead_address):
+    # A peer that has only ever sent to a slow one takes its own uplink for the cause, and rightly holds its seals back.
+    # So two peers first find their uplinks fast, and only the calls that come after that are slow.
     office.init(1_000_000)
-    with socket.create_server(("127.0.0.1", 0)) as door:
-        address = "{}:{}".format(*door.getsockname())
-        first = office.first(public_address=address)
-        threading.Thread(target=throttle, args=(door, first.address), daemon=True).start()
-        office.keep_busy(first)
-        with raises(swarmstep.LinkTooSlowError, "faster link"):
-            office.join("ann", address, public_address=None, listen="127.0.0.1:0", patience_s=12)
+    slow = threading.Event()
+    first, address = behind_a_door(office, slow, office.first)
+    ben, _ = behind_a_door(office, slow, partial(office.join, "ben", address))
+
+    def is_fast(peer):
+        status = peer.status()
+        return status["samples_counted"] and (status["traffic"]["uplink_bytes_per_s"] or 0) > 10 * SLOW_BYTES_PER_S
+
+    wait_until(lambda: is_fast(first) and is_fast(ben))
+    slow.set()
+    with raises(swarmstep.LinkTooSlowError, "faster link"):
+        office.join("ann", address, public_address=dead_address, patience_s=12)
 
 
-def throttle(door, address):
-    """Passes calls on at 100 kB/s."""
+def behind_a_door(office, slow, start):
+    """A busy peer, and the address at which others dial it. Calls that are made once `slow` is set are throttled."""
+    door = office.cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+    address = "{}:{}".format(*door.getsockname())
+    peer = start(public_address=address)
+    host, port = peer.address.split(":")
 
-    def pump(source, sink):
+    def pump(source, sink, is_slow):
         with suppress(OSError):
-            while piece := source.recv(5000):
+            while piece := source.recv(5000 if is_slow else 1 << 20):
                 sink.sendall(piece)
-                time.sleep(len(piece) / 100_000)
+                time.sleep(is_slow * len(piece) / SLOW_BYTES_PER_S)
             sink.shutdown(socket.SHUT_WR)
 
-    host, port = address.split(":")
-    with suppress(OSError):
-        while True:
-            ends = door.accept()[0], socket.create_connection((host, int(port)))
-            for pair in (ends, ends[::-1]):
-                threading.Thread(target=pump, args=pair, daemon=True).start()
+    def answer():
+        with suppress(OSError):
+            while True:
+                ends = door.accept()[0], socket.create_connection((host, int(port)))
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=pump, args=(*pair, slow.is_set()), daemon=True).start()
+
+    threading.Thread(target=answer, daemon=True).start()
+    office.keep_busy(peer)
+    return peer, address
 
 
 def test_the_monthly_cap(office):

@@ -43,7 +43,8 @@ def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboar
     office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, stdout=subprocess.DEVNULL)
     invitation.write_text(office.invite("volunteer", address))
 
-    run_example(office, f"{example}.train", invitation, *options, "--epochs", EPOCHS, "--folder", folder)
+    given = invitation.read_text() if example == "gpt" else invitation
+    run_example(office, f"{example}.train", given, *options, "--epochs", EPOCHS, "--folder", folder)
 
     points = EventAccumulator(str(folder / "tensorboard")).Reload().Scalars("loss/swarm")
     assert points[-1].step >= EPOCHS

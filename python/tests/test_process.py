@@ -84,7 +84,7 @@ def test_a_loop_that_is_interrupted_again_and_again_never_hands_in_a_wrong_gradi
     assert process.wait(PATIENCE_S) == 0
 
 
-@pytest.mark.parametrize("ending", ["return", "ctrl-c"])
+@pytest.mark.parametrize("ending", ["return", "ctrl-c", "sigterm"])
 def test_an_interpreter_that_exits_without_closing_leaves_cleanly_and_says_what_it_did(office, ending):
     office.init(1)
     process = office.script(
@@ -93,18 +93,31 @@ def test_an_interpreter_that_exits_without_closing_leaves_cleanly_and_says_what_
         while peer.epoch < 3:
             peer.step([1], 16)
         print("trained")
-        while {ending == "ctrl-c"}:
+        while {ending != "return"}:
             peer.skip()
         """,
         stderr=subprocess.PIPE,
     )
     assert process.stdout.readline() == "trained\n"
-    if ending == "ctrl-c":
-        process.send_signal(signal.SIGINT)
+    if ending != "return":
+        process.send_signal(signal.SIGINT if ending == "ctrl-c" else signal.SIGTERM)
     said = process.communicate(timeout=PATIENCE_S)[1]
-    assert process.returncode == (0 if ending == "return" else -signal.SIGINT)
+    assert process.returncode == {"return": 0, "ctrl-c": -signal.SIGINT, "sigterm": 143}[ending]
     assert "samples" in said and "panic" not in said
     assert office.first().parameters.tolist() == [-3]
+
+
+def test_sigterm_is_the_programs_own_if_it_has_a_handler_and_kills_as_ever_once_the_peer_has_left(office):
+    office.init(1)
+    process = office.script("""
+        signal.signal(signal.SIGTERM, lambda *_: print("mine"))
+        with swarmstep.Peer(**first):
+            signal.raise_signal(signal.SIGTERM)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        swarmstep.Peer(**first).close()
+        signal.raise_signal(signal.SIGTERM)
+    """)
+    assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == ("mine\n", -signal.SIGTERM)
 
 
 def test_workers_hold_neither_the_folder_nor_the_port_nor_connections_of_a_parent_that_was_killed(office):

@@ -38,12 +38,17 @@ pub struct Command {
     /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those
     #[arg(long)]
     optimizer: bool,
+    /// Replace FILE even if it is not an earlier export
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
 enum Problem {
     #[error("say which run to export: give --invitation, or a peer's folder with --dir")]
     NoRun,
+    #[error("{0} is there already, and is not an earlier export: choose another name, or replace it with --force")]
+    Taken(PathBuf),
     #[error("{0}: {remedy}", remedy = remedy(.0))]
     Visit(VisitError),
 }
@@ -60,6 +65,9 @@ fn remedy(error: &VisitError) -> &'static str {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let destination = Destination::new(&self.file)?;
+        if destination.is_taken() && !self.force {
+            return Err(Problem::Taken(self.file).into());
+        }
         let slots = if self.optimizer { Slots::With } else { Slots::Without };
         let (fetched, standing) = match &self.dir {
             Some(dir) if self.offline => (visit::read_stored(dir)?, "the newest state on this disk"),
@@ -67,13 +75,23 @@ impl Command {
             _ => (self.fetch(Wish::Saved, slots)?, "the newest saved checkpoint"),
         };
         destination.write(&fetched, slots)?;
-        let (file, Fetched { charter, seal, .. }) = (self.file.display(), fetched);
+        let (file, Fetched { charter, seal, run_epoch, .. }) = (self.file.display(), fetched);
         println!(
             "Wrote {file}: epoch {} of {:?}, {standing}, verified against seal {:.8}.",
             seal.epoch,
             charter.name,
             seal.hash()
         );
+        match run_epoch.map(|epoch| (epoch, epoch.0 - seal.epoch.0)) {
+            None => println!("The swarm was not asked, so the run may have gone further."),
+            Some((epoch, 0)) => println!("The run is at epoch {epoch} too."),
+            Some((epoch, _)) if self.newest => println!("The run has since reached epoch {epoch}."),
+            Some((epoch, ahead)) => println!(
+                "The run is at epoch {epoch}, which is {ahead} further: --newest takes that. A checkpoint is made \
+                 every {} epochs, and is saved only if three peers are online to hold it.",
+                charter.checkpoint_every
+            ),
+        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -125,6 +143,10 @@ impl Meter {
                     eprintln!("Epoch {epoch}: {}% of {}", 10 * reached.1, ByteSize(total_bytes).display().si());
                 }
             }
+            Tidings::KeptWaiting => eprintln!(
+                "No peer has caught up yet. One that has restarted alone first looks for others, for half a minute or \
+                 so. To read its disk instead, use --offline."
+            ),
             Tidings::Liar(name, reason) => {
                 let whose = name.map_or("a".into(), |name| format!("{name}'s"));
                 self.bar.suspend(|| eprintln!("Passing over {whose} peer: {reason}."));

@@ -49,7 +49,11 @@ fn describe(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
     for (alias, name) in model.aliases() {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
-    writeln!(out, "  an epoch  {} samples, at staleness {}", charter.target.0, charter.staleness.epochs())?;
+    writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
+    match charter.staleness.epochs() {
+        0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
+        epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,
+    }
     if let Some(fixed) = model.fixed().iter().find(|fixed| fixed.name.ends_with("running_mean")) {
         writeln!(out, "Note: buffers never change, so recompute statistics such as {} after the export.", fixed.name)?;
     }
@@ -71,7 +75,18 @@ fn estimate_traffic(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
         size(2 * payload)
     )?;
     writeln!(out, "  {} a month for each epoch an hour, if they are always on", size(4 * payload * MONTH_S / 3600))?;
-    writeln!(out, "  {monthly} a month if epochs fill a {megabits} Mbit/s uplink, as one every {epoch_s:.2} s would")?;
+    if epoch_s >= 1.0 {
+        writeln!(
+            out,
+            "  {monthly} a month if epochs fill a {megabits} Mbit/s uplink, as one every {epoch_s:.0} s would"
+        )?;
+    } else {
+        writeln!(
+            out,
+            "  {} a month for each epoch a second, which a model this small can reach",
+            size(4 * payload * MONTH_S)
+        )?;
+    }
     writeln!(out, "They can set caps with --max-upload and --max-monthly.")
 }
 
@@ -91,7 +106,7 @@ Next:
        swarmstep join --dir {first_peer} --listen 0.0.0.0:{port}
   3. Invite each volunteer:
        swarmstep invite NAME --dir {dir}{peer_option}
-  4. Take out the model whenever you like:
-       swarmstep export model.safetensors --dir {first_peer}"
+  4. Take out the newest model, or without --newest the newest checkpoint that three peers have saved:
+       swarmstep export model.safetensors --dir {first_peer} --newest"
     )
 }

@@ -13,7 +13,7 @@ use crate::Failure;
 
 #[derive(Args)]
 pub struct Command {
-    /// The volunteer, as all members will see them. Inviting a name again gives the same volunteer again
+    /// The volunteer, as all members will see them. Inviting a name again gives the same invitation, unless that was revoked
     name: Name,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -35,6 +35,12 @@ impl Command {
             None => writeln!(io::stdout(), "{invitation}")?,
         }
         eprintln!("Send this to {0} privately: whoever has it can join the run as {0}.", self.name);
+        if office.has_revoked(&self.name)? {
+            eprintln!(
+                "It is not the one that was revoked, which stays so. Revoking {} again would end this one.",
+                self.name
+            );
+        }
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -13,7 +13,8 @@ use std::time::{Duration, Instant};
 
 use clap::Args;
 use signal_hook::consts::{SIGINT, SIGTERM};
-use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation};
+use swarmstep_node::trust::Place;
+use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation, look_up};
 use swarmstep_watch::{AboveBar, Style, Terminal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -43,8 +44,8 @@ pub struct Command {
     #[arg(long, value_name = "IP:PORT")]
     public_address: Option<SocketAddr>,
     /// One more place to look for the swarm
-    #[arg(long = "peer", value_name = "IP:PORT")]
-    peers: Vec<SocketAddr>,
+    #[arg(long = "peer", value_name = "HOST:PORT")]
+    peers: Vec<Place>,
     /// Do not ask the router to forward a port
     #[arg(long)]
     no_upnp: bool,
@@ -70,7 +71,7 @@ impl Command {
         let config = Config {
             listen: self.listen.unwrap_or(usual.listen),
             public_address: self.public_address,
-            bootstrap: self.peers,
+            bootstrap: look_up(&self.peers)?,
             upnp: !self.no_upnp,
             max_upload_bytes_per_s: caps.max_upload_bytes_per_s,
             max_monthly_bytes: caps.max_monthly_bytes,

@@ -13,7 +13,7 @@ use crate::Failure;
 
 #[derive(Args)]
 pub struct Command {
-    /// The volunteer, as named in their invitation
+    /// The volunteer, whose newest invitation is revoked
     #[arg(required_unless_present = "deliver")]
     name: Option<Name>,
     /// The folder with the organiser's key

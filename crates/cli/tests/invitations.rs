@@ -61,6 +61,8 @@ fn a_volunteer_is_invited_revoked_and_invited_anew() {
     printed(swarmstep(home.path(), &["revoke", "Ada L."]));
     assert!(!is_welcome(&ada) && is_welcome(&ben));
     assert!(is_welcome(&invite("Ada L.")) && !is_welcome(&ada));
+    let advice = swarmstep(home.path(), &["invite", "Ada L."]).stderr;
+    assert!(String::from_utf8_lossy(&advice).contains("not the one that was revoked"));
 }
 
 #[test]

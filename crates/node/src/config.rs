@@ -37,6 +37,9 @@ pub struct Config {
     /// How long its link may prove too slow to keep up before it leaves, with
     /// [`StopError::LinkTooSlow`](crate::StopError::LinkTooSlow). With `None` it tries for ever.
     pub slow_link_patience: Option<Duration>,
+    /// How long it tries to fetch the charter before it gives up, with [`JoinError::NoRoute`](crate::JoinError::NoRoute).
+    /// A call that is under way by then is let finish.
+    pub search_patience: Duration,
     /// Whether it keeps a [`Status`](crate::Status) up to date, and the run's history in its folder.
     pub keeps_status: bool,
     /// Makes the transport beneath encryption. Called inside a tokio runtime.
@@ -58,6 +61,7 @@ impl Config {
             max_upload_bytes_per_s: None,
             max_monthly_bytes: None,
             slow_link_patience: Some(Duration::from_secs(300)),
+            search_patience: Duration::from_secs(60),
             keeps_status: true,
             transport: Box::new(transport::tcp),
         }

@@ -9,6 +9,7 @@ use swarmstep_trust::{Name, Place, TextError};
 
 use crate::caps::MonthlyCap;
 use crate::disk::FolderError;
+use crate::office::FIRST_PEER_FOLDER;
 use crate::status::SlowLink;
 
 /// Why a peer cannot be part of the swarm. Each message is one line that tells the user what to do.
@@ -17,6 +18,8 @@ use crate::status::SlowLink;
 pub enum JoinError {
     #[error("no invitation was given, and {0} holds none: ask the run's organiser for one")]
     NoInvitation(PathBuf),
+    #[error("{0} is the organiser's folder, and this takes a peer's: name one such as {peer}", peer = .0.join(FIRST_PEER_FOLDER).display())]
+    OrganisersFolder(PathBuf),
     #[error(transparent)]
     Unreadable(#[from] TextError),
     #[error("the invitation is for another run than the charter: ask the organiser for an invitation to this one")]

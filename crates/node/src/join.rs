@@ -2,6 +2,7 @@
 
 use std::io::Read;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -9,18 +10,19 @@ use futures::stream::FuturesUnordered;
 use swarmstep_trust::door::Rebuff;
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
 use tokio::time::{Instant, sleep};
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::admission::errand::{self, ErrandError};
 use crate::net::VERSION;
+use crate::office::KEY_FILE;
 use crate::transport::RawTransport;
 use crate::{Config, JoinError, StartError, disk, places};
 
 /// The environment variable that may hold an invitation, or the path of a file with one.
 pub const INVITATION_VARIABLE: &str = "SWARMSTEP_INVITATION";
 
-/// No new attempt to reach the swarm is begun after this.
-const PATIENCE: Duration = Duration::from_secs(10);
+/// A search that takes longer than this is explained to the user.
+const PROMPT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
 const MAX_FILE_BYTES: u64 = 64 << 10;
 
@@ -36,7 +38,10 @@ pub fn text_or_file<T: std::str::FromStr<Err = TextError>>(given: &str) -> Resul
     given.parse().or_else(|error| {
         let mut bytes = Vec::new();
         let read = std::fs::File::open(given).and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes));
-        read.map_err(|_| error)?;
+        read.map_err(|_| match error {
+            TextError::NotOne(kind) => TextError::NoFile(kind),
+            other => other,
+        })?;
         // Windows shells write UTF-16, and its editors a byte order mark. The text itself is all ASCII.
         bytes.retain(u8::is_ascii_graphic);
         String::from_utf8_lossy(&bytes).parse()
@@ -47,15 +52,25 @@ pub fn text_or_file<T: std::str::FromStr<Err = TextError>>(given: &str) -> Resul
 pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCharter), StartError> {
     let invitation = match &config.invitation {
         Some(invitation) => invitation.clone(),
-        None => disk::read_invitation(&config.folder)?.ok_or_else(|| JoinError::NoInvitation(config.folder.clone()))?,
+        None => disk::read_invitation(&config.folder)?.ok_or_else(|| uninvited(&config.folder))?,
     };
     let charter = match (disk::charter_of(&config.folder, invitation.run())?, &config.charter) {
         (_, Some(given)) if given.run() != invitation.run() => return Err(JoinError::AnotherCharter.into()),
         (Some(kept), _) => kept,
         (None, Some(given)) => given.clone(),
-        (None, None) => fetch((config.transport)(), &invitation, &places_of(&invitation, &config.bootstrap)).await?,
+        (None, None) => {
+            let places = places_of(&invitation, &config.bootstrap);
+            fetch((config.transport)(), &invitation, &places, config.search_patience).await?
+        }
     };
     Ok((invitation, charter))
+}
+
+fn uninvited(folder: &Path) -> JoinError {
+    match folder.join(KEY_FILE).exists() {
+        true => JoinError::OrganisersFolder(folder.into()),
+        false => JoinError::NoInvitation(folder.into()),
+    }
 }
 
 /// Where to look for the swarm, before any remembered address.
@@ -68,8 +83,9 @@ async fn fetch(
     mut transport: RawTransport,
     invitation: &Invitation,
     places: &[Place],
+    patience: Duration,
 ) -> Result<SignedCharter, JoinError> {
-    let began = Instant::now();
+    let (began, mut has_warned) = (Instant::now(), false);
     loop {
         let ask = |address| errand::fetch_charter(errand::dial(&mut transport, address), VERSION, invitation);
         let mut errands: FuturesUnordered<_> = places::resolve(places).await.into_iter().map(ask).collect();
@@ -85,12 +101,15 @@ async fn fetch(
                 Err(ErrandError::Silence(_)) => silent = true,
             }
         }
-        let enough = places.is_empty() || began.elapsed() >= PATIENCE;
+        let enough = places.is_empty() || began.elapsed() >= patience;
         match other_version {
             Some(theirs) => return Err(JoinError::Version { ours: VERSION, theirs }),
             None if refused && (enough || !silent) => return Err(JoinError::WrongInvitation),
             None if enough => return Err(JoinError::NoRoute(places.into())),
             None => sleep(RETRY_AFTER).await,
+        }
+        if began.elapsed() >= PROMPT && !std::mem::replace(&mut has_warned, true) {
+            warn!("no peer of the swarm answers yet: this one goes on trying, for {} s in all", patience.as_secs());
         }
     }
 }

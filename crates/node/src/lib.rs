@@ -35,6 +35,7 @@ pub use join::{INVITATION_VARIABLE, find_invitation, text_or_file};
 pub use keys::Ed25519Verifier;
 pub use node::{Handle, Node};
 pub use observer::Observer;
+pub use places::{UnknownHost, look_up};
 pub use status::Status;
 pub use swarmstep_protocol::{Computed, Loss};
 pub use swarmstep_trust::{self as trust, Invitation};

@@ -19,6 +19,8 @@ use crate::disk::{self, FolderError, file};
 
 /// The file that holds the organiser's secret key.
 pub const KEY_FILE: &str = "organiser.key";
+/// Where, in the organiser's folder, the first peer's is made.
+pub const FIRST_PEER_FOLDER: &str = "first-peer";
 const PEERS_FILE: &str = "peers";
 const VOLUNTEERS_FILE: &str = "volunteers";
 const LOCK_FILE: &str = "office.lock";
@@ -98,6 +100,11 @@ impl Office {
             self.note("invited", name)?;
         }
         Ok(self.organiser.invite(name, standing.revocations).with_peers(peers))
+    }
+
+    /// Whether an invitation in this name has ever been revoked.
+    pub fn has_revoked(&self, name: &Name) -> Result<bool, OfficeError> {
+        Ok(self.standing(name)?.revocations > 0)
     }
 
     /// Signs the revocation of `name`'s newest invitation. Asking again gives the same one.

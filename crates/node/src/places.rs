@@ -24,6 +24,21 @@ pub(crate) async fn resolve(places: &[Place]) -> Vec<SocketAddr> {
     addresses
 }
 
+/// A host name that the system cannot look up.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot look up {0}: check the name, or give an IP address")]
+pub struct UnknownHost(Place);
+
+/// The addresses of places that a user has typed, for [`Config::bootstrap`](crate::Config::bootstrap). Blocks.
+pub fn look_up(places: &[Place]) -> Result<Vec<SocketAddr>, UnknownHost> {
+    let mut addresses = Vec::new();
+    for place in places {
+        let found = place.as_str().to_socket_addrs().map_err(|_| UnknownHost(place.clone()))?;
+        addresses.extend(found.take(MAX_ADDRESSES_OF_A_NAME));
+    }
+    Ok(addresses)
+}
+
 async fn addresses_of(place: &Place) -> Vec<SocketAddr> {
     if let Some(address) = place.address() {
         return vec![address];

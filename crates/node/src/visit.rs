@@ -23,6 +23,10 @@ use crate::net::{self, NetEvent, Network};
 use crate::{Config, JoinError, StartError, join, places, transport};
 
 const TICK: Duration = Duration::from_millis(100);
+/// An answer that comes within this long is not worth a word.
+const PROMPT: Duration = Duration::from_secs(3);
+/// Somebody is waiting at the command line, and can try again.
+const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// A visitor sends nothing but small requests.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
@@ -46,6 +50,8 @@ pub struct Visit {
 pub enum Tidings {
     /// So much of the state of this epoch has been verified. The epoch changes if all its lenders go.
     Progress { epoch: Epoch, bytes: u64, total_bytes: u64 },
+    /// Peers have picked up, but none has caught up with the run yet. Told once.
+    KeptWaiting,
     /// This volunteer's peer has sent something false, and is passed over.
     Liar(Option<Name>, Refusal),
 }
@@ -58,6 +64,8 @@ pub struct Fetched {
     pub seal: Seal,
     /// The chunks. Those that were not asked for are empty.
     pub state: Vec<Chunk>,
+    /// Where the run is, if the swarm was asked.
+    pub run_epoch: Option<Epoch>,
 }
 
 /// Why there is no state. Each message is one line for the user.
@@ -80,7 +88,7 @@ impl Visit {
     }
 
     async fn call(self, mut tell: impl FnMut(Tidings)) -> Result<Fetched, FetchError> {
-        let mut config = Config::new(&self.folder, self.invitation);
+        let mut config = Config { search_patience: SEARCH_PATIENCE, ..Config::new(&self.folder, self.invitation) };
         let remembered = Addresses::of(&self.folder);
         // The folder's own peer may be running, and may be the only one that this machine can reach.
         let own = remembered.port().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
@@ -104,10 +112,14 @@ impl Visit {
 
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut overdue_at = Some(clock.now() + PROMPT);
         let outcome = loop {
             tokio::select! {
                 event = network.next() => translate(event)?.into_iter().for_each(|event| visitor.handle(clock.now(), event)),
                 _ = ticks.tick() => {
+                    if overdue_at.take_if(|at| clock.now() > *at && visitor.is_kept_waiting()).is_some() {
+                        tell(Tidings::KeptWaiting);
+                    }
                     if let Some((epoch, bytes)) = visitor.progress() {
                         tell(Tidings::Progress { epoch, bytes, total_bytes });
                     }
@@ -129,13 +141,14 @@ impl Visit {
             }
         };
         network.close().await;
-        let StateCopy { seal, chunks } = match (outcome, admission.only_other_version()) {
+        let StateCopy { seal, chunks, run_epoch } = match (outcome, admission.only_other_version()) {
             (Err(_), Some(theirs)) => Err(StartError::from(JoinError::Version { ours: net::VERSION, theirs }))?,
             (outcome, _) => outcome?,
         };
         let chunk =
             |index| chunks.get(&index).map_or(Chunk::from_values(Vec::new()), |got| got.contents::<Chunk>().clone());
-        Ok(Fetched { state: (0..charter.model.state_chunks()).map(chunk).collect(), charter, seal })
+        let state = (0..charter.model.state_chunks()).map(chunk).collect();
+        Ok(Fetched { charter, seal, state, run_epoch: Some(run_epoch) })
     }
 }
 
@@ -186,5 +199,5 @@ pub fn read_stored(folder: &Path) -> Result<Fetched, FetchError> {
     let nothing = || FetchError::NothingStored(folder.into());
     let charter = Arc::new(disk::read_charter(folder).map_err(StartError::from)?.ok_or_else(nothing)?);
     let (seal, state) = disk::best_state(folder, &charter).ok_or_else(nothing)?;
-    Ok(Fetched { charter, seal, state })
+    Ok(Fetched { charter, seal, state, run_epoch: None })
 }

@@ -1,12 +1,18 @@
 //! Writes a verified state as a file that PyTorch loads.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use swarmstep_node::visit::Fetched;
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{self, Slots};
 use tempfile::NamedTempFile;
+
+/// The key of the metadata by which an export is known.
+const SEAL_KEY: &[u8] = b"\"swarmstep.seal_hash\"";
+/// The safetensors format allows no more.
+const MAX_HEADER_BYTES: u64 = 100_000_000;
 
 /// A file that is to be written. Until it is whole and synced, whatever was at its path stays there.
 pub struct Destination {
@@ -29,9 +35,21 @@ impl Destination {
         Ok(destination)
     }
 
+    /// Whether writing would destroy something other than an earlier export.
+    pub fn is_taken(&self) -> bool {
+        let header = || -> io::Result<Vec<u8>> {
+            let (mut file, mut length, mut header) = (File::open(&self.path)?, [0; 8], Vec::new());
+            file.read_exact(&mut length)?;
+            file.take(u64::from_le_bytes(length).min(MAX_HEADER_BYTES)).read_to_end(&mut header)?;
+            Ok(header)
+        };
+        let is_export = || header().is_ok_and(|header| header.windows(SEAL_KEY.len()).any(|key| key == SEAL_KEY));
+        self.path.metadata().is_ok_and(|file| file.len() > 0) && !is_export()
+    }
+
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
-        let Fetched { charter, seal, state } = fetched;
+        let Fetched { charter, seal, state, .. } = fetched;
         let facts = [
             ("run", charter.id().to_string()),
             ("epoch", seal.epoch.to_string()),
@@ -54,7 +72,7 @@ impl Destination {
     fn draft(&self) -> io::Result<NamedTempFile> {
         let path = std::path::absolute(&self.path)?;
         let folder = path.parent().filter(|_| !path.is_dir()).ok_or(io::ErrorKind::IsADirectory)?;
-        tempfile::Builder::new().suffix(".unfinished").make_in(folder, |path| std::fs::File::create_new(path))
+        tempfile::Builder::new().suffix(".unfinished").make_in(folder, |path| File::create_new(path))
     }
 
     fn error(&self, cause: checkpoint::Error) -> ExportError {

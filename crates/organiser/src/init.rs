@@ -4,14 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use swarmstep_node::disk::write_first_weights;
-use swarmstep_node::office::{KEY_FILE, Office, OfficeError};
+use swarmstep_node::office::{FIRST_PEER_FOLDER, KEY_FILE, Office, OfficeError};
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::checkpoint;
 
 use crate::{Recipe, RecipeError};
 
-const FIRST_PEER_FOLDER: &str = "first-peer";
 /// The volunteer to whom the first peer belongs.
 const FIRST_PEER_NAME: &str = "organiser";
 

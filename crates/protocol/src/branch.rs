@@ -22,7 +22,7 @@ pub struct Rank {
 }
 
 /// A checkpoint is saved when this many distinct peers hold it (promise 5).
-pub(crate) const HOLDERS_TO_SAVE: usize = 3;
+pub const HOLDERS_TO_SAVE: usize = 3;
 
 /// Names a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -42,7 +42,7 @@ mod turns;
 mod visit;
 
 pub use action::{Action, JobId, PileId, Work};
-pub use branch::{Checkpoint, Lineage, Rank};
+pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use charter::{Charter, Staleness};
 pub use contribution::{Computed, Contribution, ContributionError, Loss, Span};
 pub use event::Event;

@@ -72,6 +72,8 @@ pub(crate) struct Training {
     offers: Vec<Offer>,
     /// How many of its gradients have been refused in a row, and when the last was.
     unsound: Option<(u32, Time)>,
+    /// Whether the last of those was finite, and so only too large.
+    was_finite: bool,
 }
 
 impl Training {
@@ -88,6 +90,7 @@ impl Training {
             gathering: None,
             offers: Vec::new(),
             unsound: None,
+            was_finite: true,
         }
     }
 
@@ -103,6 +106,11 @@ impl Training {
 
     pub fn offers(&self) -> &[Offer] {
         &self.offers
+    }
+
+    /// How many of its gradients have been refused in a row, and whether the last was finite.
+    pub fn refusals(&self) -> (u32, bool) {
+        (self.unsound.map_or(0, |(times, _)| times), self.was_finite)
     }
 
     fn piled(&self, epoch: Epoch) -> Samples {
@@ -213,6 +221,7 @@ impl Training {
         let refusals = self.unsound.take().map_or(0, |(times, _)| times);
         if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {
             self.unsound = Some((refusals.saturating_add(1), cx.now));
+            self.was_finite = chunks.iter().all(|chunk| chunk.peak().is_finite());
             return cx.refuse(None, Refusal::UnsoundGradient);
         }
         cx.note(Note::Offered(contribution.clone()));

@@ -10,7 +10,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use swarmstep::Limits;
 use swarmstep_node::status::Phase;
-use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation};
+use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation, look_up};
 use swarmstep_protocol::Rows;
 
 use crate::desk::Ids;
@@ -18,9 +18,6 @@ use crate::errors::{self, DataSetError, StoppedError};
 use crate::life::Life;
 use crate::turn::{Plane, Turn};
 use crate::{describe, loan, patience};
-
-/// How long a peer that has the charter and no state looks for a swarm, unless it is told otherwise.
-const SEARCH_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A socket's other end, as Python writes it.
 type Dialled = (IpAddr, u16);
@@ -63,7 +60,8 @@ impl PyNode {
         let mut config = Config::new(path::absolute(folder)?, invitation);
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
         config.public_address = public_address.map(address).transpose()?;
-        config.bootstrap = peers.iter().map(|peer| address(peer)).collect::<PyResult<_>>()?;
+        let peers = peers.iter().map(|peer| peer.parse().map_err(bad_value)).collect::<PyResult<Vec<_>>>()?;
+        config.bootstrap = patience::in_background(py, move || look_up(&peers))?.map_err(bad_value)?;
         let kept = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;
         let caps = Limits {
             max_upload_bytes_per_s: max_upload_bytes_per_s.map_or(kept.max_upload_bytes_per_s, NonZeroU64::new),
@@ -73,10 +71,12 @@ impl PyNode {
             (caps.max_upload_bytes_per_s, caps.max_monthly_bytes);
         let patience = patience_s.map(|seconds| Duration::try_from_secs_f64(seconds.max(0.0)).unwrap_or(Duration::MAX));
         (config.upnp, config.slow_link_patience) = (upnp, patience.or(config.slow_link_patience));
+        let search_patience = patience.unwrap_or(config.search_patience);
+        config.search_patience = search_patience;
         let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
         let life = life.map_err(|error| errors::of_start(&error))?;
         caps.keep_in(&life.folder).map_err(errors::of_folder)?;
-        Ok(Self { life, search_patience: patience.unwrap_or(SEARCH_PATIENCE), no_route })
+        Ok(Self { life, search_patience, no_route })
     }
 
     #[getter]
@@ -163,7 +163,8 @@ impl PyNode {
     fn use_rows(&self, rows: Option<u64>) -> PyResult<()> {
         let desk = &self.life()?.desk;
         let known = desk.papers().rows.as_ref().map(Rows::count);
-        let unknown = || DataSetError::new_err("the run's charter does not say how many rows there are: pass rows=N");
+        let unknown =
+            || DataSetError::new_err("the run does not say how many rows there are: call draw(count, rows=N)");
         desk.use_rows(rows.or(known).or(desk.charter.rows).ok_or_else(unknown)?).map_err(errors::of_rows)
     }
 
@@ -208,6 +209,10 @@ impl PyNode {
         self.use_rows(None)?;
         Ok(work(self.life.desk.papers().rows.as_mut().expect("they have just been set")))
     }
+}
+
+fn bad_value(error: impl std::error::Error) -> PyErr {
+    PyValueError::new_err(error.to_string())
 }
 
 fn address(text: &str) -> PyResult<SocketAddr> {

@@ -15,10 +15,15 @@ const MAX_HOST_BYTES: usize = 253;
 #[serde(try_from = "String")]
 pub struct Place(String);
 
-/// A text that is not a [`Place`].
+/// Why a text is not a [`Place`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a peer's address is a host name or an IP address and a port, such as peer.example.org:4001")]
-pub struct PlaceError;
+#[allow(missing_docs)] // The messages say it.
+pub enum PlaceError {
+    #[error("a peer's address is a host name or an IP address and a port, such as peer.example.org:4001")]
+    Malformed,
+    #[error("a peer can listen at this address, but nobody can dial it: give the machine's name or its own address")]
+    Unspecified,
+}
 
 impl Place {
     /// As a resolver takes it.
@@ -42,11 +47,11 @@ impl TryFrom<String> for Place {
     type Error = PlaceError;
 
     fn try_from(text: String) -> Result<Self, PlaceError> {
-        let (host, port) = text.rsplit_once(':').ok_or(PlaceError)?;
+        let (host, port) = text.rsplit_once(':').ok_or(PlaceError::Malformed)?;
         let is_name = (1..=MAX_HOST_BYTES).contains(&host.len())
             && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
         let is_port = port.len() <= 5 && port.parse::<u16>().is_ok_and(|port| port != 0);
-        (is_port && (is_name || text.parse::<SocketAddr>().is_ok())).then_some(Self(text)).ok_or(PlaceError)
+        (is_port && (is_name || text.parse::<SocketAddr>().is_ok())).then_some(Self(text)).ok_or(PlaceError::Malformed)
     }
 }
 
@@ -54,7 +59,9 @@ impl FromStr for Place {
     type Err = PlaceError;
 
     fn from_str(text: &str) -> Result<Self, PlaceError> {
-        text.to_owned().try_into()
+        let place = Self::try_from(text.to_owned())?;
+        let is_unspecified = place.address().is_some_and(|address| address.ip().is_unspecified());
+        if is_unspecified { Err(PlaceError::Unspecified) } else { Ok(place) }
     }
 }
 

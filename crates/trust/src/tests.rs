@@ -161,7 +161,10 @@ fn names_and_places_that_could_mislead_are_refused() {
         assert_eq!(name.parse::<Name>(), Err(NameError));
     }
     for place in ["example.org", "example.org:0", "example.org:65536", ":1", "2001:db8::1:4001", "a b:1"] {
-        assert_eq!(place.parse::<Place>(), Err(PlaceError));
+        assert_eq!(place.parse::<Place>(), Err(PlaceError::Malformed));
+    }
+    for place in ["0.0.0.0:4001", "[::]:4001"] {
+        assert_eq!(place.parse::<Place>(), Err(PlaceError::Unspecified));
     }
 }
 

@@ -15,6 +15,8 @@ const MAX_LETTERS: usize = 8192;
 pub enum TextError {
     #[error("this is no {0}: paste the whole line that begins with swarmstep_{0}_, or name a file that holds it")]
     NotOne(&'static str),
+    #[error("there is no such file to read: check its name, or paste the whole line that begins with swarmstep_{0}_")]
+    NoFile(&'static str),
     #[error("the {0} is mistyped or cut short: copy it again, all of it")]
     Mistyped(&'static str),
     #[error("the {0} was made by another version of swarmstep: install the version that the organiser uses")]

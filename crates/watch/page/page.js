@@ -18,8 +18,16 @@ const WARNINGS = {
     `Your samples are not being counted: this peer uploads ${bytes(warning.bytes_per_s)}/s, and a gradient an epoch takes ` +
     `more than ${bytes(warning.needed_bytes_per_s)}/s. Raise its upload cap, use a faster link, or help without training.`,
   not_counted: () =>
-    "Your samples are not being counted: epochs close before this peer has computed and sent a sound batch. " +
-    "Use smaller batches, and check that the loss is finite.",
+    "Your samples are not being counted: epochs close before this peer has computed and sent a batch. " +
+    "Use smaller batches, and see that the loop hands in gradients.",
+  unsound_gradients: (warning) =>
+    `Your batches are being dropped: their gradients are ${warning.are_finite ? "over the run's gradient_limit" : "NaN or infinite"}.`,
+  standstill: (warning) => warning.lacks_trainers
+    ? "No epoch has closed for over a minute: no trainer is handing in sound batches."
+    : "This epoch is taking far longer than those before it. See whether trainers have left, or links slowed.",
+  not_saved: (warning) =>
+    `No checkpoint of the last ${warning.epochs} epochs is saved: ` +
+    (warning.lacks_peers ? "that takes three peers." : "no three peers hold the same one. Check their disks."),
 };
 
 const byId = (id) => document.getElementById(id);

@@ -1,6 +1,6 @@
 //! Turns a peer's statuses into the lines that its user is told, each once.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::words::{bytes, count, harmless, seconds};
 const GAP: Duration = Duration::from_secs(5);
 /// To be without other peers for less than this is not worth a word.
 const ALONE_GRACE: Duration = Duration::from_secs(20);
+/// A warning that comes back after this long is told again.
+const WARNING_GAP: Duration = Duration::from_secs(60);
 /// Monthly traffic is forecast again if it changes by this factor.
 const FORECAST_CHANGE: u64 = 2;
 
@@ -22,7 +24,8 @@ pub(crate) struct Narrator {
     tells_download: bool,
     tells_epochs: bool,
     introduced: bool,
-    warned: HashSet<Discriminant<Warning>>,
+    /// When each kind of warning was last in force.
+    warned: HashMap<Discriminant<Warning>, Duration>,
     in_swarm: bool,
     alone_since: Option<Duration>,
     told_alone: bool,
@@ -54,7 +57,8 @@ impl Narrator {
             }
         }
         lines.extend(self.forecast(status));
-        let new = status.warnings.iter().filter(|warning| self.warned.insert(discriminant(warning)));
+        self.warned.retain(|_, at| now - *at < WARNING_GAP);
+        let new = status.warnings.iter().filter(|warning| self.warned.insert(discriminant(warning), now).is_none());
         lines.extend(new.map(|warning| format!("Warning: {warning}.")));
         lines
     }
@@ -110,7 +114,7 @@ impl Narrator {
 
 fn introduction(status: &Status) -> String {
     format!(
-        "Peer {:.8} of the run \"{}\". Catching up downloads {}; after that, each epoch downloads at least {}{}.",
+        "Peer {:.8} of the run \"{}\". Its whole state is {}, and each epoch downloads at least {}{}.",
         status.peer,
         harmless(&status.run.name),
         bytes(status.run.state_bytes),
@@ -132,7 +136,8 @@ fn download(status: &Status, catch_up: CatchUp) -> String {
 pub(crate) fn headline(status: &Status) -> String {
     let mut parts = vec![format!("epoch {}", status.epoch)];
     parts.extend(status.history.last().and_then(|record| record.loss).map(|loss| format!("loss {loss:.3}")));
-    parts.push(count(status.peers_online.into(), "peer"));
+    // A peer that is in no round, such as one that has left, does not know how many are.
+    parts.extend((status.peers_online > 0).then(|| count(status.peers_online.into(), "peer")));
     parts.extend(status.trains.then(|| format!("{} counted", count(status.samples_counted, "sample"))));
     parts.push(format!("{} up, {} down", bytes(status.traffic.sent_bytes), bytes(status.traffic.received_bytes)));
     parts.join(", ")
@@ -165,6 +170,23 @@ mod tests {
         let status = |second| Status { peers_online: if alone(second) { 1 } else { 5 }, ..Status::default() };
         let told = (0..300).filter(|&second| !narrator.news(Duration::from_secs(second), &status(second)).is_empty());
         assert_eq!(told.collect::<Vec<_>>(), [0, 50, 200]);
+    }
+
+    #[test]
+    fn a_run_that_stands_still_a_second_time_is_warned_of_again() {
+        let mut narrator = Narrator::new(true, false);
+        let status = |second| Status {
+            warnings: Vec::from_iter((second % 200 >= 100).then_some(Warning::Standstill { lacks_trainers: true })),
+            peers_online: 2,
+            ..Status::default()
+        };
+        let told = (0..400).filter(|&second| !narrator.news(Duration::from_secs(second), &status(second)).is_empty());
+        assert_eq!(told.collect::<Vec<_>>(), [0, 100, 300]);
+    }
+
+    #[test]
+    fn a_peer_that_has_left_does_not_say_that_the_swarm_is_empty() {
+        assert!(!headline(&Status { phase: Phase::Stopped, ..Status::default() }).contains("peers"));
     }
 
     #[test]

@@ -18,14 +18,16 @@ impl fmt::Display for Summary<'_> {
         let mut row = |label: &str, text: String| writeln!(f, "{label:<12}{text}");
         row("run", format!("{} ({:.8})", harmless(&status.run.name), status.run.id))?;
         row("this peer", format!("{:.8}, {}", status.peer, doing(status)))?;
+        status.stopped_because.iter().try_for_each(|cause| row("it left as", harmless(cause)))?;
         row("epoch", epoch(status))?;
         if status.phase != Phase::Stopped {
             row("online", count(status.peers_online.into(), "peer"))?;
             row("dialable", status.dialable_at.map_or("no".into(), |address| format!("at {address}")))?;
         }
-        let saved = status.checkpoints.last();
-        let saved =
-            saved.map(|saved| format!("epoch {}, held by {}", saved.epoch, count(saved.holders.into(), "peer")));
+        let saved = status.checkpoints.last().map(|saved| {
+            let holders = count(saved.holders.into(), "peer");
+            format!("epoch {}, held by {holders} when epoch {} closed", saved.epoch, status.epoch)
+        });
         row("checkpoint", saved.unwrap_or("none is saved yet".into()))?;
         row("traffic", traffic(&status.traffic))?;
         row("seen", format!("{} of {}", status.epochs_seen, count(status.epochs_closed, "epoch")))?;

@@ -16,7 +16,8 @@ const DOWNLOAD: &str = "{prefix:>18.bold} [{bar:20.cyan/blue}] {decimal_bytes} o
 const EPOCH: &str = "{prefix:>18.bold} [{bar:20.green/blue}] {percent:>3}% of the next epoch\n{wide_msg}";
 const UNFORECAST: &str = "{prefix:>18.bold} {spinner}\n{wide_msg}";
 const EPOCH_STEPS: u64 = 1000;
-/// Beside a training loop, a peer says where it stands this often, and as it leaves.
+/// Beside a training loop, a peer says where it stands soon after it starts, then ever less often, and as it leaves.
+const FIRST_BRIEF_GAP: Duration = Duration::from_secs(5);
 const BRIEF_GAP: Duration = Duration::from_secs(60);
 
 /// There is one standard error, however many peers a process runs.
@@ -44,7 +45,7 @@ impl Terminal {
         let show = move || {
             let (began, plain) = (Instant::now(), SCREEN.is_hidden());
             let (mut narrator, mut bar) = (Narrator::new(plain, plain && style == Style::Full), None);
-            let mut summed_up_at = began;
+            let (mut summed_up_at, mut gap) = (began, FIRST_BRIEF_GAP);
             loop {
                 let status = peer.status();
                 for line in narrator.news(began.elapsed(), &status) {
@@ -53,8 +54,8 @@ impl Terminal {
                 }
                 draw(&mut bar, &status, style);
                 let stops = stopped.recv_timeout(REFRESH) != Err(RecvTimeoutError::Timeout);
-                if style == Style::Brief && (stops || summed_up_at.elapsed() >= BRIEF_GAP) {
-                    summed_up_at = Instant::now();
+                if style == Style::Brief && (stops || summed_up_at.elapsed() >= gap) {
+                    (summed_up_at, gap) = (Instant::now(), BRIEF_GAP.min(2 * gap));
                     let _ = AboveBar.write_all(format!("swarmstep: {}\n", headline(&peer.status())).as_bytes());
                 }
                 if stops {

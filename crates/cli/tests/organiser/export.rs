@@ -98,9 +98,9 @@ fn a_checkpoint_that_has_rotted_on_some_disks_comes_from_the_sound_one() {
 fn without_a_saved_checkpoint_export_says_what_to_do_and_that_works() {
     let (run, mut first) = Run::begin("");
     fs::write(run.path("model.safetensors"), "precious").unwrap();
-    run.attempt("export model.safetensors --dir first").assert_refused("takes three peers, and the run has 1");
+    run.attempt("export model.safetensors --dir first --force").assert_refused("takes three peers, and the run has 1");
     assert_eq!(fs::read(run.path("model.safetensors")).unwrap(), b"precious");
-    run.succeed("export model.safetensors --dir first --newest");
+    run.succeed("export model.safetensors --dir first --newest --force");
     assert_eq!(run.exported_steps(), 0);
 
     let trainer = Training::join(&run, &first);
@@ -112,6 +112,32 @@ fn without_a_saved_checkpoint_export_says_what_to_do_and_that_works() {
     run.attempt("export model.safetensors --dir trainer").assert_refused("--offline");
     run.succeed("export model.safetensors --dir trainer --offline");
     assert_eq!(run.exported_steps(), 3);
+}
+
+#[test]
+fn a_checkpoint_that_a_swarm_of_two_has_left_behind_is_exported_with_word_of_where_the_run_is() {
+    let (run, [_first, ada, ben], trainer, steps) = swarm("");
+    trainer.until(|seal| seal.saved.is_some_and(|saved| saved.rank.closed == steps));
+    for mut helper in [ada, ben] {
+        helper.program.signal(Signal::SIGINT);
+        helper.program.ends();
+    }
+    let epoch = trainer.until(|seal| seal.roster.0.len() == 2 && seal.closed >= steps + 8);
+    let said = run.succeed("export model.safetensors --dir first");
+    assert!(run.exported_steps() < steps + 8);
+    assert!(said.contains(&format!("The run is at epoch {epoch}, which is ")) && said.contains("--newest"), "{said}");
+}
+
+#[test]
+fn a_file_that_is_not_an_export_is_kept_and_the_organisers_folder_is_told_from_a_peers() {
+    let run = Run::describe(crate::run::RECIPE);
+    run.succeed("init run.toml --dir office");
+    let weights = fs::read(run.path("first.safetensors")).unwrap();
+    run.attempt("export first.safetensors --dir office/first-peer --offline").assert_refused("--force");
+    assert!(fs::read(run.path("first.safetensors")).unwrap() == weights);
+    for command in ["export model.safetensors", "join"] {
+        run.attempt(&format!("{command} --dir office")).assert_refused("such as office/first-peer");
+    }
 }
 
 #[test]

@@ -22,6 +22,7 @@ fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces
     for words in ["262144 parameters", "head is embed", "2.1 MB up", "--dir office/first-peer --listen 0.0.0.0:4555"] {
         assert!(said.contains(words), "no {words:?} in:\n{said}");
     }
+    assert!(said.contains("staleness 0: every") && said.contains("10.9 TB a month for each epoch a second"), "{said}");
     let key = fs::read(run.path("office/organiser.key")).unwrap();
     for file in
         fs::read_dir(run.path("office/first-peer")).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok())
@@ -30,6 +31,15 @@ fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces
     }
     run.attempt("init run.toml --dir office").assert_refused("is there already");
     assert_eq!(fs::read(run.path("office/organiser.key")).unwrap(), key);
+}
+
+#[test]
+fn a_newcomer_finds_the_swarm_by_a_host_name_of_its_own() {
+    let (run, first) = Run::begin("");
+    run.succeed("invite ada --dir office --peer 127.0.0.1:1 --out ada.txt");
+    run.attempt("join ada.text --dir ada").assert_refused("there is no such file");
+    let place = first.place.replace("127.0.0.1", "localhost");
+    run.start("ada", &format!("ada.txt --peer {place}")).program.says("In step with the swarm");
 }
 
 #[test]

@@ -66,6 +66,8 @@ fn the_monthly_cap_and_its_count_outlive_a_kill() {
         helper.says("has moved the 6.0 MB that it may in a month");
         assert_eq!((helper.ends().code(), month_bytes()), (Some(2), 6_000_000));
     }
+    let text = String::from_utf8(swarmstep(&home, &["status"]).output().unwrap().stdout).unwrap();
+    assert!(text.contains("has moved the 6.0 MB that it may"), "{text}");
     Program::start(swarmstep(&home, &["join", LOOPBACK, "--max-monthly=none"])).says("In step with the swarm");
 }
 

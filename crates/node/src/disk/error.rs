@@ -9,7 +9,7 @@ use swarmstep_tensor::Hash;
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)] // The messages say it.
 pub enum FolderError {
-    #[error("the folder {0} is in use by another peer")]
+    #[error("the folder {0} is in use by another peer: give this one its own, with --dir DIR or in Python folder=DIR")]
     InUse(PathBuf),
     #[error("the folder {folder} belongs to another run ({name}, {run:.8}): give this run a folder of its own")]
     AnotherRun { folder: PathBuf, name: String, run: Hash },

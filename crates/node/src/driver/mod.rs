@@ -161,7 +161,7 @@ impl Driver {
     pub(crate) async fn run(mut self) -> Result<(), StopError> {
         self.drive().await?;
         self.network.close().await;
-        self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork()));
+        self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork(self.cause.as_ref())));
         self.admission.save().unwrap_or_else(|error| warn!("{error}"));
         self.storage.close();
         self.cause.map_or(Ok(()), Err)

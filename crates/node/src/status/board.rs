@@ -20,7 +20,8 @@ pub(super) struct Present {
     pub peers_online: u32,
     pub dialable_at: Option<SocketAddr>,
     pub traffic: Traffic,
-    pub warning: Option<Warning>,
+    /// Of its trainer, of the epochs, and of the checkpoints.
+    pub warnings: [Option<Warning>; 3],
 }
 
 /// Empty until a node that keeps a status has started.
@@ -49,7 +50,7 @@ impl Board {
             peers_online: present.peers_online,
             dialable_at: present.dialable_at,
             traffic: present.traffic,
-            warnings: present.warning.into_iter().collect(),
+            warnings: present.warnings.into_iter().flatten().collect(),
             ..past
         }
     }

@@ -43,6 +43,8 @@ pub(crate) struct Ledger {
     names: BTreeMap<PeerKey, String>,
     /// Each with its holders in the newest roster.
     checkpoints: VecDeque<(Checkpoint, u32)>,
+    /// Why the peer left, if it has, and was not asked to.
+    pub(super) ending: Option<String>,
 }
 
 impl Ledger {
@@ -62,7 +64,7 @@ impl Ledger {
         Self::file(folder)
             .read()
             .filter(|kept| (&kept.run, kept.me) == (&run, me))
-            .unwrap_or_else(|| Self::new(run, me))
+            .map_or_else(|| Self::new(run, me), |kept| Self { ending: None, ..kept })
     }
 
     pub(super) fn new(run: Run, me: PeerKey) -> Self {
@@ -77,6 +79,7 @@ impl Ledger {
             totals: BTreeMap::new(),
             names: BTreeMap::new(),
             checkpoints: VecDeque::new(),
+            ending: None,
         }
     }
 
@@ -228,6 +231,7 @@ impl Ledger {
             run: self.run.clone(),
             peer: self.me.to_string(),
             phase: super::Phase::Stopped,
+            stopped_because: self.ending.clone(),
             epoch: self.newest.0.epoch.0,
             epochs_closed: self.newest.0.closed,
             epochs_seen: self.retired + self.recent.len() as u64,

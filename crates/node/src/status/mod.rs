@@ -9,6 +9,7 @@ mod ledger;
 mod report;
 mod rhythm;
 mod slow_link;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod watcher;

@@ -15,6 +15,8 @@ pub struct Status {
     pub peer: String,
     /// What it is doing.
     pub phase: Phase,
+    /// Why it is not running, if it left without having been asked to.
+    pub stopped_because: Option<String>,
     /// Whether it has a trainer.
     pub trains: bool,
     /// The newest epoch that it knows to be sealed.
@@ -166,6 +168,23 @@ pub enum Warning {
     },
     /// Epoch after epoch closes without its samples, though its uplink could carry them.
     NotCounted,
+    /// It drops gradient after gradient of its own.
+    UnsoundGradients {
+        /// If so, they are over the charter's limit.
+        are_finite: bool,
+    },
+    /// No epoch has closed for a long time.
+    Standstill {
+        /// Whether that is because no trainer is at work on one.
+        lacks_trainers: bool,
+    },
+    /// Epochs close, but no checkpoint of them is saved.
+    NotSaved {
+        /// How many have closed since the last that is.
+        epochs: u64,
+        /// Whether that is because fewer than three peers are online.
+        lacks_peers: bool,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -179,8 +198,32 @@ impl fmt::Display for Warning {
                 ByteSize(needed_bytes_per_s).display().si(),
             ),
             Self::NotCounted => f.write_str(
-                "your samples are not being counted, as epochs close before this peer has computed and sent a sound \
-                 batch: use smaller batches, and check that the loss is finite",
+                "your samples are not being counted, as epochs close before this peer has computed and sent a batch: \
+                 use smaller batches, and see that the loop hands in gradients",
+            ),
+            Self::UnsoundGradients { are_finite: false } => f.write_str(
+                "your batches are being dropped, as their gradients are NaN or infinite: check the loss and the data, \
+                 and whether the run has diverged",
+            ),
+            Self::UnsoundGradients { are_finite: true } => f.write_str(
+                "your batches are being dropped, as their gradients are over the run's gradient_limit: check that the \
+                 loss is a mean and is not scaled, or clip them",
+            ),
+            Self::Standstill { lacks_trainers: true } => f.write_str(
+                "no epoch has closed for over a minute, as no trainer is handing in sound batches: the run goes on when \
+                 one does",
+            ),
+            Self::Standstill { lacks_trainers: false } => f.write_str(
+                "this epoch is taking far longer than those before it: see whether trainers have left, or links slowed",
+            ),
+            Self::NotSaved { epochs, lacks_peers } => write!(
+                f,
+                "no checkpoint of the last {epochs} epochs is saved, as {}. Meanwhile, swarmstep export --newest takes \
+                 a copy",
+                match lacks_peers {
+                    true => "that takes three peers: start more, with swarmstep join",
+                    false => "no three peers hold the same one: check their disks",
+                }
             ),
         }
     }

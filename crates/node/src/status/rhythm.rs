@@ -81,6 +81,10 @@ impl Rhythm {
         self.current.as_ref().map_or(Duration::ZERO, |current| now - current.began)
     }
 
+    pub(super) fn longest(&self) -> Option<Duration> {
+        self.beats.iter().map(|beat| beat.took).max()
+    }
+
     /// Goes by the epochs in which the peer had a seat, so that a first download does not count.
     pub(super) fn expected_monthly_bytes(&self) -> Option<u64> {
         let seated = self.beats.iter().filter(|beat| beat.seated);

@@ -9,9 +9,10 @@ use swarmstep_protocol::{Activity, Charter, Peer, PeerKey, Seal, Snapshot, Time}
 
 use super::board::{Board, Present};
 use super::ledger::Ledger;
-use super::report::{CatchUp, Phase, Progress, Traffic};
+use super::report::{CatchUp, Phase, Progress, Traffic, Warning};
 use super::rhythm::Rhythm;
 use super::slow_link::{Judge, Look};
+use super::stalls::{self, Stalls};
 use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
 use crate::{Config, MonthlyCap, StopError};
@@ -20,6 +21,8 @@ use crate::{Config, MonthlyCap, StopError};
 const LEDGER_GAP: Duration = Duration::from_secs(5);
 /// Without a cap, the month's count is written this often.
 const USAGE_GAP: Duration = Duration::from_secs(30);
+/// A trainer is warned when so many of its gradients in a row have been refused.
+const REFUSALS: u32 = 3;
 
 /// See [`Config`](crate::Config).
 pub(crate) struct Settings {
@@ -57,6 +60,7 @@ pub(crate) struct Watcher {
     folder: PathBuf,
     me: PeerKey,
     gradient_bytes: u64,
+    /// On average over a state, whose last chunks are short.
     chunk_bytes: u64,
     board: Arc<Board>,
     present: Present,
@@ -67,6 +71,7 @@ pub(crate) struct Watcher {
     usage_due: Time,
     account: Account,
     rhythm: Rhythm,
+    stalls: Stalls,
     judge: Option<Judge>,
     /// The most that the present download has lacked, so that its bar does not empty when a part of it is finished.
     download_chunks: u64,
@@ -88,7 +93,8 @@ impl Watcher {
             folder: folder.into(),
             me,
             gradient_bytes: charter.gradient_bytes(),
-            chunk_bytes: charter.chunk_bytes(),
+            chunk_bytes: charter.model.state_values() * size_of::<f32>() as u64
+                / u64::from(charter.model.state_chunks()),
             board,
             present: Present { trains: settings.trains, ..Present::default() },
             ledger: Arc::new(Ledger::open(folder, charter, me)),
@@ -96,6 +102,7 @@ impl Watcher {
             ledger_due: Time::default(),
             usage_due: Time::default(),
             rhythm: Rhythm::default(),
+            stalls: Stalls::new(charter.checkpoint_every),
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.gradient_bytes())),
             download_chunks: 0,
             settings,
@@ -149,7 +156,7 @@ impl Watcher {
             let fraction = if due_in.is_zero() { 1.0 } else { 1.0 - due_in.div_duration_f64(whole) };
             Progress { fraction, due_in_s: due_in.as_secs_f64() }
         });
-        let warning = self.rhythm.uncounted(peer.uplink, self.gradient_bytes).filter(|_| self.settings.trains);
+        let warnings = self.warnings(now, peer);
         self.present = Present {
             phase,
             epoch: peer.tip.epoch.0,
@@ -158,10 +165,27 @@ impl Watcher {
             catch_up,
             peers_online: peer.round.map_or(0, |round| round.heads),
             dialable_at: peer.address,
-            warning,
+            warnings,
             ..self.present
         };
         self.present.traffic.uplink_bytes_per_s = Some(u64::from(peer.uplink.0)).filter(|&speed| speed > 0);
+    }
+
+    fn warnings(&mut self, now: Time, peer: &Snapshot) -> [Option<Warning>; 3] {
+        let trainers = match peer.refusals {
+            (REFUSALS.., are_finite) => Some(Warning::UnsoundGradients { are_finite }),
+            _ => self.rhythm.uncounted(peer.uplink, self.gradient_bytes).filter(|_| self.settings.trains),
+        };
+        let Some(round) = peer.round else { return [trainers, None, None] };
+        let look = stalls::Look {
+            now,
+            closed: peer.tip.closed,
+            saved_closed: peer.tip.saved.map_or(0, |saved| saved.rank.closed),
+            peers: round.heads,
+            is_forecast: round.due_in.is_some(),
+            longest_epoch: self.rhythm.longest(),
+        };
+        [trainers, self.stalls.standstill(look), self.stalls.unsaved(look)]
     }
 
     fn post(&mut self) {
@@ -191,7 +215,8 @@ impl Watcher {
     }
 
     /// What is to be written once the sockets are closed.
-    pub(crate) fn last_paperwork(&self) -> Paperwork {
+    pub(crate) fn last_paperwork(&mut self, cause: Option<&StopError>) -> Paperwork {
+        Arc::make_mut(&mut self.ledger).ending = cause.map(ToString::to_string);
         let Settings { keeps_status, max_monthly_bytes, .. } = self.settings;
         Paperwork {
             folder: self.folder.clone(),

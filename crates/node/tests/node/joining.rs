@@ -98,10 +98,9 @@ fn a_newcomer_who_reaches_nobody_is_told_where_it_tried() {
     let (home, silent) = (tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let (folder, places) = (home.path().join("new"), vec![silent.local_addr().unwrap().into(), closed.into()]);
-    assert_eq!(
-        refusal(invited(&folder, invitation("toy", "ben").with_peers(places.clone()))),
-        JoinError::NoRoute(places)
-    );
+    let config = invited(&folder, invitation("toy", "ben").with_peers(places.clone()));
+    let search_patience = std::time::Duration::from_secs(10);
+    assert_eq!(refusal(swarmstep_node::Config { search_patience, ..config }), JoinError::NoRoute(places));
     assert_eq!(refusal(invited(&folder, None)), JoinError::NoInvitation(folder.clone()));
     assert!(!folder.exists());
 }

@@ -38,7 +38,7 @@ fn a_wrong_initial_state_is_refused_before_the_folder_is_made() {
 fn a_folder_that_is_in_use_or_of_another_run_is_refused() {
     let home = tempdir().unwrap();
     let peer = Volunteer::start(founder(home.path()));
-    assert!(refusal(config(home.path())).to_string().contains("in use by another peer"));
+    assert!(refusal(config(home.path())).to_string().contains("in use by another peer: give this one its own"));
     peer.leave();
     let foreign = invited(home.path(), invitation("other", "ada"));
     assert!(refusal(foreign).to_string().contains("belongs to another run (toy"));

@@ -25,6 +25,8 @@ pub struct Snapshot {
     pub address: Option<SocketAddr>,
     /// Its measured uplink; zero until it has been measured.
     pub uplink: BytesPerSecond,
+    /// How many of its own gradients it has refused in a row, and whether the last was finite, and so only too large.
+    pub refusals: (u32, bool),
     /// What it is in the middle of.
     pub doing: Vec<Activity>,
     /// Whether it has been asked to leave.
@@ -62,6 +64,7 @@ impl Peer {
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,
             uplink: self.uplink.speed(),
+            refusals: self.training.refusals(),
             doing: Activity::ALL
                 .into_iter()
                 .zip(self.doing)

@@ -92,7 +92,7 @@ fn visit(wish: Wish, mut peers: Vec<Script>) -> (Result<u64, VisitError>, BTreeS
     while now.0 < Duration::from_secs(600) {
         now = now + Duration::from_millis(100);
         if let Some(result) = visitor.tick(now) {
-            let epoch = result.map(|StateCopy { seal, chunks: copied }| {
+            let epoch = result.map(|StateCopy { seal, chunks: copied, .. }| {
                 assert_eq!(
                     Manifest::of(&Vec::from_iter(copied.into_values())),
                     Manifest::of(&chunks(seal.epoch.0 as f32))

@@ -53,6 +53,8 @@ pub struct StateCopy {
     pub seal: Seal,
     /// The chunks that were wanted, by index. Each matches the seal.
     pub chunks: BTreeMap<u32, Payload>,
+    /// The newest epoch that the visitor has heard of.
+    pub run_epoch: Epoch,
 }
 
 /// Why a visitor leaves with nothing.
@@ -142,6 +144,11 @@ impl Visitor {
         Some((seal.epoch, chunks.values().map(|chunk| (chunk.value_count() * size_of::<f32>()) as u64).sum()))
     }
 
+    /// Whether peers have picked up, but none has caught up yet, and so none says what it has.
+    pub fn is_kept_waiting(&self) -> bool {
+        !self.sources.is_empty() && self.first_answer_at.is_none()
+    }
+
     /// Takes in an event.
     pub fn handle(&mut self, now: Time, event: Event) {
         self.now = now;
@@ -173,7 +180,7 @@ impl Visitor {
     pub fn tick(&mut self, now: Time) -> Option<Result<StateCopy, VisitError>> {
         self.now = now;
         if let Some(Download { seal, chunks, .. }) = self.download.take_if(|download| download.is_done()) {
-            return Some(Ok(StateCopy { seal, chunks }));
+            return Some(Ok(StateCopy { run_epoch: self.tip.epoch.max(seal.epoch), seal, chunks }));
         }
         let silent = self.sources.iter().filter(|(_, source)| now - source.heard > SILENCE).map(|(&peer, _)| peer);
         silent.collect::<Vec<_>>().into_iter().for_each(|peer| self.hang_up(peer));

@@ -1,0 +1,113 @@
+//! Finds out that a run has stopped closing epochs, or saving checkpoints, so that neither happens in silence.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{HOLDERS_TO_SAVE, Time};
+
+use super::report::Warning;
+
+/// Neither is worth a word before it has lasted this long.
+const GRACE: Duration = Duration::from_secs(60);
+/// An epoch that is forecast may take this many times as long as the longest of late.
+const LONG_EPOCH: u32 = 5;
+/// A checkpoint is called saved a seal or two after it is written, so a few may be under way in a quick run.
+const UNSAVED_CHECKPOINTS: u64 = 3;
+const UNSAVED_EPOCHS: u64 = 3;
+
+/// One look at a peer that is in a round.
+#[derive(Clone, Copy)]
+pub(super) struct Look {
+    pub now: Time,
+    /// How many epochs are closed in its best seal, and in the checkpoint that this calls saved.
+    pub closed: u64,
+    pub saved_closed: u64,
+    pub peers: u32,
+    /// Whether any trainer is expected to bring the epoch to its target.
+    pub is_forecast: bool,
+    pub longest_epoch: Option<Duration>,
+}
+
+pub(super) struct Stalls {
+    checkpoint_every: u64,
+    /// The two counts, each with when it was last seen to be in order.
+    closed: Option<(u64, Time)>,
+    saved: Option<(u64, Time)>,
+}
+
+impl Stalls {
+    pub(super) fn new(checkpoint_every: u64) -> Self {
+        Self { checkpoint_every, closed: None, saved: None }
+    }
+
+    pub(super) fn standstill(&mut self, look: Look) -> Option<Warning> {
+        let still = unchanged_for(&mut self.closed, look.closed, look.now);
+        let patience = if look.is_forecast { GRACE.max(LONG_EPOCH * look.longest_epoch?) } else { GRACE };
+        (still >= patience).then_some(Warning::Standstill { lacks_trainers: !look.is_forecast })
+    }
+
+    pub(super) fn unsaved(&mut self, look: Look) -> Option<Warning> {
+        let epochs = look.closed.saturating_sub(look.saved_closed);
+        let usual = self.checkpoint_every.saturating_mul(UNSAVED_CHECKPOINTS).saturating_add(UNSAVED_EPOCHS);
+        self.saved.take_if(|_| epochs <= usual);
+        let lacks_peers = (look.peers as usize) < HOLDERS_TO_SAVE;
+        (unchanged_for(&mut self.saved, look.saved_closed, look.now) >= GRACE)
+            .then_some(Warning::NotSaved { epochs, lacks_peers })
+    }
+}
+
+fn unchanged_for(last: &mut Option<(u64, Time)>, count: u64, now: Time) -> Duration {
+    last.take_if(|(was, _)| *was != count);
+    now - last.get_or_insert((count, now)).1
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    type Check = fn(&mut Stalls, Look) -> Option<Warning>;
+
+    /// The first warning in an hour, and its second. Unless amended, an epoch closes each second, and all is well.
+    fn first(check: Check, amend: impl Fn(Look) -> Look) -> Option<(u64, Warning)> {
+        let mut stalls = Stalls::new(10);
+        (0..3600).find_map(|second| {
+            let look = Look {
+                now: Time(Duration::from_secs(second)),
+                closed: second,
+                saved_closed: second.saturating_sub(2) / 10 * 10,
+                peers: 3,
+                is_forecast: true,
+                longest_epoch: Some(Duration::from_secs(1)),
+            };
+            Some((second, check(&mut stalls, amend(look))?))
+        })
+    }
+
+    #[test]
+    fn a_run_that_goes_on_and_saves_is_let_be_however_long_its_epochs() {
+        let slow = |look: Look| Look {
+            closed: look.closed / 1000,
+            saved_closed: 0,
+            longest_epoch: (look.closed >= 2000).then_some(Duration::from_secs(1000)),
+            ..look
+        };
+        for check in [Stalls::standstill, Stalls::unsaved] {
+            assert_eq!((first(check, |look| look), first(check, slow)), (None, None));
+        }
+    }
+
+    #[test]
+    fn a_run_that_stands_still_is_found_out_with_or_without_a_forecast() {
+        for is_forecast in [false, true] {
+            let found = first(Stalls::standstill, |look| Look { closed: look.closed.min(100), is_forecast, ..look });
+            assert_eq!(found, Some((160, Warning::Standstill { lacks_trainers: !is_forecast })));
+        }
+    }
+
+    #[test]
+    fn a_run_that_goes_on_without_saving_is_found_out() {
+        for peers in [2, 3] {
+            let found = first(Stalls::unsaved, |look| Look { saved_closed: look.saved_closed.min(300), peers, ..look });
+            assert_eq!(found, Some((393, Warning::NotSaved { epochs: 93, lacks_peers: peers == 2 })));
+        }
+    }
+}
