@@ -36,6 +36,14 @@ def test_a_peer_whose_gradients_are_all_refused_is_told_why_until_they_are_sound
     wait_until(lambda: not warnings_after(1) and peer.epoch > 0)
 
 
+def test_a_run_that_saves_nothing_and_then_stands_still_warns_of_both(office):
+    office.init(1, checkpoint_every=1)
+    peer = office.first()
+    while peer.epoch < 8:
+        peer.step([1], 16)
+    wait_until(lambda: {warning["kind"] for warning in peer.status()["warnings"]} == {"standstill", "not_saved"})
+
+
 def test_a_parameter_that_only_the_run_has_frozen_is_named(office):
     office.init(nn.Linear(1, 1), frozen=["bias"])
     with pytest.warns(UserWarning, match="bias is frozen in the run and not here"):

@@ -129,6 +129,16 @@ fn a_checkpoint_that_a_swarm_of_two_has_left_behind_is_exported_with_word_of_whe
 }
 
 #[test]
+fn export_says_why_it_waits_for_a_peer_that_has_restarted_alone() {
+    let (run, first) = Run::begin("");
+    let trainer = Training::join(&run, &first);
+    trainer.until(|seal| seal.roster.0.len() == 2 && seal.closed >= 3);
+    drop((first, trainer));
+    let _first = run.start("first", "");
+    Program::start(run.command("export model.safetensors --dir first --newest")).says("No peer has caught up yet");
+}
+
+#[test]
 fn a_file_that_is_not_an_export_is_kept_and_the_organisers_folder_is_told_from_a_peers() {
     let run = Run::describe(crate::run::RECIPE);
     run.succeed("init run.toml --dir office");
