@@ -75,7 +75,9 @@ impl Exchange {
         let new = !self.blobs.contains_key(&root);
         if new {
             let mut blob = Blob::new(root, manifest.clone(), cx.now);
-            self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
+            self.blobs.values().for_each(|before| {
+                blob.restraint.learn_from(&before.restraint, before.catching_up && before.whole.is_none())
+            });
             self.blobs.insert(root, blob);
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");

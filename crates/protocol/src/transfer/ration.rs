@@ -40,6 +40,8 @@ impl Ration {
 /// The asker's side, for one state or update.
 pub(super) struct Restraint {
     began: Time,
+    /// Since when this peer has been fetching one thing or another without a break.
+    behind_since: Time,
     /// Since when only spent donors have had anything that is missing.
     starved_since: Option<Time>,
     /// How long that may last, and when it last had lasted longer.
@@ -49,12 +51,16 @@ pub(super) struct Restraint {
 
 impl Restraint {
     pub fn new(now: Time) -> Self {
-        Self { began: now, starved_since: None, patience: STARVED_AFTER, starved_out_at: None }
+        Self { began: now, behind_since: now, starved_since: None, patience: STARVED_AFTER, starved_out_at: None }
     }
 
     /// Does not wait for other donors if the download `before` has just waited in vain. With epochs shorter than that
-    /// wait, to pay it for every update would keep a peer several epochs behind for good.
-    pub fn learn_from(&mut self, before: &Self) {
+    /// wait, to pay it for every update would keep a peer several epochs behind for good. Nor does its patience begin
+    /// again if that one is `unfinished`: each download may be overtaken by the next before it has run out.
+    pub fn learn_from(&mut self, before: &Self, unfinished: bool) {
+        if unfinished {
+            self.behind_since = self.behind_since.min(before.behind_since);
+        }
         if before.starved_out_at.is_some_and(|at| self.began - at < STARVED_AFTER) {
             self.patience = Duration::ZERO;
         }
@@ -67,6 +73,8 @@ impl Restraint {
         if starved_out {
             self.starved_out_at = Some(cx.now);
         }
-        starved_out || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
+        starved_out
+            || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
+            || cx.since(self.behind_since) > SCHEDULE
     }
 }

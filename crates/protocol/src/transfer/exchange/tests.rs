@@ -9,7 +9,7 @@ use crate::message::{Label, Message};
 use crate::payload::Manifest;
 use crate::time::{Time, ms};
 use crate::transfer::blob::SHUN;
-use crate::transfer::ration::{COPIES, GRACE, RECOVERY, STARVED_AFTER};
+use crate::transfer::ration::{COPIES, GRACE, RECOVERY, Restraint, STARVED_AFTER};
 use crate::transfer::{Exchange, Uplink};
 
 struct Party {
@@ -123,4 +123,18 @@ fn a_donor_of_wrong_bytes_is_shunned_only_if_there_is_another() {
     let mut shunned = garbling();
     catch_up(&mut [&mut shunned, &mut Party::new(1)]);
     assert!((1..=CHUNKS).contains(&shunned.given), "{}", shunned.given);
+}
+
+#[test]
+fn patience_with_spent_donors_does_not_begin_again_with_each_download_that_overtakes_the_last() {
+    let (mut cx, mut restraint) = (context(peer(0)), Restraint::new(Time::default()));
+    let insisted = (1..=120).any(|step| {
+        cx.set_time(Time(ms(250) * step));
+        if step % 8 == 0 {
+            let before = std::mem::replace(&mut restraint, Restraint::new(cx.now));
+            restraint.learn_from(&before, true);
+        }
+        restraint.insists(&cx, false, 0.0)
+    });
+    assert!(insisted);
 }
