@@ -230,7 +230,7 @@ impl Round {
                 }
             }
         }
-        self.warm_up(cx, status);
+        self.warm_up(cx, status, exchange);
         self.fetch_updates(cx, status, exchange);
         let outcome = self.decide(cx, status, replica);
         self.note_stage(cx);

@@ -19,7 +19,7 @@ const WARM_UP: Duration = ms(4000);
 
 impl Round {
     /// What will wait for this peer to have the update.
-    fn claim(&self, cx: &Context, status: &Status) -> Claim {
+    fn claim(&self, cx: &Context, status: &Status, exchange: &Exchange) -> Claim {
         let plan = &*self.plan;
         let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
         let servers = mates.clone().filter(|mate| mate.contact.address.is_some());
@@ -28,9 +28,12 @@ impl Round {
         let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
         let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
         let matters = samples.saturating_mul(4 * plan.roster.0.len() as u64) >= cx.charter.target.0;
+        let hard_pressed = 3 * exchange.update_time > 2 * cx.since(self.vouched_at) || status.behind_for.is_some();
         let urgency = match cx.me.address {
             _ if self.decider.is_some() => Urgency::Deciding,
             Some(_) if status.card.uplink.0 >= strong => Urgency::Seeding,
+            // One whose downlink needs most of an epoch for an update would fall behind if it waited its turn.
+            _ if hard_pressed => Urgency::Computing,
             _ if !matters => Urgency::Following,
             Some(_) => Urgency::Choosy,
             // It uploads last, and until then has the state before to compute on.
@@ -38,7 +41,11 @@ impl Round {
             None => Urgency::Computing,
         };
         let count = carriers.count() as u32;
-        Claim { urgency, stripe: place.map(|place| (place as u32, count)) }
+
+        let pace = status.pace;
+        let worth = pace.map_or(0.0, |pace| f64::from(pace.batch) * 60.0 / pace.period.get().max(ms(1)).as_secs_f64());
+        let worth = if urgency == Urgency::Seeding || hard_pressed { f64::MAX } else { worth };
+        Claim { urgency, worth: worth as u32, stripe: place.map(|place| (place as u32, count)) }
     }
 
     /// Those beyond its group with whom this peer will exchange the group's sum or the update.
@@ -59,10 +66,10 @@ impl Round {
         seats.into_iter().map(|seat| plan.contact(seat)).collect()
     }
 
-    pub(super) fn warm_up(&mut self, cx: &mut Context, status: &Status) {
+    pub(super) fn warm_up(&mut self, cx: &mut Context, status: &Status, exchange: &Exchange) {
         let near = self.outlook(cx.now).within().is_some_and(|within| within < WARM_UP);
         if near && self.member.sums.layout().is_some() && !std::mem::replace(&mut self.warm, true) {
-            for partner in self.partners(self.claim(cx, status).urgency) {
+            for partner in self.partners(self.claim(cx, status, exchange).urgency) {
                 if !cx.has_heard_lately(partner.id) {
                     cx.send(partner, Message::Knock);
                 }
@@ -82,7 +89,7 @@ impl Round {
             if !exchange.want(cx, root, manifest, false) {
                 continue;
             }
-            exchange.claim = self.claim(cx, status);
+            exchange.claim = self.claim(cx, status, exchange);
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
             if exchange.claim.urgency <= Urgency::Seeding {

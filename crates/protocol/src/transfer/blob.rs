@@ -69,6 +69,8 @@ pub(super) struct Blob {
     pub catching_up: bool,
     pub restraint: Restraint,
     pub progress_at: Time,
+    /// When it last had no more than half of the chunks.
+    pub half_at: Time,
     /// When a neighbour that has it was last too busy, and when any was last asked.
     pub declined_at: Option<Time>,
     pub ordered_at: Time,
@@ -94,6 +96,7 @@ impl Blob {
             catching_up: false,
             restraint: Restraint::new(now),
             progress_at: now,
+            half_at: now,
             declined_at: None,
             ordered_at: now,
             wanted_at: None,
@@ -129,6 +132,9 @@ impl Blob {
             self.have.set(index, true);
             self.covered.set(index, true);
             self.progress_at = now;
+            if 2 * self.have.count() <= self.chunks.len() {
+                self.half_at = now;
+            }
             if self.have.count() == self.chunks.len() {
                 self.whole = self.chunks.iter().cloned().collect();
             }
@@ -295,7 +301,14 @@ impl Blob {
         for ((peer, urgency), chunks) in requests {
             self.ordered_at = cx.now;
             let insists = self.neighbours[&peer].spent;
-            let request = Request { root: self.root, chunks, urgency, catching_up: self.catching_up, insists };
+            let request = Request {
+                root: self.root,
+                chunks,
+                urgency,
+                worth: if urgency > Urgency::Seeding { claim.worth } else { 0 },
+                catching_up: self.catching_up,
+                insists,
+            };
             cx.send(self.neighbours[&peer].contact, Message::Request(request));
         }
         ordered

@@ -6,6 +6,8 @@ use crate::message::Urgency;
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Claim {
     pub urgency: Urgency,
+    /// See [`Request::worth`](crate::message::Request::worth).
+    pub worth: u32,
     /// Of every so many chunks, the one that it passes on to its group: its place, and how many.
     pub stripe: Option<(u32, u32)>,
 }

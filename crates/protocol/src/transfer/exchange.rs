@@ -7,6 +7,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,7 +47,15 @@ struct Order {
     root: Hash,
     index: u32,
     urgency: Urgency,
+    worth: u32,
     at: Time,
+}
+
+impl Order {
+    /// The least is served first.
+    fn rank(&self) -> (Urgency, Reverse<u32>) {
+        (self.urgency, Reverse(self.worth))
+    }
 }
 
 #[derive(Default)]
@@ -65,6 +74,8 @@ pub(crate) struct Exchange {
     served_state_at: Option<Time>,
     /// What waits for the updates that this peer fetches.
     pub claim: Claim,
+    /// How long the last update would have taken at the pace of its second half, when nobody else was in the way.
+    pub update_time: Duration,
 }
 
 impl Exchange {
@@ -186,12 +197,19 @@ impl Exchange {
             blob.tell(cx, uplink.advertised());
         }
         for (queue, catching_up) in self.queues.iter_mut().zip([false, true]) {
-            while let Some(Order { from, root, index, urgency, .. }) =
+            while let Some(Order { from, root, index, urgency, worth, .. }) =
                 queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
             {
                 cx.send(
                     from.into(),
-                    Message::Decline(Request { root, chunks: vec![index], urgency, catching_up, insists: false }),
+                    Message::Decline(Request {
+                        root,
+                        chunks: vec![index],
+                        urgency,
+                        worth,
+                        catching_up,
+                        insists: false,
+                    }),
                 );
             }
         }
@@ -254,11 +272,11 @@ impl Exchange {
         let room =
             spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / cx.charter.chunk_bytes()) as usize };
         request.chunks.truncate(256);
-        let Request { root, urgency, .. } = request;
+        let Request { root, urgency, worth, .. } = request;
         let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
-        let ahead = queue.iter().filter(|order| order.urgency <= urgency).count();
+        let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
         let taken = request.chunks.drain(..room.saturating_sub(ahead).min(request.chunks.len()));
-        queue.extend(taken.map(|index| Order { from, root, index, urgency, at: cx.now }));
+        queue.extend(taken.map(|index| Order { from, root, index, urgency, worth, at: cx.now }));
         if !request.chunks.is_empty() {
             cx.send(from.into(), Message::Decline(request));
         }
@@ -296,6 +314,9 @@ impl Exchange {
             cx.refuse(Some(from), Refusal::WrongChunk);
         }
         if blob.whole.is_some() {
+            if !blob.catching_up {
+                self.update_time = 2 * cx.since(blob.half_at);
+            }
             cx.wake_soon();
         }
         blob.tell(cx, uplink.advertised());
@@ -317,10 +338,11 @@ impl Exchange {
     pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
         let taking = (0..queue.len()).filter(|&at| uplink.load_on(cx, queue[at].from).is_some());
-        let next = taking.min_by_key(|&at| queue[at].urgency);
-        let Some(Order { from, root, index, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
+        let next = taking.min_by_key(|&at| queue[at].rank());
+        let Some(Order { from, root, index, urgency, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
         if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
-            uplink.send(cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
+            let send = if urgency <= Urgency::Seeding { Uplink::send } else { Uplink::send_to_anyone };
+            send(uplink, cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
             if catching_up {
                 self.served_state_at = Some(cx.now);
                 self.ration.give(cx);

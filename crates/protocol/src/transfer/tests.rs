@@ -4,7 +4,9 @@ use super::speed::Speedometer;
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::fixtures::{chunks, context, peer};
+use crate::ids::Contact;
 use crate::message::{Label, Ticket};
+use crate::payload::Payload;
 use crate::time::{Time, ms};
 
 /// A speedometer in a busy spell, and its clock.
@@ -74,13 +76,16 @@ fn a_stalled_chunk_that_arrives_just_after_a_new_one_leaves_is_not_taken_for_spe
     assert!(uplink.speed().bytes_in(ms(5000)) <= cx.charter.chunk_bytes(), "{:?}", uplink.speed());
 }
 
+type Send = fn(&mut Uplink, &mut Context, Contact, Label, Payload);
+
 /// An uplink that has measured itself at a chunk every 10 ms, and has then sent one chunk each to `receivers` peers.
-fn sending_to(receivers: u32) -> (Context, Uplink, Vec<Ticket>) {
+fn sending_to(receivers: u32, send: Send) -> (Context, Uplink, Vec<Ticket>) {
     let (mut cx, mut uplink, chunk) = (context(peer(0)), Uplink::default(), chunks(1.0).remove(0));
     uplink.send(&mut cx, peer(1).into(), Label::Filler, chunk.clone());
     cx.set_time(cx.now + ms(10));
     uplink.acknowledged(&cx, peer(1), Ticket(1));
-    (1..=receivers).for_each(|to| uplink.send(&mut cx, peer(to).into(), Label::Filler, chunk.clone()));
+    let piece = Label::Piece { root: chunk.hash(), index: 0, catching_up: false };
+    (1..=receivers).for_each(|to| send(&mut uplink, &mut cx, peer(to).into(), piece, chunk.clone()));
     for _ in 0..12 {
         cx.set_time(cx.now + ms(250));
     }
@@ -89,11 +94,11 @@ fn sending_to(receivers: u32) -> (Context, Uplink, Vec<Ticket>) {
 
 #[test]
 fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_nothing() {
-    let (cx, mut uplink, _) = sending_to(1);
+    let (cx, mut uplink, _) = sending_to(1, Uplink::send);
     assert!(uplink.is_sound(&cx) && uplink.promised(&cx) == uplink.advertised());
     assert_eq!(uplink.unclog(&cx), []);
 
-    let (cx, mut uplink, _) = sending_to(4);
+    let (cx, mut uplink, _) = sending_to(4, Uplink::send);
     let before = uplink.advertised();
     assert!(!uplink.is_sound(&cx) && uplink.promised(&cx).0 < before.0 / 10);
     assert_eq!(uplink.unclog(&cx).len(), 4);
@@ -102,7 +107,16 @@ fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_no
 
 #[test]
 fn chunks_that_are_very_late_everywhere_lower_the_speed_at_once() {
-    let (cx, mut uplink, tickets) = sending_to(4);
+    let (cx, mut uplink, tickets) = sending_to(4, Uplink::send);
     (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
     assert!(uplink.speed().bytes_in(ms(3000)) <= 4 * cx.charter.chunk_bytes(), "{:?}", uplink.speed());
+}
+
+#[test]
+fn receivers_that_may_have_slow_downlinks_are_no_evidence_against_the_uplink() {
+    let (cx, mut uplink, tickets) = sending_to(4, Uplink::send_to_anyone);
+    let before = uplink.advertised();
+    assert_eq!(uplink.promised(&cx), before);
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
+    assert!(uplink.speed().0 > before.0 / 2, "{:?}", uplink.speed());
 }

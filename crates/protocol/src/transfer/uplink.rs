@@ -46,6 +46,8 @@ struct Flight {
     label: Label,
     bytes: u64,
     sent: Time,
+    /// Whether its receiver is taken to have a good downlink, so that a delay says something of this link.
+    telling: bool,
 }
 
 #[derive(Default)]
@@ -108,7 +110,7 @@ impl Uplink {
 
     /// How many receivers have had a chunk on its way for longer than `time`.
     fn kept_waiting(&self, cx: &Context, time: Duration) -> usize {
-        self.flights.values().filter(|flights| cx.since(flights[0].sent) > time).count()
+        self.flights.values().filter(|flights| flights[0].telling && cx.since(flights[0].sent) > time).count()
     }
 
     /// How long a chunk should take with the window full.
@@ -121,7 +123,7 @@ impl Uplink {
         let (took, expected) = (cx.now - flight.sent, self.expected(cx));
         if took <= 2 * expected {
             self.delays = None;
-        } else if took > VERY_LATE * expected {
+        } else if flight.telling && took > VERY_LATE * expected {
             let since = flight.sent.max(self.prompt_at);
             let delays = self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), bytes: 0, since });
             delays.receivers.insert(from);
@@ -177,6 +179,15 @@ impl Uplink {
     }
 
     pub fn send(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload) {
+        self.launch(cx, to, label, payload, true);
+    }
+
+    /// The same, to a receiver that may have any downlink.
+    pub fn send_to_anyone(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload) {
+        self.launch(cx, to, label, payload, false);
+    }
+
+    fn launch(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload, telling: bool) {
         self.tickets += 1;
         let (ticket, bytes) = (Ticket(self.tickets), (payload.value_count() * size_of::<f32>()) as u64);
         if to.id != cx.me.id {
@@ -189,7 +200,7 @@ impl Uplink {
             }
             self.spell.1 += bytes;
         }
-        self.flights.entry(to.id).or_default().push_back(Flight { ticket, label, bytes, sent: cx.now });
+        self.flights.entry(to.id).or_default().push_back(Flight { ticket, label, bytes, sent: cx.now, telling });
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
     }
 
@@ -205,9 +216,9 @@ impl Uplink {
             self.speed.interrupt();
         } else if from != cx.me.id {
             let (took, before) = (cx.now - flight.sent, self.advertised());
-            // Those who ask for pieces may have any downlink, so their pace is no measure of this link.
-            let telling = !matches!(flight.label, Label::Piece { .. });
-            if !telling {
+            // Pieces go at the pace at which they are asked for, which is no measure of this link.
+            let pushed = !matches!(flight.label, Label::Piece { .. });
+            if !pushed {
                 self.speed.had_slack(cx.now);
             }
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
@@ -223,7 +234,7 @@ impl Uplink {
             if self.advertised() < before {
                 self.slowed_at = Some(cx.now);
             }
-            if telling && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= cx.charter.gradient_bytes() / 2) {
+            if pushed && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= cx.charter.gradient_bytes() / 2) {
                 self.measured_at = Some(cx.now);
             }
         }
