@@ -17,7 +17,7 @@ use swarmstep_tensor::Hash;
 use super::blob::Blob;
 use super::claim::Claim;
 use super::download::Download;
-use super::ration::Ration;
+use super::ration::{Arrears, Ration};
 use super::uplink::Uplink;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
@@ -71,6 +71,7 @@ pub(crate) struct Exchange {
     queues: [VecDeque<Order>; 2],
     turn: u64,
     ration: Ration,
+    arrears: Arrears,
     served_state_at: Option<Time>,
     /// What waits for the updates that this peer fetches.
     pub claim: Claim,
@@ -86,13 +87,12 @@ impl Exchange {
         let new = !self.blobs.contains_key(&root);
         if new {
             let mut blob = Blob::new(root, manifest.clone(), cx.now);
-            self.blobs.values().for_each(|before| {
-                blob.restraint.learn_from(&before.restraint, before.catching_up && before.whole.is_none())
-            });
+            self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
             self.blobs.insert(root, blob);
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");
         blob.catching_up = catching_up && blob.whole.is_none();
+        blob.restraint.overdue = blob.catching_up && self.arrears.go_on(cx);
         if new {
             for (_, from, have) in self.early.iter().filter(|(_, _, have)| have.root == root) {
                 blob.on_have(cx, *from, have.clone());

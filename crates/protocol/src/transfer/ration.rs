@@ -37,11 +37,28 @@ impl Ration {
     }
 }
 
+/// How long an asker has been catching up, over all its downloads. With quick epochs each is overtaken by the next
+/// before its own [`Restraint`] has run out.
+#[derive(Default)]
+pub(super) struct Arrears {
+    /// When the spell began, and when the asker was last behind.
+    spell: Option<(Time, Time)>,
+}
+
+impl Arrears {
+    /// Notes that the asker is behind now. True if it has been, on and off, for longer than a download should take.
+    pub fn go_on(&mut self, cx: &Context) -> bool {
+        let since = self.spell.filter(|(_, last)| cx.now - *last < SCHEDULE / 2).map_or(cx.now, |(since, _)| since);
+        self.spell = Some((since, cx.now));
+        cx.since(since) > SCHEDULE
+    }
+}
+
 /// The asker's side, for one state or update.
 pub(super) struct Restraint {
     began: Time,
-    /// Since when this peer has been fetching one thing or another without a break.
-    behind_since: Time,
+    /// Whether this peer has been behind for too long to spare anyone.
+    pub overdue: bool,
     /// Since when only spent donors have had anything that is missing.
     starved_since: Option<Time>,
     /// How long that may last, and when it last had lasted longer.
@@ -51,16 +68,12 @@ pub(super) struct Restraint {
 
 impl Restraint {
     pub fn new(now: Time) -> Self {
-        Self { began: now, behind_since: now, starved_since: None, patience: STARVED_AFTER, starved_out_at: None }
+        Self { began: now, overdue: false, starved_since: None, patience: STARVED_AFTER, starved_out_at: None }
     }
 
     /// Does not wait for other donors if the download `before` has just waited in vain. With epochs shorter than that
-    /// wait, to pay it for every update would keep a peer several epochs behind for good. Nor does its patience begin
-    /// again if that one is `unfinished`: each download may be overtaken by the next before it has run out.
-    pub fn learn_from(&mut self, before: &Self, unfinished: bool) {
-        if unfinished {
-            self.behind_since = self.behind_since.min(before.behind_since);
-        }
+    /// wait, to pay it for every update would keep a peer several epochs behind for good.
+    pub fn learn_from(&mut self, before: &Self) {
         if before.starved_out_at.is_some_and(|at| self.began - at < STARVED_AFTER) {
             self.patience = Duration::ZERO;
         }
@@ -73,8 +86,6 @@ impl Restraint {
         if starved_out {
             self.starved_out_at = Some(cx.now);
         }
-        starved_out
-            || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here)
-            || cx.since(self.behind_since) > SCHEDULE
+        starved_out || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here) || self.overdue
     }
 }

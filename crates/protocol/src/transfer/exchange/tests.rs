@@ -9,7 +9,7 @@ use crate::message::{Label, Message};
 use crate::payload::Manifest;
 use crate::time::{Time, ms};
 use crate::transfer::blob::SHUN;
-use crate::transfer::ration::{COPIES, GRACE, RECOVERY, Restraint, STARVED_AFTER};
+use crate::transfer::ration::{Arrears, COPIES, GRACE, RECOVERY, STARVED_AFTER};
 use crate::transfer::{Exchange, Uplink};
 
 struct Party {
@@ -126,15 +126,11 @@ fn a_donor_of_wrong_bytes_is_shunned_only_if_there_is_another() {
 }
 
 #[test]
-fn patience_with_spent_donors_does_not_begin_again_with_each_download_that_overtakes_the_last() {
-    let (mut cx, mut restraint) = (context(peer(0)), Restraint::new(Time::default()));
-    let insisted = (1..=120).any(|step| {
-        cx.set_time(Time(ms(250) * step));
-        if step % 8 == 0 {
-            let before = std::mem::replace(&mut restraint, Restraint::new(cx.now));
-            restraint.learn_from(&before, true);
-        }
-        restraint.insists(&cx, false, 0.0)
-    });
-    assert!(insisted);
+fn patience_with_spent_donors_runs_out_over_many_short_downloads_and_returns_after_a_rest() {
+    let (mut cx, mut arrears) = (context(peer(0)), Arrears::default());
+    let mut behind_at = |second: u64| {
+        (cx.now.0.as_secs()..=second).for_each(|second| cx.set_time(Time(ms(1000 * second))));
+        arrears.go_on(&cx)
+    };
+    assert_eq!([0, 6, 12, 18, 24, 30, 60].map(&mut behind_at), [false, false, false, false, true, true, false]);
 }
