@@ -13,6 +13,9 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [link-emulation](link-emulation.md) | home links without root |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
+| [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
+| [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
+| [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
 | [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
 | [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |

@@ -59,6 +59,10 @@ can. So a donor that has given three copies only *says* that it is spent. The as
 if nobody else has had anything for it for a second, or if it falls behind a 24 s schedule. The same run then gave 153 MB
 (61a8ec4), at the same rate (81.7 and 81.4 epochs an hour).
 
+That patience began again with each download, which fuzz seeds 1536 and 2140 showed to be wrong: with a small state and
+3 s epochs every donor is spent, and each download was overtaken by the next while it was still asking around. A peer that has
+been behind on and off for 20 s now spares nobody (`Arrears`).
+
 **The cut cost far more than the healing.** The five had to find each other among 200 silent addresses. The traces showed
 four faults:
 

@@ -1,0 +1,53 @@
+# Owners that die, freeze or slow down
+
+## Deaths
+
+On death-mid-round a kill costs the time to send one owner's chunks again, and a freeze 3 s of silence more. The largest
+gain came from [elsewhere](spreading.md): while deciders took 5 s to fetch the update, a second-round owner could be lost
+for all that time, and the longest epoch was up to 12.4 s above the median.
+
+`crates/lab/ablations/wait-for-the-timeout.patch` takes the remedy out: an owner that is gone keeps its chunks for 30 s.
+Simulated, seeds 31 to 33, at 4153ff4 with the patch and 94d118c without:
+
+| | staleness | epochs an hour | longest epoch, s | median, s |
+| --- | --- | --- | --- | --- |
+| as it is | 1 | 248, 256, 248 | 18.8, 18.6, 20.2 | 14.6, 14.1, 14.5 |
+| waiting for the timeout | 1 | 171, 173, 155 | 68.3, 46.2, 67.2 | 14.2, 14.1, 14.8 |
+| | 0 | 84, 71, 85 | 74.7, 138.4, 64.6 | 32.8, 24.0, 41.1 |
+
+**Two losses in one close can still pass 8 s.** Of 24 runs at dc3dd08 (seeds 1 to 12, both stalenesses) one was 8.5 s above
+its median. Later, seed 12 at staleness 0 was 13 s above: an owner of the second round froze, and then the proposer, whose
+successor had the sums sent again.
+
+## A slow owner is worse than a dead one
+
+None of the given scenarios slows a link in mid-round, so we wrote two: `collapsing-links` cuts the busiest peer and a decider
+to 2 or 3 Mbit/s, and `evening-rush` slows a third of the fibre and a fifth of the cable at once. One such peer cost 25 to
+35 s. We logged each change of layout with its reason.
+
+| simulated, staleness 1, epochs an hour | collapsing-links | evening-rush |
+| --- | --- | --- |
+| dc3dd08, seeds 1 to 3 | 124, 119, 114 | 114, 91, 117 |
+| 1. quicker complaints, and relief when a card's speed falls | 159, 125, 102 | 110, 143, 115 |
+| 2. and one relief at a time, on the word of sound links only; seeds 1 to 6 | 149, 100, 166, 124, 148, 127 | 108, 139, 74, 91, 118, 130 |
+| 3. and a relieved host resigns | 173, 168, 134, 159, 150, 140 | 91, 142, 127, 130, 116, 88 |
+| 4. and it drops what it had queued (4fd4098) | 173, 159, 165, 162, 152, 137 | 154, 143, 116, 121, 143, 121 |
+| with the later changes to spreading | 174, 166, 155, 164, **77**, 152 | 117, 146, 127, 103, 129, 121 |
+
+Our guess was that detection was too slow, and step 1 did little. The log showed a spiral: each relief made the other owners
+busier and drew new complaints, until DSL owned a whole group's chunks. Step 2 only slowed that. Its cause was that the
+strongest peers both own the most and host the keys, so a throttled one was often the host, and its *orders* were stuck
+behind its own data. Owners who never heard of their new chunks refused parts, and were blamed in turn.
+
+So a peer that its group has relieved now hands its keys on, hangs up on what it had queued, and measures its link afresh.
+That turns a slow failure into a crash, which the round handles well, while the peer keeps its seat
+(`crates/lab/tests/slow_links.rs`). It does this only on its group's word, because to itself a partition looks the same.
+
+A proposer with a slow downlink no longer holds up the seal either: it takes the word of a majority of the deciders for the
+state that the update leads to. They vote only on their own result, as before.
+
+## Still weak
+
+An epoch in which a link collapses still takes 25 to 65 s, and one run above had an epoch of 178 s, which we did not trace. A
+key's host that slows while it owns nothing is not relieved. Control messages share one ordered stream with data; a
+connection of their own would remove the cause, at twice the connections.
