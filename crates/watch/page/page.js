@@ -28,6 +28,12 @@ const WARNINGS = {
   not_saved: (warning) =>
     `No checkpoint of the last ${warning.epochs} epochs is saved: ` +
     (warning.lacks_peers ? "that takes three peers." : "no three peers hold the same one. Check their disks."),
+  cannot_mark: () =>
+    "This peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients. " +
+    "Free some space on that disk, or check it.",
+  discarded: (warning) =>
+    `The swarm was split, and this peer's branch lost, with ${count(warning.epochs, "epoch")} discarded. ` +
+    "It goes on from the other branch's parameters.",
 };
 
 const byId = (id) => document.getElementById(id);
@@ -54,7 +60,7 @@ function fillTable(id, rows, empty) {
   byId(id).tBodies[0].replaceChildren(...(rows.length ? rows : [nothing]));
 }
 
-function showProgress({ catch_up, progress, run, phase }) {
+function showProgress({ catch_up, progress, run, phase, epoch, swarm_epoch }) {
   let [fraction, note] = [0, phase === "stopped" ? "when this peer last ran" : "no forecast for the next yet"];
   if (catch_up) {
     fraction = catch_up.done_bytes / (catch_up.total_bytes || 1);
@@ -64,14 +70,15 @@ function showProgress({ catch_up, progress, run, phase }) {
     note = progress.due_in_s > 0 ? `${count(run.target_samples, "sample")} in about ${seconds(progress.due_in_s)}` : "the next is closing";
   }
   byId("progress").value = fraction;
-  say("epoch-note", note);
+  const apart = epoch === null || swarm_epoch > epoch + 1;
+  say("epoch-note", apart ? `the swarm was last seen at ${number(swarm_epoch)}` + (catch_up ? `; ${note}` : "") : note);
 }
 
 function showTiles(status) {
   const { traffic, history } = status;
   const losses = history.filter((record) => record.loss !== null);
   const running = status.phase !== "stopped";
-  say("epoch", number(status.epoch));
+  say("epoch", status.epoch === null ? "–" : number(status.epoch));
   showProgress(status);
   say("loss", losses.at(-1)?.loss.toFixed(3) ?? "–");
   say("loss-note", losses.length ? `${losses[0].loss.toFixed(3)} at epoch ${number(losses[0].epoch)}` : "none reported yet");
@@ -124,7 +131,7 @@ function showPhase(text, well) {
 }
 
 function show(status) {
-  document.title = `${status.run.name} · epoch ${status.epoch}`;
+  document.title = status.epoch === null ? status.run.name : `${status.run.name} · epoch ${status.epoch}`;
   say("run", status.run.name);
   showPhase(`This peer is ${PHASES[status.phase]}`, ["training", "helping", "averaging"].includes(status.phase));
   const stopped = status.phase === "stopped" ? ["This peer is not running, so the page shows what it last saw. The swarm may have gone on."] : [];

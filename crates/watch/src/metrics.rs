@@ -37,7 +37,9 @@ fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static s
     let lacking = status.catch_up.map_or(0, |catch_up| catch_up.total_bytes.saturating_sub(catch_up.done_bytes));
     [
         ("up", "Whether the peer is running", number((status.phase != Phase::Stopped).into())),
-        ("epoch", "The newest epoch known to be sealed", number(status.epoch)),
+        ("epoch", "The last epoch that the peer announced", status.epoch.and_then(number)),
+        ("swarm_epoch", "The newest epoch that it knows the swarm to have sealed", number(status.swarm_epoch)),
+        ("epochs_discarded", "The epochs of lost branches since it started", number(status.epochs_discarded)),
         ("epochs_seen", "How many closed epochs the peer has seen", number(status.epochs_seen)),
         ("epoch_progress_ratio", "The next epoch's way to its target", status.progress.map(|next| next.fraction)),
         ("epoch_loss", "The last seen epoch's mean loss", last.and_then(|last| last.loss)),

@@ -31,7 +31,7 @@ pub(crate) struct Narrator {
     told_alone: bool,
     dialable: Option<bool>,
     forecast_bytes: Option<u64>,
-    told_epoch: u64,
+    told_epoch: Option<u64>,
     told_at: Option<Duration>,
 }
 
@@ -58,7 +58,9 @@ impl Narrator {
         }
         lines.extend(self.forecast(status));
         self.warned.retain(|_, at| now - *at < WARNING_GAP);
-        let new = status.warnings.iter().filter(|warning| self.warned.insert(discriminant(warning), now).is_none());
+        // The node itself logs each discard as it happens.
+        let lasting = status.warnings.iter().filter(|warning| !matches!(warning, Warning::Discarded { .. }));
+        let new = lasting.filter(|warning| self.warned.insert(discriminant(warning), now).is_none());
         lines.extend(new.map(|warning| format!("Warning: {warning}.")));
         lines
     }
@@ -80,9 +82,10 @@ impl Narrator {
         if !matches!(status.phase, Phase::Training | Phase::Helping | Phase::Averaging) {
             return None;
         }
+        let epoch = status.epoch?;
         if !std::mem::replace(&mut self.in_swarm, true) {
             let online = count(status.peers_online.into(), "peer");
-            return Some(format!("In step with the swarm at epoch {}, with {online} online.", status.epoch));
+            return Some(format!("In step with the swarm at epoch {epoch}, with {online} online."));
         }
         // Alone, a peer has nobody to try its door.
         let dialable = status.dialable_at.is_some();
@@ -125,17 +128,18 @@ fn introduction(status: &Status) -> String {
 
 fn download(status: &Status, catch_up: CatchUp) -> String {
     format!(
-        "Catching up with epoch {}: {} of {}.",
-        status.epoch,
+        "Catching up with the swarm, which is at epoch {}: {} of {}.",
+        status.swarm_epoch,
         bytes(catch_up.done_bytes),
         bytes(catch_up.total_bytes)
     )
 }
 
-/// The newest epoch, and this peer's part so far, on one line.
+/// This peer's epoch, and its part so far, on one line.
 pub(crate) fn headline(status: &Status) -> String {
-    let mut parts = vec![format!("epoch {}", status.epoch)];
-    parts.extend(status.history.last().and_then(|record| record.loss).map(|loss| format!("loss {loss:.3}")));
+    let mut parts = vec![status.epoch.map_or("no epoch yet".into(), |epoch| format!("epoch {epoch}"))];
+    let record = status.history.iter().rfind(|record| Some(record.epoch) <= status.epoch);
+    parts.extend(record.and_then(|record| record.loss).map(|loss| format!("loss {loss:.3}")));
     // A peer that is in no round, such as one that has left, does not know how many are.
     parts.extend((status.peers_online > 0).then(|| count(status.peers_online.into(), "peer")));
     parts.extend(status.trains.then(|| format!("{} counted", count(status.samples_counted, "sample"))));
@@ -182,6 +186,20 @@ mod tests {
         };
         let told = (0..400).filter(|&second| !narrator.news(Duration::from_secs(second), &status(second)).is_empty());
         assert_eq!(told.collect::<Vec<_>>(), [0, 100, 300]);
+    }
+
+    #[test]
+    fn the_swarms_epoch_is_never_told_as_the_peers() {
+        let mut narrator = Narrator::new(true, true);
+        let mut news = |second, epoch| {
+            let status =
+                Status { phase: Phase::Helping, epoch, swarm_epoch: 70 + second, peers_online: 2, ..Status::default() };
+            narrator.news(Duration::from_secs(second), &status).join("\n")
+        };
+        assert!(!news(0, None).contains("In step"));
+        let told = news(10, Some(6));
+        assert!(told.contains("In step with the swarm at epoch 6,") && told.contains("\nepoch 6,"), "{told}");
+        assert!(!news(20, Some(6)).contains("epoch"));
     }
 
     #[test]

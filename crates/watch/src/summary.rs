@@ -19,14 +19,18 @@ impl fmt::Display for Summary<'_> {
         row("run", format!("{} ({:.8})", harmless(&status.run.name), status.run.id))?;
         row("this peer", format!("{:.8}, {}", status.peer, doing(status)))?;
         status.stopped_because.iter().try_for_each(|cause| row("it left as", harmless(cause)))?;
-        row("epoch", epoch(status))?;
+        row("epoch", status.epoch.map_or("none is announced".into(), |epoch| epoch.to_string()))?;
+        row("swarm", swarm(status))?;
+        if status.epochs_discarded > 0 {
+            row("discarded", format!("{} since it started", count(status.epochs_discarded, "epoch")))?;
+        }
         if status.phase != Phase::Stopped {
             row("online", count(status.peers_online.into(), "peer"))?;
             row("dialable", status.dialable_at.map_or("no".into(), |address| format!("at {address}")))?;
         }
         let saved = status.checkpoints.last().map(|saved| {
             let holders = count(saved.holders.into(), "peer");
-            format!("epoch {}, held by {holders} when epoch {} closed", saved.epoch, status.epoch)
+            format!("epoch {}, held by {holders} when epoch {} closed", saved.epoch, status.swarm_epoch)
         });
         row("checkpoint", saved.unwrap_or("none is saved yet".into()))?;
         row("traffic", traffic(&status.traffic))?;
@@ -50,9 +54,9 @@ fn doing(status: &Status) -> String {
     }
 }
 
-fn epoch(status: &Status) -> String {
-    let last = status.history.last().filter(|record| record.epoch == status.epoch);
-    let mut parts = vec![status.epoch.to_string()];
+fn swarm(status: &Status) -> String {
+    let last = status.history.last().filter(|record| record.epoch == status.swarm_epoch);
+    let mut parts = vec![format!("last seen at epoch {}", status.swarm_epoch)];
     parts.extend(last.and_then(|record| record.loss).map(|loss| format!("loss {loss:.4}")));
     parts.extend(last.and_then(|record| record.duration_s).map(|took_s| format!("took {}", seconds(took_s))));
     parts.extend(status.progress.map(|Progress { fraction, due_in_s }| match due_in_s > 0.0 {

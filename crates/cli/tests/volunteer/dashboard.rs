@@ -83,7 +83,7 @@ fn number(text: &Value) -> f64 {
 fn the_page_follows_a_running_swarm_and_says_what_this_member_has_missed() {
     let mut swarm = Swarm::found(HOSTILE_NAME);
     swarm.train(swarm.config("ben"));
-    eventually("some epochs to miss", || (swarm.ada().status().epoch > 12).then_some(()));
+    eventually("some epochs to miss", || (swarm.ada().status().epoch > Some(12)).then_some(()));
     let (cy, folder) = (swarm.train(swarm.config("cy")), swarm.folder("cy"));
     let published = swarmstep_watch::publish(cy.clone(), &folder, 0).unwrap();
     let mut dashboard =
@@ -118,7 +118,7 @@ fn the_page_follows_a_running_swarm_and_says_what_this_member_has_missed() {
     browser.page_when("the peer's end", |page| page["phase"] == "This peer is not running");
     drop(published);
     let status = cy.status();
-    let last = browser.page_when("its last epoch", |page| number(&page["epoch"]) == status.epoch as f64);
+    let last = browser.page_when("its last epoch", |page| number(&page["epoch"]) == status.epoch.unwrap() as f64);
     assert_eq!(last["loss"], format!("{:.3}", status.history.last().unwrap().loss.unwrap()));
     assert_eq!(number(&last["own"]), status.samples_counted as f64);
     let shown: Vec<f64> = last["contributors"].as_array().unwrap().iter().map(|row| number(&row[3])).collect();

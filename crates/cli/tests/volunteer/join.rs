@@ -37,7 +37,8 @@ fn a_helper_holds_checkpoints_leaves_on_ctrl_c_and_comes_back_from_its_folder_al
     let left = status(&home);
     assert_eq!(left.phase, Phase::Stopped);
     let stored = state_files(&home.join(&left.run.id[..8])).unwrap();
-    assert!(format!("{stored:?}").contains(&format!("{}-", left.epoch)), "{} is not in {stored:?}", left.epoch);
+    let epoch = left.epoch.unwrap();
+    assert!(format!("{stored:?}").contains(&format!("{epoch}-")), "{epoch} is not in {stored:?}");
 
     let mut helper = Program::start(swarmstep(&home, &["join", LOOPBACK]));
     helper.says("In step with the swarm");

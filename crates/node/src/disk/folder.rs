@@ -10,6 +10,7 @@ use swarmstep_trust::{Invitation, Run, SignedCharter};
 use super::addresses::Addresses;
 use super::error::FolderError;
 use super::file;
+use super::last_epoch;
 use super::mark::Mark;
 use super::seal_log::SealLog;
 use super::states::States;
@@ -100,6 +101,7 @@ impl Survey {
         if read_invitation(folder).ok().flatten().as_ref() != Some(invitation) {
             file::write_secret(&folder.join(INVITATION_FILE), format!("{invitation}\n").as_bytes())?;
         }
+        last_epoch::forget(folder)?;
         let mark = Mark::of(folder);
         let marked = mark.read()?;
         mark.repair(marked)?;

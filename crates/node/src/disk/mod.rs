@@ -23,6 +23,7 @@ mod first_weights;
 mod folder;
 mod home;
 mod jotting;
+pub(crate) mod last_epoch;
 mod mark;
 mod seal_log;
 mod states;

@@ -308,6 +308,7 @@ impl Driver {
                 if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
                     self.storage.files.submit(storage::Task::KeepFirstWeights(chunks(&state)));
                 }
+                self.watcher.announce(seal.epoch);
                 self.observer.adopt(&seal, &chunks(&state));
             }
             Action::Log(seal) => {
@@ -321,6 +322,9 @@ impl Driver {
                     // A whole seal would fill pages.
                     Note::Sealed(seal) => debug!("Sealed({:?})", seal.rank()),
                     other => debug!("{other:?}"),
+                }
+                if let Note::Discarded { epochs } = note {
+                    self.watcher.discard(self.clock.now(), epochs);
                 }
                 self.observer.note(&note);
             }

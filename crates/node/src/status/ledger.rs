@@ -232,7 +232,7 @@ impl Ledger {
             peer: self.me.to_string(),
             phase: super::Phase::Stopped,
             stopped_because: self.ending.clone(),
-            epoch: self.newest.0.epoch.0,
+            swarm_epoch: self.newest.0.epoch.0,
             epochs_closed: self.newest.0.closed,
             epochs_seen: self.retired + self.recent.len() as u64,
             samples_counted: self.totals.get(&self.me).copied().unwrap_or(0),

@@ -19,8 +19,13 @@ pub struct Status {
     pub stopped_because: Option<String>,
     /// Whether it has a trainer.
     pub trains: bool,
-    /// The newest epoch that it knows to be sealed.
-    pub epoch: u64,
+    /// The last epoch that it announced, which never goes down (promise 1). There is none from a start until the first
+    /// announcement, nor in the folder of a peer that was killed.
+    pub epoch: Option<u64>,
+    /// The newest epoch that it knows the swarm to have sealed. This is not its own, and may go down.
+    pub swarm_epoch: u64,
+    /// How many epochs it has given up since it started, as their branches lost.
+    pub epochs_discarded: u64,
     /// How the next one is coming along, if the swarm has a forecast.
     pub progress: Option<Progress>,
     /// Its download, while it is catching up.
@@ -35,7 +40,7 @@ pub struct Status {
     pub traffic: Traffic,
     /// What its user should know, for as long as that holds.
     pub warnings: Vec<Warning>,
-    /// How many updates lead to `epoch`.
+    /// How many updates lead to `swarm_epoch`.
     pub epochs_closed: u64,
     /// How many of those this peer has seen. It knows nothing of those that closed while it was away.
     pub epochs_seen: u64,
@@ -185,6 +190,13 @@ pub enum Warning {
         /// Whether that is because fewer than three peers are online.
         lacks_peers: bool,
     },
+    /// It cannot write its mark, so it announces no new epoch and offers no gradients.
+    CannotMark,
+    /// Its branch lost to another a short while ago.
+    Discarded {
+        /// How many of its epochs were given up.
+        epochs: u64,
+    },
 }
 
 impl fmt::Display for Warning {
@@ -215,6 +227,16 @@ impl fmt::Display for Warning {
             ),
             Self::Standstill { lacks_trainers: false } => f.write_str(
                 "this epoch is taking far longer than those before it: see whether trainers have left, or links slowed",
+            ),
+            Self::CannotMark => f.write_str(
+                "this peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients: \
+                 free some space on that disk, or check it",
+            ),
+            Self::Discarded { epochs } => write!(
+                f,
+                "the swarm was split, and this peer's branch lost: {epochs} of its epochs {} discarded, and it goes on \
+                 from the other branch's parameters",
+                if epochs == 1 { "was" } else { "were" },
             ),
             Self::NotSaved { epochs, lacks_peers } => write!(
                 f,

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Activity, Charter, Peer, PeerKey, Seal, Snapshot, Time};
+use swarmstep_protocol::{Activity, Charter, Epoch, Peer, PeerKey, Seal, Snapshot, Time};
+use tracing::warn;
 
 use super::board::{Board, Present};
 use super::ledger::Ledger;
@@ -15,6 +16,7 @@ use super::slow_link::{Judge, Look};
 use super::stalls::{self, Stalls};
 use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
+use crate::disk::last_epoch;
 use crate::{Config, MonthlyCap, StopError};
 
 /// The ledger is written at most this often, so a kill loses the epochs of this long.
@@ -23,6 +25,8 @@ const LEDGER_GAP: Duration = Duration::from_secs(5);
 const USAGE_GAP: Duration = Duration::from_secs(30);
 /// A trainer is warned when so many of its gradients in a row have been refused.
 const REFUSALS: u32 = 3;
+/// Discarded epochs stay among the warnings for this long.
+const DISCARD_SHOWN: Duration = Duration::from_secs(300);
 
 /// See [`Config`](crate::Config).
 pub(crate) struct Settings {
@@ -45,12 +49,14 @@ pub(crate) struct Paperwork {
     folder: PathBuf,
     ledger: Option<Arc<Ledger>>,
     usage: Option<Usage>,
+    last_epoch: Option<u64>,
 }
 
 impl Paperwork {
     pub(crate) fn write(self) {
         self.usage.inspect(|usage| Usage::file(&self.folder).write(usage));
         self.ledger.inspect(|ledger| Ledger::file(&self.folder).write(ledger));
+        self.last_epoch.inspect(|&epoch| last_epoch::write(&self.folder, epoch));
     }
 }
 
@@ -75,6 +81,8 @@ pub(crate) struct Watcher {
     judge: Option<Judge>,
     /// The most that the present download has lacked, so that its bar does not empty when a part of it is finished.
     download_chunks: u64,
+    /// The warning of the last branch that it gave up, and when that was.
+    discard: Option<(Time, Warning)>,
 }
 
 impl Watcher {
@@ -105,6 +113,7 @@ impl Watcher {
             stalls: Stalls::new(charter.checkpoint_every),
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.gradient_bytes())),
             download_chunks: 0,
+            discard: None,
             settings,
         };
         watcher.post();
@@ -119,6 +128,23 @@ impl Watcher {
             ledger.enter(seal, self.rhythm.duration_of(seal.hash()));
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             self.unwritten = true;
+        }
+    }
+
+    /// Takes an epoch that the protocol has announced. No other is ever shown as this peer's.
+    pub(crate) fn announce(&mut self, epoch: Epoch) {
+        self.present.epoch = Some(epoch.0);
+        self.post();
+    }
+
+    /// Takes the news that the peer has given up so many epochs for another branch.
+    pub(crate) fn discard(&mut self, now: Time, epochs: u64) {
+        if self.settings.keeps_status {
+            let warning = Warning::Discarded { epochs };
+            // Also for a user who shows no progress and asks for no status.
+            warn!("{warning}");
+            self.present.epochs_discarded += epochs;
+            self.discard = Some((now, warning));
         }
     }
 
@@ -159,7 +185,7 @@ impl Watcher {
         let warnings = self.warnings(now, peer);
         self.present = Present {
             phase,
-            epoch: peer.tip.epoch.0,
+            swarm_epoch: peer.tip.epoch.0,
             closed: peer.tip.closed,
             progress,
             catch_up,
@@ -171,12 +197,17 @@ impl Watcher {
         self.present.traffic.uplink_bytes_per_s = Some(u64::from(peer.uplink.0)).filter(|&speed| speed > 0);
     }
 
-    fn warnings(&mut self, now: Time, peer: &Snapshot) -> [Option<Warning>; 3] {
+    fn warnings(&mut self, now: Time, peer: &Snapshot) -> [Option<Warning>; 5] {
         let trainers = match peer.refusals {
             (REFUSALS.., are_finite) => Some(Warning::UnsoundGradients { are_finite }),
-            _ => self.rhythm.uncounted(peer.uplink, self.gradient_bytes).filter(|_| self.settings.trains),
+            _ => self
+                .rhythm
+                .uncounted(peer.uplink, self.gradient_bytes)
+                .filter(|_| self.settings.trains && !peer.cannot_mark),
         };
-        let Some(round) = peer.round else { return [trainers, None, None] };
+        let mark = peer.cannot_mark.then_some(Warning::CannotMark);
+        let branch = self.discard.filter(|&(at, _)| now - at < DISCARD_SHOWN).map(|(_, warning)| warning);
+        let Some(round) = peer.round else { return [trainers, None, None, mark, branch] };
         let look = stalls::Look {
             now,
             closed: peer.tip.closed,
@@ -185,7 +216,7 @@ impl Watcher {
             is_forecast: round.due_in.is_some(),
             longest_epoch: self.rhythm.longest(),
         };
-        [trainers, self.stalls.standstill(look), self.stalls.unsaved(look)]
+        [trainers, self.stalls.standstill(look), self.stalls.unsaved(look), mark, branch]
     }
 
     fn post(&mut self) {
@@ -211,7 +242,12 @@ impl Watcher {
             (self.unwritten, self.ledger_due) = (false, now + LEDGER_GAP);
             self.ledger.clone()
         });
-        (usage.is_some() || ledger.is_some()).then(|| Paperwork { folder: self.folder.clone(), ledger, usage })
+        (usage.is_some() || ledger.is_some()).then(|| Paperwork {
+            folder: self.folder.clone(),
+            ledger,
+            usage,
+            last_epoch: None,
+        })
     }
 
     /// What is to be written once the sockets are closed.
@@ -222,6 +258,7 @@ impl Watcher {
             folder: self.folder.clone(),
             ledger: keeps_status.then(|| self.ledger.clone()),
             usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
+            last_epoch: self.present.epoch.filter(|_| keeps_status),
         }
     }
 }
@@ -229,8 +266,9 @@ impl Watcher {
 impl Drop for Watcher {
     /// However the node ends, whoever still has its handle sees that it has, and the same epochs as its folder keeps.
     fn drop(&mut self) {
-        let Present { trains, traffic, .. } = self.present;
-        self.present = Present { phase: Phase::Stopped, trains, traffic, ..Present::default() };
+        let Present { trains, epoch, epochs_discarded, traffic, .. } = self.present;
+        self.present =
+            Present { phase: Phase::Stopped, trains, epoch, epochs_discarded, traffic, ..Present::default() };
         self.post();
     }
 }

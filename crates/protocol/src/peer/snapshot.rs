@@ -17,6 +17,8 @@ pub struct Snapshot {
     pub tip: Seal,
     /// The seal whose state it has.
     pub held: Option<Seal>,
+    /// Whether its last try at writing its mark failed. If so it announces no new epoch.
+    pub cannot_mark: bool,
     /// Its round, if that is working.
     pub round: Option<RoundSnapshot>,
     /// The states and updates that it is fetching.
@@ -60,6 +62,7 @@ impl Peer {
         Snapshot {
             tip: self.replica.tip().clone(),
             held: self.replica.held().map(|held| held.seal.clone()),
+            cannot_mark: self.replica.mark.is_failing(),
             round,
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,
