@@ -8,6 +8,8 @@ use crate::time::{Time, ms};
 
 /// Acknowledgements come in bursts, so a speed is read over this long.
 const SPAN: Duration = ms(2000);
+/// A link that is held to its speed by a token bucket may, after a rest, carry about this much at once.
+const BURST_BYTES: u64 = 512 << 10;
 
 #[derive(Default)]
 pub(super) struct Speedometer {
@@ -20,6 +22,8 @@ pub(super) struct Speedometer {
     slack_at: Time,
     /// When it last delivered at half its speed or better.
     busy_at: Option<Time>,
+    /// Whether the link has ever been seen at its limit.
+    was_full: bool,
 }
 
 impl Speedometer {
@@ -32,7 +36,7 @@ impl Speedometer {
     /// Starts again from a far lower speed: the link has delivered only `bytes` since `from`.
     pub fn collapse(&mut self, from: Time, now: Time, bytes: u64) {
         self.bytes_per_s = self.bytes_per_s.min(bytes as f64 / (now - from).max(ms(1)).as_secs_f64());
-        self.advertised = self.estimate();
+        (self.advertised, self.was_full) = (self.estimate(), true);
         self.marks = VecDeque::from([(from, 0), (now, bytes)]);
     }
 
@@ -45,7 +49,8 @@ impl Speedometer {
         self.slack_at = now;
     }
 
-    pub fn delivered(&mut self, now: Time, bytes: u64) {
+    /// `spell_bytes` is the most that a busy spell can be relied on to send.
+    pub fn delivered(&mut self, now: Time, bytes: u64, spell_bytes: u64) {
         let Some(&(last_at, total)) = self.marks.back() else {
             // A link that is always full has no next spell, so measuring begins again in the middle of this one.
             self.slack_at = now;
@@ -59,8 +64,13 @@ impl Speedometer {
         if before > 0 && now - from < SPAN / 2 {
             return;
         }
-        let sample = (total + bytes - before) as f64 / (now - from).max(ms(1)).as_secs_f64();
-        // A sample from a spell's start is a true lower bound. A later one may be high by a burst, and says that the
+        let mut sample = (total + bytes - before) as f64 / (now - from).max(ms(1)).as_secs_f64();
+        // To believe a burst would open the window to a whole gradient, behind which every message would then wait.
+        if self.was_full && now - from < SPAN / 2 && total + bytes < BURST_BYTES.min(spell_bytes) {
+            sample = sample.min(self.bytes_per_s);
+        }
+        self.was_full |= now - self.slack_at >= SPAN;
+        // Any other sample from a spell's start is a lower bound. A later one may be high by chance, and says that the
         // link has slowed only if the link was kept full.
         if sample > self.bytes_per_s * if before == 0 { 1.0 } else { 1.25 } {
             self.bytes_per_s = sample;

@@ -9,6 +9,8 @@ use crate::message::{Label, Ticket};
 use crate::payload::Payload;
 use crate::time::{Time, ms};
 
+const SPELL_BYTES: u64 = 1 << 20;
+
 /// A speedometer in a busy spell, and its clock.
 struct Link(Speedometer, Time);
 
@@ -27,7 +29,7 @@ impl Link {
             if slack {
                 self.0.had_slack(self.1);
             }
-            self.0.delivered(self.1, bytes_per_s / 10);
+            self.0.delivered(self.1, bytes_per_s / 10, SPELL_BYTES);
         }
     }
 
@@ -44,6 +46,22 @@ fn a_full_link_is_read_at_its_speed_as_that_changes() {
         link.carry(speed.into(), false);
         assert!(link.reads(speed), "{:?}", link.0.estimate());
     }
+}
+
+#[test]
+fn a_slow_links_burst_after_a_rest_is_not_taken_for_speed_but_its_recovery_is() {
+    let mut link = Link::busy_at(375_000);
+    let mut speed_after = |chunks| {
+        link.1 = link.1 + ms(5000);
+        link.0.restart(link.1);
+        for _ in 0..chunks {
+            link.1 = link.1 + ms(1);
+            link.0.delivered(link.1, 64_000, SPELL_BYTES);
+        }
+        link.0.estimate().0
+    };
+    assert!(speed_after(2) < 400_000);
+    assert!(speed_after(16) > 60_000_000);
 }
 
 #[test]

@@ -227,7 +227,7 @@ impl Uplink {
             }
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
-                self.speed.delivered(cx.now, flight.bytes);
+                self.speed.delivered(cx.now, flight.bytes, cx.charter.gradient_bytes() / 2);
             }
             self.note_delay(cx, from, &flight);
             self.acked_at = Some(cx.now);
