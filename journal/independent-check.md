@@ -32,3 +32,16 @@ checkpoint, with a skip. A peer with a full disk still votes.
 
 The checker's author corrected two of its own rules after they raised false alarms. A review found both corrections too
 loose, and they were tightened before the later runs.
+
+## What a later check found in what users are shown
+
+- **The status showed the swarm's newest epoch as the peer's,** before the mark was synced, and a lower one after a restart.
+  It now shows only what was announced, and none until then. Showing the mark meanwhile was the other choice, but at
+  staleness 1 that is ahead of the state, and it can be read before it is synced.
+- **Discarded epochs were noted by the protocol and shown to nobody.** The lab read the note, and so passed.
+- **A trainer with a 3 Mbit/s uplink fell behind again and again.** The kernel's token bucket lets a rested link carry
+  128 kB at once. The peer took that for its speed, sent a whole gradient, and its own requests waited behind it. A link that
+  has been seen full must now carry 512 KiB, half a gradient, or a second's load before it is believed to be faster.
+  With eight peers, in the 50 s after one's link was slowed, that one was over an epoch behind for 3 s at staleness 0 and
+  9 s at staleness 1, as late as the 44th and 49th second. In two runs of each after the change: 0 and 1.5 s, and 6 and 1.5 s,
+  all within ten seconds of the slowing.
