@@ -144,7 +144,7 @@ fn a_lookup_finds_the_closest_peers_but_none_across_a_cut_or_without_an_acquaint
         bench.net.greet(bench.now, machine, bench.net.address(0));
         bench.run(0.3);
     }
-    bench.run(25.0);
+    bench.run(5.0);
     let mut closest: Vec<usize> = (0..60).collect();
     closest.sort_by_key(|&machine| Hash(id(machine, 0).key.0).prefix() ^ key.prefix());
     let addresses: Vec<_> = closest.iter().map(|&machine| bench.net.address(machine)).collect();
