@@ -6,8 +6,9 @@ DataLoader's workers draw rows several batches before the loop computes on them,
 **The design** (`crates/protocol/src/rows`). An id is a position in one shuffle of the rows, keyed by the run, and the
 trainer reports the ids that it used. The seal's check that ids are disjoint then *is* the check that rows are distinct,
 and a collision can cost a contribution but never give a wrong update. To make collisions rare, the round's roster cuts
-the ring of ids into equal lanes, and each peer walks round its own. A peer that used more than half of a lane in the
-last epoch gets a wider one. The ring turns every 32 epochs, so no row stays with a slow peer or one without a trainer.
+the ring of ids into equal lanes, and each peer walks round its own. A peer that used more than three quarters of a
+lane in the last epoch gets a wider one. The ring turns every 32 epochs, so no row stays with a slow peer or one without
+a trainer.
 A peer that has used up its lane waits for the others, and crosses into theirs only if they do not close the epoch.
 
 **Measured** in virtual time with the real protocol: 16 peers that differ tenfold in speed, each four batches ahead, one
@@ -26,8 +27,19 @@ All three were run on the round as it was at c85afe6. On the round of f9f4d1c, w
 smallest set lost 4.6% and 6.9%. Every row of the two smaller sets was used.
 
 **A wrong guess.** A *stray* is a batch that was drawn before its lane moved. Leaving strays out on small data sets
-prevents nearly every collision, and was slower than suffering them. The test's bound on lost contributions was 5% for
-that design; it became 10% when that design was taken out.
+prevents nearly every collision, and was slower than suffering them. The test's bound on lost contributions was raised
+from 5% to 10% when that design was taken out, which hid the next fault. It is 5% again.
+
+**Lanes that flickered.** A lane used to widen once half of it was used. On the smallest set the fast peers use about
+half, and one width that changes moves every lane. Over four seeds, with staleness 0 and then 1:
+
+| | contributions lost | time |
+| --- | --- | --- |
+| widen at half | 3.7 to 4.5%; 7.6 to 8.9% | 615 to 617 s; 549 to 554 s |
+| and leave strays out | 0%; 0.2 to 0.5% | 700 to 714 s; 628 to 637 s |
+| widen at three quarters (chosen) | 2.3 to 2.7%; 2.2 to 2.8% | 599 to 606 s; 515 to 520 s |
+
+A data set whose fast peers use about three quarters of a lane should flicker in the same way. That was not measured.
 
 **A stall that this found.** The round had never seen two peers offer the same sample, and with two such peers it closed
 no epoch at all. A group's host refused the second contribution, and then forecast that peer as one that had yet to

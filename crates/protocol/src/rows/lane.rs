@@ -48,13 +48,14 @@ impl Lane {
         Self { start: 0, len: ring, ring }
     }
 
-    /// Lanes are equal, so that they stay put from epoch to epoch. Only a peer that has used more than half of such a
-    /// lane gets more of them.
+    /// Lanes are equal, so that they stay put from epoch to epoch. Only a peer that has used more than three
+    /// quarters of such a lane gets more of them, enough for twice its samples: a change of one width moves every lane.
     pub fn of(seating: &Seating, ring: u64) -> Self {
         let (members, last_samples) = (&seating.roster.0, seating.last_samples());
         let width = |member: &Member| {
             let samples = last_samples.get(&member.card.contact.id.key).copied().unwrap_or(0);
-            (2 * u128::from(samples) * members.len() as u128).div_ceil(ring.into()).max(1)
+            let (if_all_did_so, ring) = (u128::from(samples) * members.len() as u128, u128::from(ring));
+            if 4 * if_all_did_so <= 3 * ring { 1 } else { (2 * if_all_did_so).div_ceil(ring) }
         };
         let (before, all) = (members[..seating.seat].iter().map(width).sum(), members.iter().map(width).sum::<u128>());
         let edge = |widths: u128| (u128::from(ring) * widths / all) as u64;

@@ -135,7 +135,7 @@ fn peers_that_come_and_go_on_a_small_data_set_seldom_collide_and_reach_every_row
             swarm.now
         );
         // Without lanes a fifth are lost on the smallest data set.
-        assert!(lost < 0.1, "{lost} of the contributions collided");
+        assert!(lost < 0.05, "{lost} of the contributions collided");
         assert!(epochs_of_rows > 4 || reached == 1.0, "only {reached} of the rows were used");
     }
 }
