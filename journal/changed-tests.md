@@ -18,3 +18,26 @@ of each such change up to c906e34. Where the replacement let a breach through, i
 Nothing else in the history of the checker, the fuzzer's verdict and draws, `crates/cli/tests` or `scenarios/faults` loosens
 a test, apart from b7ab079, which 942609a reviewed. With the tightened checker on c906e34, fuzz seeds 0..1000 and 4263 pass. Seed 4263
 now also passes with no allowance at all, so unit tests hold the 3 s in place.
+
+## From 72e1e15 to 6f80ab0
+
+| change | was the old test wrong? | was the new one as strict? |
+| --- | --- | --- |
+| The bound on collided contributions goes from 5% to 10% (f9f4d1c) | No | No, and the loss had since crept to 8.9%. Now 5% again, on the same workload, and the lanes are mended: 2.8% ([distinct-rows.md](distinct-rows.md)) |
+| Python's slow link gets two peers with measured uplinks, not one (d07fb8a) | No: it met a real weakness, below | No. Both are now run |
+| Rust's slow link has three other peers, not one (a draft) | Yes: a peer that keeps up must not be sent away | Yes, for the verdict: the same speeds and limits. But that peer slowed the epochs too |
+| The simulated lookup settles for 25 s, not 5 (e48f365) | No: it passes with 5 | No. Now 5 s again |
+| The hostile swarm numbers a gradient by its tag, not by the peer's state (7872517) | Only at staleness 1 | No: a gradient on too old a state would have come out right. Now that is asserted against |
+| A simulation's folder has two plots more | Yes: it now draws them | Yes, but both passed a real run's file under the same name. Now each result must differ |
+| `another_version_is_refused` becomes two tests of admission | Yes: the version left the frames | Stricter: real hosts, dialling both ways, and a stranger's claim |
+| The test of a move does `move_to`'s three steps itself (efd3037) | Yes: that call is gone | Yes |
+| Python's proxy closes its side, and two tests stop assuming an epoch's exact size (drafts) | Yes: an epoch has *at least* the target | The drafts are not in the history. What stands demands the target, distinct rows and the right mean |
+
+The checker, the fuzzer's draws and verdict, and every scenario file are unchanged. The other edits to old tests follow
+changed types or add cases. All eight planted bugs and ablations apply and compile, and `crates/lab/tests/patches.rs` now
+checks that they apply. The hunt for the planted bugs was not repeated.
+
+**Not mended: one slow newcomer sets a lone peer's pace.** A peer whose only receiver is slow takes its own uplink for
+full, and so holds each seal back for up to 45 s (`awaits_stragglers`). With a 4 MB model and a newcomer at 100 kB/s, a
+peer that had closed 16 epochs in 5 s closed 4 in the next 5 s, and then 2 in 75 s. In seven runs the newcomer was told
+that its link was too slow after 21, 21, 21, 66, 105 and 124 s, and once not within the 230 s that it was given.

@@ -9,7 +9,7 @@ from functools import partial
 
 import pytest
 import swarmstep
-from runs import ROOT, Office, command, wait_until
+from runs import PATIENCE_S, ROOT, Office, command, wait_until
 
 SLOW_BYTES_PER_S = 100_000
 
@@ -85,8 +85,7 @@ def test_another_protocol_version(office, dead_address):
 
 
 def test_a_link_too_slow_to_keep_up(office, dead_address):
-    # A peer that has only ever sent to a slow one takes its own uplink for the cause, and rightly holds its seals back.
-    # So two peers first find their uplinks fast, and only the calls that come after that are slow.
+    # Two peers first find their uplinks fast, and only the calls that come after that are slow.
     office.init(1_000_000)
     slow = threading.Event()
     first, address = behind_a_door(office, slow, office.first)
@@ -100,6 +99,19 @@ def test_a_link_too_slow_to_keep_up(office, dead_address):
     slow.set()
     with raises(swarmstep.LinkTooSlowError, "faster link"):
         office.join("ann", address, public_address=dead_address, patience_s=12)
+
+
+def test_a_link_too_slow_to_keep_up_with_a_lone_peer(office):
+    office.init(1_000_000)
+    slow = threading.Event()
+    slow.set()
+    first, address = behind_a_door(office, slow, office.first)
+    # The verdict takes six seals, and a lone peer may hold each back for 45 s. See journal/changed-tests.md.
+    deadline = threading.Timer(2 * PATIENCE_S, first.close)
+    deadline.start()
+    office.cleanup.callback(deadline.cancel)
+    with raises(swarmstep.LinkTooSlowError, "faster link"):
+        office.join("ann", address, public_address=None, patience_s=12)
 
 
 def behind_a_door(office, slow, start):

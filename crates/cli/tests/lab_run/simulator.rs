@@ -9,7 +9,12 @@ use crate::lab::{Lab, swarm};
 fn a_simulation_leaves_nothing_of_the_real_run_that_it_replaces() {
     let lab = Lab::new(&swarm(1, 1));
     lab.pass();
+    let results = || ["epochs.svg", "record.jsonl", "report.json", "timeline.svg"].map(|name| lab.out().join(name));
+    let real = results().map(|path| fs::read(path).unwrap());
     assert!(lab.subcommand("sim").output().unwrap().status.success());
+    for (path, real) in results().into_iter().zip(real) {
+        assert!(fs::read(&path).unwrap() != real, "{} is the real run's", path.display());
+    }
     let mut names: Vec<_> = fs::read_dir(lab.out()).unwrap().map(|entry| entry.unwrap().file_name()).collect();
     names.sort();
     assert_eq!(names, ["epochs.svg", "record.jsonl", "report.json", "scenario.toml", "timeline.svg"]);

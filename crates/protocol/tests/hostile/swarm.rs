@@ -269,8 +269,9 @@ impl Swarm {
         match work {
             Work::Gather { contribution, .. } => {
                 let adopted = adopted.as_ref()?;
-                let number = adopted.closed + (contribution.epoch.0 - adopted.epoch.0);
-                Some(uniform((contribution.samples().0 * number) as f32))
+                let ahead = contribution.epoch.0 - adopted.epoch.0;
+                assert!(ahead <= 1 + u64::from(self.charter.staleness.epochs()), "a gradient on too old a state");
+                Some(uniform((contribution.samples().0 * (adopted.closed + ahead)) as f32))
             }
             Work::Sum { columns, divisor } => {
                 self.widest_sum = columns.iter().map(Vec::len).fold(self.widest_sum, usize::max);
