@@ -11,6 +11,8 @@ from torch.nn.utils import parameters_to_vector, vector_to_parameters
 from examples.gpt import text
 from examples.gpt.model import GPT, PRESETS
 
+from .rules import RULES
+
 ROWS_AT_ONCE = 64
 HELD_OUT_ROWS = 2048
 
@@ -31,6 +33,8 @@ class Trial:
     final_share: float = 0.1
     preset: str = "small"
     seed: int = 0
+    rule: str = "adamw"
+    """One of `rules.RULES`."""
 
     def rate(self, epoch: int) -> float:
         """The run's built-in cosine schedule. The first epoch is 1."""
@@ -52,7 +56,10 @@ def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, f
     data, held_out = text.load(path, PRESETS[trial.preset].context_bytes)
     stepped = parameters_to_vector(model.parameters()).detach()
     newest = before = stepped.clone()
-    optimizer = torch.optim.AdamW([stepped], betas=(trial.beta1, trial.beta2), weight_decay=trial.weight_decay)
+    optimizer = RULES[trial.rule]([stepped], betas=(trial.beta1, trial.beta2), weight_decay=trial.weight_decay)
+    lookahead = trial.lookahead
+    if trial.rule.startswith("mix"):
+        optimizer.lead, lookahead = lookahead * (1 - trial.beta1), 0.0
     stale_rows = round(trial.stale_share * trial.rows_an_epoch)
 
     for epoch in range(1, trial.epochs + 1):
@@ -66,7 +73,7 @@ def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, f
         optimizer.param_groups[0]["lr"] = trial.rate(epoch)
         last = stepped.clone()
         optimizer.step()
-        before, newest = newest, stepped + trial.lookahead * (stepped - last)
+        before, newest = newest, stepped + lookahead * (stepped - last)
         if epoch % measure_every == 0 or epoch == trial.epochs:
             vector_to_parameters(newest, model.parameters())
             yield epoch, held_out_loss(model, held_out)
