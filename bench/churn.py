@@ -44,6 +44,8 @@ staleness = {staleness}
 lr = {trial.peak_rate}
 betas = [{trial.beta1}, {trial.beta2}]
 weight_decay = {trial.weight_decay}
+lookahead = {trial.lookahead}
+cautious = {json.dumps(trial.rule == "cautious")}
 
 [schedule]
 warmup_epochs = {trial.warmup_epochs}
@@ -152,11 +154,15 @@ def main() -> None:
     parser.add_argument("--target", type=int, default=1024)
     parser.add_argument("--lr", type=float, default=0.01)
     parser.add_argument("--beta1", type=float, default=0.9)
+    parser.add_argument("--beta2", type=float, default=0.95)
+    parser.add_argument("--lookahead", type=float, default=0.0)
+    parser.add_argument("--rule", choices=["adamw", "cautious"], default="adamw")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--text", type=Path, default=text.GCIDE)
     args = parser.parse_args()
 
-    trial = Trial(args.epochs, args.target, args.lr, beta1=args.beta1, seed=args.seed)
+    settings = {name: getattr(args, name) for name in ("beta1", "beta2", "lookahead", "rule", "seed")}
+    trial = Trial(args.epochs, args.target, args.lr, **settings)
     torch.set_num_threads(1)
     torch.manual_seed(trial.seed)
     model = GPT(PRESETS[trial.preset])

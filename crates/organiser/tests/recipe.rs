@@ -8,7 +8,7 @@ use safetensors::{Dtype as FileDtype, SafeTensors};
 use swarmstep_organiser::{Recipe, RecipeError};
 use swarmstep_protocol::Staleness;
 use swarmstep_tensor::weights::{self, Slots};
-use swarmstep_tensor::{Decay, Dtype, Fixed, Moments, Optimizer, ParameterGroup, Schedule};
+use swarmstep_tensor::{Decay, Dtype, Fixed, Lookahead, Moments, Optimizer, ParameterGroup, Schedule};
 
 const SHORTEST: &str = "name = 'test'\nweights = 'first.safetensors'\ntarget_samples = 100\n";
 
@@ -78,10 +78,16 @@ fn three_lines_give_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
 }
 
 #[test]
-fn adamw_has_less_momentum_at_staleness_1_unless_the_file_gives_betas() {
+fn adamw_looks_ahead_cautiously_at_staleness_1_unless_the_file_says_otherwise() {
     let optimizer = |more| load(more).charter.model.groups()[0].optimizer;
-    assert_eq!(optimizer("staleness = 1"), Optimizer::AdamW(Moments { beta1: 0.6, beta2: 0.95, ..Moments::default() }));
-    assert_eq!(optimizer("staleness = 1\noptimizer.betas = [0.9, 0.999]"), Optimizer::AdamW(Moments::default()));
+    let ahead = |beta2, steps, cautious| {
+        Optimizer::Lookahead(Lookahead { moments: Moments { beta2, ..Moments::default() }, steps, cautious })
+    };
+    assert_eq!(optimizer("staleness = 1"), ahead(0.9, 1.0, true));
+    assert_eq!(optimizer("staleness = 0\noptimizer.lookahead = 0.4"), ahead(0.999, 0.4, false));
+    assert_eq!(optimizer("staleness = 0\noptimizer.cautious = true"), ahead(0.999, 0.0, true));
+    let plain = "staleness = 1\noptimizer = { betas = [0.9, 0.999], lookahead = 0, cautious = false }";
+    assert_eq!(optimizer(plain), Optimizer::AdamW(Moments::default()));
 }
 
 #[test]
@@ -129,6 +135,9 @@ fn each_mistake_is_refused_by_its_line() {
         ("[optimizer]\nlr = nan", 5, "above 0"),
         ("[optimizer]\nbetas = [0.9, 1]", 5, "below 1"),
         ("[optimizer]\nmomentum = 0.9", 5, "unless `kind` is \"sgd\""),
+        ("[optimizer]\nlookahead = -1", 5, "0 or more"),
+        ("[optimizer]\nkind = 'lamb'\nlookahead = 1", 6, "unless `kind` is \"adamw\""),
+        ("[optimizer]\nkind = 'sgd'\ncautious = true", 6, "unless `kind` is \"adamw\""),
         ("[schedule]\ndecay = 'cosine'", 5, "with `decay_epochs`"),
         ("[schedule]\ndecay_epochs = 5", 5, "unless `decay`"),
         ("[schedule]\ndecay = 'linear'\ndecay_epochs = 5\nfinal_lr = 1", 7, "between 0 and"),

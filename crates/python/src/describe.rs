@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Contribution, Loss, Seal, Staleness, Update};
-use swarmstep_tensor::{Moments, Optimizer, ParameterGroup};
+use swarmstep_tensor::{Lookahead, Moments, Optimizer, ParameterGroup};
 
 pub fn run(charter: &Charter) -> String {
     let model = &charter.model;
@@ -36,6 +36,12 @@ fn group(group: &ParameterGroup) -> Value {
         Optimizer::Sgd { momentum } => json!({"rule": "sgd", "momentum": momentum}),
         Optimizer::AdamW(moments) => adam("adamw", moments),
         Optimizer::Lamb(moments) => adam("lamb", moments),
+        Optimizer::Lookahead(Lookahead { moments, steps, cautious }) => {
+            let mut settings = adam("adamw", moments);
+            settings["lookahead"] = steps.into();
+            settings["cautious"] = cautious.into();
+            settings
+        }
     };
     settings["weight_decay"] = group.weight_decay.into();
     settings["rate_scale"] = group.rate_scale.into();

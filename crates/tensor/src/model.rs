@@ -181,7 +181,7 @@ impl Model {
         if let Some(tensor) = self.tensors().iter().find(|tensor| tensor.group >= self.groups().len()) {
             return Err(ModelError::NoSuchGroup(tensor.name.clone()));
         }
-        if let Some(index) = self.groups().iter().position(|group| !group.is_valid()) {
+        if let Some(index) = self.groups().iter().position(|group| !group.is_valid(self.schedule().peak_rate)) {
             return Err(ModelError::Group(index));
         }
         self.schedule().is_valid().then_some(()).ok_or(ModelError::Schedule)

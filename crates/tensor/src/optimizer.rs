@@ -14,6 +14,21 @@ pub enum Optimizer {
     AdamW(Moments),
     /// LAMB (You et al., 2020): AdamW's direction, rescaled for each tensor to the length of its parameters.
     Lamb(Moments),
+    /// AdamW with two remedies for gradients that come a step late (journal/staleness.md).
+    Lookahead(Lookahead),
+}
+
+/// With no `steps` and no caution this is AdamW.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lookahead {
+    /// As AdamW's.
+    pub moments: Moments,
+    /// The state's parameters are AdamW's plus this many times its last step: a guess at the parameters that a late
+    /// gradient will be applied to.
+    pub steps: f64,
+    /// A parameter whose average gradient and newest gradient do not have one sign is *held*: that step only decays
+    /// it (Liang et al., 2024, without their rescaling).
+    pub cautious: bool,
 }
 
 /// The settings of Adam's two moving averages.
@@ -41,6 +56,8 @@ impl Optimizer {
             Self::Sgd { momentum: 0.0 } => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
+            // Not PyTorch's name, since PyTorch would take the root of a negative value.
+            Self::Lookahead(_) => &["exp_avg", "signed_exp_avg_sq"],
         }
     }
 }
@@ -62,16 +79,21 @@ impl ParameterGroup {
         Self { optimizer, weight_decay: 0.0, rate_scale: 1.0 }
     }
 
-    pub(crate) fn is_valid(&self) -> bool {
+    pub(crate) fn is_valid(&self, peak_rate: f64) -> bool {
         let is_share = |value: f64| (0.0..1.0).contains(&value);
         let is_amount = |value: f64| (0.0..f32::INFINITY).contains(&(value as f32));
+        let are_moments = |Moments { beta1, beta2, epsilon }| {
+            is_share(beta1) && is_share(beta2) && is_amount(epsilon) && epsilon as f32 > 0.0
+        };
         is_amount(self.weight_decay)
             && is_amount(self.rate_scale)
             && match self.optimizer {
                 Optimizer::Sgd { momentum } => is_share(momentum),
-                Optimizer::AdamW(Moments { beta1, beta2, epsilon })
-                | Optimizer::Lamb(Moments { beta1, beta2, epsilon }) => {
-                    is_share(beta1) && is_share(beta2) && is_amount(epsilon) && epsilon as f32 > 0.0
+                Optimizer::AdamW(moments) | Optimizer::Lamb(moments) => are_moments(moments),
+                Optimizer::Lookahead(Lookahead { moments, steps, .. }) => {
+                    // A step that decayed a weight to nothing could not be worked out again afterwards.
+                    let most_decay = (1.0 + steps) * peak_rate * self.rate_scale * self.weight_decay;
+                    are_moments(moments) && is_amount(steps) && most_decay <= 0.5
                 }
             }
     }

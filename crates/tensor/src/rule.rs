@@ -45,10 +45,8 @@ impl Average {
         Self { keep: beta as f32, admit: (1.0 - beta) as f32, unbias: (1.0 / (1.0 - power(beta, step_number))) as f32 }
     }
 
-    /// Folds `value` into `slot` and returns the unbiased estimate.
-    fn advance(&self, slot: &mut f32, value: f32) -> f32 {
+    fn advance(&self, slot: &mut f32, value: f32) {
         *slot = self.keep * *slot + self.admit * value;
-        *slot * self.unbias
     }
 }
 
@@ -65,9 +63,20 @@ impl Adam {
     /// Advances one parameter's two slots and returns what the learning rate multiplies.
     #[inline]
     pub(crate) fn direction(&self, weight: f32, mean: &mut f32, square: &mut f32, gradient: f32) -> f32 {
-        let mean = self.mean.advance(mean, gradient);
-        let square = self.square.advance(square, gradient * gradient);
-        mean / (square.sqrt() + self.epsilon) + self.weight_decay * weight
+        self.advance(mean, square, gradient);
+        self.quotient(*mean, *square) + self.weight_decay * weight
+    }
+
+    #[inline]
+    pub(crate) fn advance(&self, mean: &mut f32, square: &mut f32, gradient: f32) {
+        self.mean.advance(mean, gradient);
+        self.square.advance(square, gradient * gradient);
+    }
+
+    /// The direction without weight decay, from slots that this step has advanced.
+    #[inline]
+    pub(crate) fn quotient(&self, mean: f32, square: f32) -> f32 {
+        mean * self.mean.unbias / ((square * self.square.unbias).sqrt() + self.epsilon)
     }
 
     pub(crate) fn apply(

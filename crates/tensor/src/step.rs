@@ -1,5 +1,6 @@
 //! The optimizer step: from a state and an update to the next state, the same bits on every machine.
 
+use crate::lookahead::Ahead;
 use crate::model::{FIXED_PLANE, STEPPED_PLANES};
 use crate::plane::{Reader, Rewriter};
 use crate::rule::{Adam, Sgd};
@@ -83,7 +84,8 @@ impl Model {
 
         for tensor in self.tensors() {
             let group = self.groups()[tensor.group];
-            let rate = self.schedule().rate(number) * group.rate_scale;
+            let rate_of = |number| self.schedule().rate(number) * group.rate_scale;
+            let rate = rate_of(number);
             let len = tensor.parameters();
             match group.optimizer {
                 Optimizer::Sgd { momentum } => {
@@ -95,6 +97,9 @@ impl Model {
                 Optimizer::Lamb(moments) => {
                     let rule = Adam::new(moments, group.weight_decay, number);
                     walk.adam(&rule, rate * walk.trust_ratio(&rule, len), len);
+                }
+                Optimizer::Lookahead(settings) => {
+                    walk.ahead(&Ahead::new(settings, group.weight_decay, number, rate_of), len);
                 }
             }
         }
@@ -134,6 +139,14 @@ impl Walk<'_> {
             let len = next_block(&mut left, self.planes.iter().map(Rewriter::ahead));
             let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
             rule.apply(rate as f32, weights, means, squares, self.update.take(len));
+        }
+    }
+
+    fn ahead(&mut self, rule: &Ahead, mut left: u64) {
+        while left > 0 {
+            let len = next_block(&mut left, self.planes.iter().map(Rewriter::ahead));
+            let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
+            rule.apply(weights, means, squares, self.update.take(len));
         }
     }
 

@@ -4,7 +4,9 @@ mod models;
 
 use models::{any_model, flat, mixed, noise, trained};
 use proptest::prelude::*;
-use swarmstep_tensor::{Chunk, Decay, Model, Moments, Optimizer, ParameterGroup, Schedule, StepError, Tensor};
+use swarmstep_tensor::{
+    Chunk, Decay, Lookahead, Model, ModelError, Moments, Optimizer, ParameterGroup, Schedule, StepError, Tensor,
+};
 
 const MOMENTS: Moments = Moments { beta1: 0.9, beta2: 0.98, epsilon: 1e-3 };
 
@@ -56,6 +58,42 @@ fn adamw_matches_pytorch() {
 #[test]
 fn lamb_matches_its_paper() {
     assert_matches_reference("lamb", Optimizer::Lamb(MOMENTS));
+}
+
+#[test]
+fn lookahead_matches_pytorchs_adamw_with_its_last_step_added() {
+    let settings = Lookahead { moments: MOMENTS, steps: 1.5, cautious: false };
+    assert_matches_reference("lookahead", Optimizer::Lookahead(settings));
+    assert_matches_reference("cautious", Optimizer::Lookahead(Lookahead { cautious: true, ..settings }));
+}
+
+fn one_tensor(optimizer: Optimizer, weight_decay: f64) -> Model {
+    let schedule = Schedule { peak_rate: 0.03, warmup_steps: 3, decay: Decay::Cosine { steps: 9, final_share: 0.1 } };
+    let group = ParameterGroup { optimizer, weight_decay, rate_scale: 0.7 };
+    Model::new(vec![Tensor::new("t", &[37, 61], 0)], vec![group], schedule).with_chunk_len(1000)
+}
+
+#[test]
+fn lookahead_of_no_steps_without_caution_is_adamw_bit_for_bit() {
+    let root = |optimizer| Chunk::root(&trained(&one_tensor(optimizer, 0.1), 15));
+    let idle = Lookahead { moments: MOMENTS, steps: 0.0, cautious: false };
+    assert_eq!(root(Optimizer::Lookahead(idle)), root(Optimizer::AdamW(MOMENTS)));
+}
+
+const CAUTIOUS: Optimizer = Optimizer::Lookahead(Lookahead { moments: MOMENTS, steps: 1.0, cautious: true });
+
+#[test]
+fn lookahead_is_refused_with_a_decay_that_it_could_not_take_back() {
+    assert_eq!(one_tensor(CAUTIOUS, 10.0).validate(), Ok(()));
+    assert_eq!(one_tensor(CAUTIOUS, 20.0).validate(), Err(ModelError::Group(0)));
+}
+
+#[test]
+fn every_machine_reaches_the_same_pinned_state_with_lookahead() {
+    assert_eq!(
+        Chunk::root(&trained(&one_tensor(CAUTIOUS, 0.1), 15)).to_string(),
+        "bbeb1a1af17c46e843d86ad28b1f48b5029dfb3229bb7c998cf4ae505ab1cc23"
+    );
 }
 
 #[test]

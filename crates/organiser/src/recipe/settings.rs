@@ -1,17 +1,18 @@
 //! The tables that say how to train: the optimizer, the schedule and the parameter groups. Keys that PyTorch has a
-//! name for have that name, and its default, but for AdamW's betas at staleness 1.
+//! name for have that name, and its default, but for AdamW at staleness 1.
 
 use serde::Deserialize;
 use swarmstep_protocol::Staleness;
-use swarmstep_tensor::{Decay, Moments, Optimizer, ParameterGroup, Schedule};
+use swarmstep_tensor::{Decay, Lookahead, Moments, Optimizer, ParameterGroup, Schedule};
 use toml::Spanned;
 
 use super::error::{Mistake, checked};
 
 const DEFAULT_RATE: f64 = 1e-3;
 const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
-/// A late gradient acts like added momentum, and PyTorch's betas then need far more epochs (journal/staleness.md).
-const STALE_ADAMW_BETAS: (f64, f64) = (0.6, 0.95);
+/// With late gradients, PyTorch's AdamW needs far more epochs than it does with these (journal/staleness.md).
+const STALE_ADAMW: Lookahead =
+    Lookahead { moments: Moments { beta1: 0.9, beta2: 0.9, epsilon: 1e-8 }, steps: 1.0, cautious: true };
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +24,8 @@ pub(super) struct OptimizerTable {
     betas: Option<Spanned<Vec<f64>>>,
     eps: Option<Spanned<f64>>,
     momentum: Option<Spanned<f64>>,
+    lookahead: Option<Spanned<f64>>,
+    cautious: Option<Spanned<bool>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -101,21 +104,26 @@ impl OptimizerTable {
         checked(self.momentum.as_ref(), "momentum", "left out, unless `kind` is \"sgd\"", |_| is_sgd)?;
         checked(self.betas.as_ref(), "betas", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
         checked(self.eps.as_ref(), "eps", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
+        let (is_adamw, needs_adamw) = (self.kind == Kind::AdamW, "left out, unless `kind` is \"adamw\"");
+        checked(self.lookahead.as_ref(), "lookahead", needs_adamw, |_| is_adamw)?;
+        let cautious = checked(self.cautious.as_ref(), "cautious", needs_adamw, |_| is_adamw)?;
 
         let momentum = checked(self.momentum.as_ref(), "momentum", "at least 0 and below 1", is_share)?;
         let are_betas = |betas: &Vec<f64>| betas.len() == 2 && betas.iter().all(is_share);
         let betas = checked(self.betas.as_ref(), "betas", "two numbers, each at least 0 and below 1", are_betas)?;
         let epsilon = checked(self.eps.as_ref(), "eps", "above 0", is_positive)?;
         let weight_decay = checked(self.weight_decay.as_ref(), "weight_decay", "0 or more", is_amount)?;
+        let steps = checked(self.lookahead.as_ref(), "lookahead", "0 or more", is_amount)?;
 
-        let usual = Moments::default();
-        let usual_betas = match (self.kind, staleness) {
-            (Kind::AdamW, Staleness::One) => STALE_ADAMW_BETAS,
-            _ => (usual.beta1, usual.beta2),
+        let usual = match (self.kind, staleness) {
+            (Kind::AdamW, Staleness::One) => STALE_ADAMW,
+            _ => Lookahead { moments: Moments::default(), steps: 0.0, cautious: false },
         };
-        let (beta1, beta2) = betas.map_or(usual_betas, |betas| (betas[0], betas[1]));
-        let moments = Moments { beta1, beta2, epsilon: epsilon.unwrap_or(usual.epsilon) };
+        let (beta1, beta2) = betas.map_or((usual.moments.beta1, usual.moments.beta2), |betas| (betas[0], betas[1]));
+        let moments = Moments { beta1, beta2, epsilon: epsilon.unwrap_or(usual.moments.epsilon) };
+        let (steps, cautious) = (steps.unwrap_or(usual.steps), cautious.unwrap_or(usual.cautious));
         let optimizer = match self.kind {
+            Kind::AdamW if steps > 0.0 || cautious => Optimizer::Lookahead(Lookahead { moments, steps, cautious }),
             Kind::AdamW => Optimizer::AdamW(moments),
             Kind::Lamb => Optimizer::Lamb(moments),
             Kind::Sgd => Optimizer::Sgd { momentum: momentum.unwrap_or(0.0) },

@@ -2,15 +2,16 @@
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use swarmstep_tensor::{Chunk, Dtype, Fixed, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+use swarmstep_tensor::{Chunk, Dtype, Fixed, Lookahead, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
-/// A group for each kind of optimizer, with 0, 1, 2 and 2 slots.
+/// A group for each kind of optimizer, with 0, 1, 2, 2 and 2 slots.
 pub fn mixed(tensors: Vec<Tensor>) -> Model {
     let optimizers = [
         Optimizer::Sgd { momentum: 0.0 },
         Optimizer::Sgd { momentum: 0.9 },
         Optimizer::AdamW(Moments::default()),
         Optimizer::Lamb(Moments::default()),
+        Optimizer::Lookahead(Lookahead { moments: Moments::default(), steps: 1.0, cautious: true }),
     ];
     let groups = optimizers.map(|optimizer| ParameterGroup { optimizer, weight_decay: 0.01, rate_scale: 0.7 });
     Model::new(tensors, groups.to_vec(), Schedule::constant(0.03))
@@ -18,7 +19,7 @@ pub fn mixed(tensors: Vec<Tensor>) -> Model {
 
 /// Small models with scalars, empty tensors, fixed and tied ones, and tensors that straddle chunks.
 pub fn any_model() -> impl Strategy<Value = Model> {
-    (vec((vec(0..6u64, 0..3), 0..4usize), 1..8), vec(vec(0..6u64, 0..3), 0..3), 1..20usize)
+    (vec((vec(0..6u64, 0..3), 0..5usize), 1..8), vec(vec(0..6u64, 0..3), 0..3), 1..20usize)
         .prop_map(|(tensors, fixed, chunk_len)| {
             let fixed = fixed.iter().enumerate().map(|(i, shape)| Fixed::new(format!("f{i}"), shape, Dtype::I64));
             let aliases = [("tied".into(), "t0".into())].into();

@@ -1,4 +1,4 @@
-"""Writes values.json: what PyTorch's optimizers (and LAMB as its paper gives it) do to a small model, in float64.
+"""Writes values.json: what PyTorch's optimizers (and LAMB and lookahead, written plainly) do to a small model, in float64.
 
     python generate.py > values.json    # needs torch; the tests themselves need no Python
 
@@ -33,6 +33,29 @@ class Lamb(torch.optim.Optimizer):
                 r = (s["m"] / (1 - beta1 ** s["t"])) / ((s["v"] / (1 - beta2 ** s["t"])).sqrt() + group["eps"])
                 r += group["weight_decay"] * x
                 x -= group["lr"] * (x.norm() / r.norm() if x.norm() > 0 and r.norm() > 0 else 1) * r
+
+
+class Lookahead(torch.optim.AdamW):
+    """Keeps AdamW's own weights aside, and shows those plus `steps` times their last change."""
+
+    def __init__(self, groups, steps, cautious, **settings):
+        super().__init__(groups, **settings)
+        self.steps, self.cautious = steps, cautious
+        self.behind = {x: x.detach().clone() for group in self.param_groups for x in group["params"]}
+
+    @torch.no_grad()
+    def step(self):
+        for x, behind in self.behind.items():
+            x.copy_(behind)
+        super().step()
+        for group in self.param_groups:
+            for x in group["params"]:
+                last = self.behind[x]
+                if self.cautious:
+                    decayed = last * (1 - group["lr"] * group["weight_decay"])
+                    x.copy_(x.where(self.state[x]["exp_avg"] * x.grad > 0, decayed))
+                self.behind[x] = x.clone()
+                x += self.steps * (x - last)
 
 
 def share(number):
@@ -80,5 +103,7 @@ values = dict(
     momentum=train(torch.optim.SGD, momentum=0.9),
     adamw=train(torch.optim.AdamW, **moments),
     lamb=train(Lamb, **moments),
+    lookahead=train(Lookahead, steps=1.5, cautious=False, **moments),
+    cautious=train(Lookahead, steps=1.5, cautious=True, **moments),
 )
 print("{\n" + ",\n".join(f"{json.dumps(key)}: {json.dumps(value)}" for key, value in values.items()) + "\n}")
