@@ -1,4 +1,4 @@
-"""Trains the example's GPT in one process with torch.optim.AdamW, on gradients as stale as a swarm's would be."""
+"""Trains the example's GPT in one process with AdamW or a variant, on gradients as stale as a swarm's would be."""
 
 import math
 from collections.abc import Iterator
@@ -57,9 +57,6 @@ def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, f
     stepped = parameters_to_vector(model.parameters()).detach()
     newest = before = stepped.clone()
     optimizer = RULES[trial.rule]([stepped], betas=(trial.beta1, trial.beta2), weight_decay=trial.weight_decay)
-    lookahead = trial.lookahead
-    if trial.rule.startswith("mix"):
-        optimizer.lead, lookahead = lookahead * (1 - trial.beta1), 0.0
     stale_rows = round(trial.stale_share * trial.rows_an_epoch)
 
     for epoch in range(1, trial.epochs + 1):
@@ -73,7 +70,7 @@ def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, f
         optimizer.param_groups[0]["lr"] = trial.rate(epoch)
         last = stepped.clone()
         optimizer.step()
-        before, newest = newest, stepped + lookahead * (stepped - last)
+        before, newest = newest, stepped + trial.lookahead * (stepped - last)
         if epoch % measure_every == 0 or epoch == trial.epochs:
             vector_to_parameters(newest, model.parameters())
             yield epoch, held_out_loss(model, held_out)

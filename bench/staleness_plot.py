@@ -1,7 +1,7 @@
 """Turns the results of bench/staleness.py into the figures and the picture of journal/staleness.md.
 
-Each line gets its best settings for each length of run, by the mean over the tuning seeds. Its *cost* is its epochs over
-those that staleness 0 at its best needs for the same loss: so many times faster must its epochs come, to break even.
+Each line gets its best settings for each length of run, by the mean over the tuning seeds. Its *cost* is its epochs
+over those that staleness 0 at its best needs for the same loss: so many times faster must they come, to break even.
 """
 
 import argparse
