@@ -38,7 +38,7 @@ epoch, and one at 1,024. Seed 2 had no say in any choice.
 | --- | --- | --- | --- | --- | --- | --- |
 | 0% stale, best of all rules | 1.605 | 1.503 | 1.432 | 1.383 | 1.459 | 1.369 |
 | the same, seed 2 | 1.608 | 1.510 | 1.425¹ | | 1.476 | 1.376 |
-| 0%, AdamW | 1.620 (1.07) | 1.512 (1.06) | 1.441 (1.08) | | 1.513 (1.22) | |
+| 0%, AdamW | 1.620 (1.07) | 1.512 (1.06) | 1.441 (1.09) | | 1.513 (1.22) | |
 | 80%, AdamW | 1.848 (2.5) | 1.648 (2.4) | 1.505 (2.0) | | 1.829 (2.8) | |
 | 80%, lookahead | 1.757 (2.0) | 1.581 (1.7) | 1.467 (1.4) | | 1.666 (2.1) | |
 | **80%, lookahead and caution** | 1.686 (**1.45**) | 1.546 (**1.34**) | 1.449 (**1.18**) | 1.392 (**1.13**) | 1.579 (**1.56**) | 1.422 (**1.50**) |
@@ -88,7 +88,7 @@ The last three on the right would have spared the slot's sign.
 - The first model started at the customary 0.02, which is too small for width 64. One seed of two then stuck at the bytes'
   frequencies even at staleness 0, and staleness 1 looked worse than it is. We threw those runs away (757b5b4).
 - We first tuned β₁ for staleness 1 alone, which gave a tie. Staleness 0 gains from a lower β₁ too.
-- Less momentum, the best remedy for plain AdamW, hurts with lookahead: β₁ 0.3, 0.6 and 0.8 gave 1.942, 1.827 and 1.772.
+- Less momentum, the best remedy for plain AdamW, hurts with lookahead: β₁ 0.3, 0.6 and 0.8 gave 1.943, 1.828 and 1.772.
 
 ## What this does not show
 
