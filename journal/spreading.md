@@ -25,8 +25,8 @@ A request now says what waits for it (`Urgency`), and a server takes the most ur
 | --- | --- | --- | --- | --- |
 | before | 72e1e15 | 162, 161 | 152 (seed 1) | 93 |
 | deciders first; then a group's first copy; then trainers; last, peers whose samples never count | | 166, 172 (200 s runs) | | |
-| and aim one peer's share over the target, not 3% | dc3dd08 | 177, 174 | 172 | 97 |
-| the same, with [collapsing links](collapsing-links.md) mended | 4fd4098 | 176, 172 | 176, 173 | 100, 98 |
+| and aim one peer's share over the target, not 3% | dc3dd08 | 177, 174 | 172 (a draft of it) | 97 |
+| the same, with [collapsing links](collapsing-links.md) mended, and paced reports | 4153ff4 | 176, 172 | 176, 173 | 100, 98 |
 | strong peers behind NATs fetch one stripe each at once, to pass on, and the rest later | 4e63e10 | 176, 172 | 178, 176 | 101, 101 |
 | among equals, the fastest trainer first and whole | 1862610 | 175, 172 | | 102, 102 |
 
@@ -44,8 +44,8 @@ only about 120. Fewer bytes are the way on for both.
 
 ## What failed
 
-- **Larger windows** (24 or 48 chunks on order from the start) gained 0.1 s on fibre, and with the fastest first they cost
-  up to 15%. Slow downlinks then held many chunks for seconds, and their servers took their own uplinks for slow. Only
+- **Larger windows** (16 or 32 chunks on order from the start) gained nothing, and with the fastest first they cost up to 15%,
+  and once 43%. Slow downlinks then held many chunks for seconds, and their servers took their own uplinks for slow. Only
   parts and filler, and pieces for deciders and seeders, now count as evidence against an uplink.
 - **Sources outside the group** for peers behind NATs: 178.3 and 176.8 on open-lexicon, against 177.7 and 176.7. Not kept.
 - **Stopping early** when the forecast shows samples to spare (d3e4f2b). Open-lexicon offered 5% more than its target, so we
