@@ -174,9 +174,9 @@ impl Round {
         }
     }
 
-    /// Whether its group has found this peer too slow to own chunks.
+    /// Whether it has been found too slow to own chunks, in either round.
     pub fn is_relieved(&self) -> bool {
-        self.member.owner.is_relieved()
+        self.member.owner.is_relieved() || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.is_relieved())
     }
 
     /// A peer that is too slow to own chunks gives up its keys too, once, since its orders would queue behind its data.

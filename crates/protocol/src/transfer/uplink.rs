@@ -93,10 +93,14 @@ impl Uplink {
     /// If the link is choked, takes it for as slow as was promised, and gives the receivers to hang up on. What is
     /// queued for them would hold up every message for as long as it takes to leave.
     pub fn unclog(&mut self, cx: &Context) -> Vec<PeerId> {
-        if !self.is_choked(cx) {
+        // The link is under suspicion already, so any receiver's delay is evidence.
+        let late = VERY_LATE * self.expected(cx);
+        if self.flights.values().filter(|flights| cx.since(flights[0].sent) > late).count() < WITNESSES
+            || cx.since(self.prompt_at) <= late / 2
+        {
             return Vec::new();
         }
-        self.speed.collapse(cx.now - ms(1000), cx.now, self.promised(cx).0.into());
+        self.speed.collapse(cx.now - ms(1000), cx.now, (self.advertised().0 / CHOKED).into());
         self.speed.interrupt();
         (self.measured_at, self.slowed_at) = (None, Some(cx.now));
         self.flights.keys().copied().collect()
