@@ -363,7 +363,8 @@ impl SwarmHost {
     /// uplinks serve its stragglers, and this strong one is then full too. A peer that is slow by itself sets no pace.
     pub fn awaits_stragglers(&self, cx: &Context, uplink: &Uplink) -> bool {
         let lagging: usize = self.counts().map(|counts| counts.lagging.0 as usize).sum();
-        let many = lagging * SERVERS_PER_STRAGGLER >= self.servers.max(1);
+        // An uplink with one receiver looks full whichever end is slow.
+        let many = lagging > 1 && lagging * SERVERS_PER_STRAGGLER >= self.servers;
         let waited = cx.since(self.open_at);
         waited < SILENCE && self.counts().any(|counts| counts.lagging.1)
             || waited < STRAGGLER_PATIENCE && many && uplink.is_busy(cx)
