@@ -363,8 +363,8 @@ impl SwarmHost {
     /// uplinks serve its stragglers, and this strong one is then full too. A peer that is slow by itself sets no pace.
     pub fn awaits_stragglers(&self, cx: &Context, uplink: &Uplink) -> bool {
         let lagging: usize = self.counts().map(|counts| counts.lagging.0 as usize).sum();
-        // An uplink with one receiver looks full whichever end is slow.
-        let many = lagging > 1 && lagging * SERVERS_PER_STRAGGLER >= self.servers;
+        // An uplink that has only one peer to send to looks full whichever end is slow.
+        let many = lagging + self.register.heads() > 2 && lagging * SERVERS_PER_STRAGGLER >= self.servers;
         let waited = cx.since(self.open_at);
         waited < SILENCE && self.counts().any(|counts| counts.lagging.1)
             || waited < STRAGGLER_PATIENCE && many && uplink.is_busy(cx)
