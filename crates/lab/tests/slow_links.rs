@@ -50,3 +50,20 @@ fn a_peer_whose_link_slows_tenfold_in_mid_round_is_not_taken_for_dead() {
         )));
     }
 }
+
+#[test]
+fn a_lone_peer_gives_one_slow_newcomer_no_more_than_a_moment_of_each_epoch() {
+    let text = r#"
+        seed = 1
+        duration_s = 90
+        run = { target_samples = 64, padding_mb = 1, checkpoint_every = 10, staleness = 0 }
+        class = [
+            { name = "lone", count = 1, samples_per_s = 100, batch = 16 },
+            { name = "slow", count = 0, spare = 1, samples_per_s = 1, up_mbit = 1, down_mbit = 0.8, reachable = false },
+        ]
+        event = [{ at_s = 5, do = "join", count = 1 }]
+    "#;
+    let report = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).report;
+    // In virtual time. One update takes the newcomer 10 s, so no epoch has waited for that.
+    assert!(report.passed() && report.epoch_s.max < 10.0, "{report}");
+}
