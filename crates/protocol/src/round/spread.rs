@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::{Round, Status};
 use crate::charter::Staleness;
 use crate::context::Context;
-use crate::ids::{Contact, Seat};
+use crate::ids::{Contact, PeerId, Seat};
 use crate::message::{Message, Urgency};
 use crate::progress::Outlook;
 use crate::time::ms;
@@ -22,8 +22,7 @@ impl Round {
     fn claim(&self, cx: &Context, status: &Status, exchange: &Exchange) -> Claim {
         let plan = &*self.plan;
         let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
-        let servers = mates.clone().filter(|mate| mate.contact.address.is_some());
-        let strong = servers.map(|mate| mate.uplink.0 / 2).max().unwrap_or_default();
+        let strong = self.strong_uplink(cx.me.id);
         let carriers = mates.filter(|mate| mate.contact.address.is_none() && mate.uplink.0 >= strong);
         let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
         let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
@@ -48,6 +47,31 @@ impl Round {
         Claim { urgency, worth: worth as u32, stripe: place.map(|place| (place as u32, count)) }
     }
 
+    /// The least uplink that counts as strong in this peer's group: half of the best that can be dialled.
+    fn strong_uplink(&self, id: PeerId) -> u32 {
+        let mates = self.plan.groups[self.plan.home_of(id) as usize].seats.iter().map(|&mate| self.plan.card(mate));
+        mates.filter(|mate| mate.contact.address.is_some()).map(|mate| mate.uplink.0 / 2).max().unwrap_or_default()
+    }
+
+    fn has_strong_owner(&self, cx: &Context) -> bool {
+        let strong_uplink = self.strong_uplink(cx.me.id);
+        let mut owners = self.member.contributions.layout().into_iter().flat_map(|layout| layout.owners());
+        owners.any(|owner| self.plan.card(owner).uplink.0 >= strong_uplink)
+    }
+
+    /// The chunks that this peer brings into its group besides its own. Each enters the way that its sum left, over a
+    /// connection that is open already, unless its owner is weak. Those the strong owners share out.
+    fn adopted(&self) -> Vec<u32> {
+        let Some((seat, layout)) = self.seat.zip(self.member.contributions.layout()) else { return Vec::new() };
+        let strong_uplink = self.strong_uplink(self.plan.contact(seat).id);
+        let (strong, weak): (Vec<_>, Vec<_>) = layout
+            .slices()
+            .into_iter()
+            .partition(|(owner, _)| *owner == seat || self.plan.card(*owner).uplink.0 >= strong_uplink);
+        let Some(place) = strong.iter().position(|(owner, _)| *owner == seat) else { return Vec::new() };
+        weak.into_iter().flat_map(|(_, slice)| slice).skip(place).step_by(strong.len()).collect()
+    }
+
     /// Those beyond its group with whom this peer will exchange the group's sum or the update.
     fn partners(&self, urgency: Urgency) -> Vec<Contact> {
         let plan = &*self.plan;
@@ -55,11 +79,8 @@ impl Round {
         if let (Some(_), Some(delegate)) = (&self.decider, &self.delegate) {
             seats.extend(delegate.layout.iter().flat_map(|layout| layout.owners()).chain(plan.deciders.clone()));
         } else if let Some(layout) = self.member.sums.layout() {
-            // The update enters a group through its strongest servers.
-            match urgency {
-                Urgency::Seeding => seats.extend(layout.owners()),
-                _ => seats.extend(self.member.owner.slice().iter().map(|&chunk| layout.owner(chunk))),
-            }
+            let adopted = if urgency == Urgency::Seeding { self.adopted() } else { Vec::new() };
+            seats.extend(self.member.owner.slice().iter().chain(&adopted).map(|&chunk| layout.owner(chunk)));
         }
         seats.sort_unstable();
         seats.dedup();
@@ -92,7 +113,8 @@ impl Round {
             exchange.claim = self.claim(cx, status, exchange);
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
-            if exchange.claim.urgency <= Urgency::Seeding {
+            // Should its group have no strong owner left, a weak one still brings in its own chunks.
+            if exchange.claim.urgency <= Urgency::Seeding || !self.has_strong_owner(cx) {
                 exchange.introduce(cx, root, self.partners(exchange.claim.urgency));
             }
             exchange.introduce(cx, root, self.mates.iter().copied());
