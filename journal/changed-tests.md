@@ -37,7 +37,11 @@ The checker, the fuzzer's draws and verdict, and every scenario file are unchang
 changed types or add cases. All eight planted bugs and ablations apply and compile, and `crates/lab/tests/patches.rs` now
 checks that they apply. The hunt for the planted bugs was not repeated.
 
-**Not mended: one slow newcomer sets a lone peer's pace.** A peer whose only receiver is slow takes its own uplink for
-full, and so holds each seal back for up to 45 s (`awaits_stragglers`). With a 4 MB model and a newcomer at 100 kB/s, a
+**One slow newcomer set a lone peer's pace.** A peer whose only receiver is slow takes its own uplink for
+full, and so held each seal back for up to 45 s (`awaits_stragglers`). With a 4 MB model and a newcomer at 100 kB/s, a
 peer that had closed 16 epochs in 5 s closed 4 in the next 5 s, and then 2 in 75 s. In seven runs the newcomer was told
 that its link was too slow after 21, 21, 21, 66, 105 and 124 s, and once not within the 230 s that it was given.
+
+Our first mend was never to wait long for a single straggler. Nine of 10,000 fuzz seeds then broke promise 4, by leaving the
+last one behind a lone weak server. So the wait is now dropped only when the straggler is the only other peer (004ab3d).
+A slow peer that has a seat still gets 3 s of each epoch, so it slows a run whose epochs are shorter than that.

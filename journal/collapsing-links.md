@@ -16,8 +16,10 @@ Simulated, seeds 31 to 33, at 4153ff4 with the patch and 94d118c without:
 | | 0 | 84, 71, 85 | 74.7, 138.4, 64.6 | 32.8, 24.0, 41.1 |
 
 **Two losses in one close can still pass 8 s.** Of 24 runs at dc3dd08 (seeds 1 to 12, both stalenesses) one was 8.5 s above
-its median. Later, seed 12 at staleness 0 was 13 s above: an owner of the second round froze, and then the proposer, whose
-successor had the sums sent again.
+its median. Of 20 at 004ab3d (seeds 71 to 80) two were, by 13 s and 27 s. In each that we traced, the proposer and another
+owner of the second round froze in the same close. A freeze there costs 3 s of silence and 3 or 4 s to send the sums again,
+since a successor is told nothing of the draft that it may already hold. In the worst, the old proposer also woke and
+proposed. Handing deciders the draft's evidence would save the second part; it is not built.
 
 ## A slow owner is worse than a dead one
 
@@ -48,6 +50,8 @@ state that the update leads to. They vote only on their own result, as before.
 
 ## Still weak
 
-An epoch in which a link collapses still takes 25 to 65 s, and one run above had an epoch of 178 s, which we did not trace. A
+The 77 had an epoch of 178 s. Over 28 seeds the slowest epochs were those of a proposer that its group had not relieved, or
+whose queue was for receivers that we no longer count as evidence. With both mended (5765413) the 28 gave 129 to 172 epochs an
+hour, against 115 to 173 before. **An epoch in which a link collapses still takes 25 to 85 s.** A
 key's host that slows while it owns nothing is not relieved. Control messages share one ordered stream with data; a
 connection of their own would remove the cause, at twice the connections.

@@ -54,6 +54,10 @@ only about 120. Fewer bytes are the way on for both.
 - **A tighter estimate of the upload** (1% of margin, not 5%): within 0.5 epochs an hour.
 - Serving idle peers last left those with a 25 Mbit/s downlink 22 s behind in 20 s epochs. A peer whose last update took
   two thirds of an epoch now goes first (18.7 s).
+- **Letting every strong server fetch from all the second round's owners** was free in the simulator, and ruinous on real
+  processes where all are equally strong. Stampede's 400 servers opened up to 12,800 connections in the same second of every
+  epoch, the machine stalled on handshakes, owners were taken for dead, and fetching took 9 s. A chunk now enters a group
+  over the connection by which its sum left, and strong owners adopt only the chunks of weak ones.
 
 ## Wrong guesses
 
