@@ -66,9 +66,9 @@ def assert_same_parameters(ours, theirs, atol=1e-5):
         torch.testing.assert_close(one.float(), other, atol=atol, rtol=0)
 
 
-def assert_is_sgd(original, model, optimizer, atol=1e-5):
+def assert_is_sgd(original, model, optimizer):
     replay(original, torch.optim.SGD(original.parameters(), lr=1.0), counted(optimizer))
-    assert_same_parameters(model, original, atol)
+    assert_same_parameters(model, original)
 
 
 def test_groups_and_tied_frozen_and_unused_parameters_step_as_in_adamw_on_batches_of_any_size(office):
@@ -157,15 +157,29 @@ def test_the_stock_grad_scaler_works_and_the_rows_of_a_skipped_step_are_not_coun
 
 
 def test_a_loop_inside_bf16_autocast_always_computes_on_the_newest_parameters(office):
-    original, model, optimizer, batches = begin(office)
+    """Each step is redone in bf16 from the parameters before it, as steps this large magnify any other rounding."""
+    original, model, optimizer, _ = begin(office)
+    batches, states, drawn = iter(optimizer.sampler(DATA, 4)), {}, set()
     with torch.autocast("cpu", torch.bfloat16):
         while optimizer.epoch < 3:
             rows = next(batches)
-            loss = model(rows)
-            assert loss == copy.deepcopy(model)(rows)
+            drawn.add((optimizer.state_hash, tuple(rows)))
+            states[optimizer.state_hash] = fresh = copy.deepcopy(model)
+            loss = model(DATA[rows])
+            assert loss == fresh(DATA[rows])
             loss.backward()
             optimizer.step(loss=loss)
-    assert_is_sgd(original, model, optimizer, atol=0.1)
+    models = [*states.values(), model]
+    assert_same_parameters(models[0], original, atol=0)
+    for (state, before), after, epoch in zip(states.items(), models[1:], counted(optimizer), strict=True):
+        used = [list(rows) for on, rows in drawn if on == state and set(rows) <= set(epoch)]
+        assert sorted(row for rows in used for row in rows) == sorted(epoch)
+        reference = copy.deepcopy(before)
+        for rows in used:
+            with torch.autocast("cpu", torch.bfloat16):
+                reference(DATA[rows]).backward()
+        torch.optim.SGD(reference.parameters(), lr=1.0 / len(used)).step()
+        assert_same_parameters(after, reference)
 
 
 def test_tensors_of_another_type_or_layout_are_copied_both_ways(office):
