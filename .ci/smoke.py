@@ -14,7 +14,7 @@ from safetensors.numpy import load_file, save_file
 import swarmstep
 
 GOAL = np.linspace(-1, 1, 1000, dtype=np.float32)
-RECIPE = "name = 'smoke'\nweights = 'first.safetensors'\ntarget_samples = 256\ncheckpoint_every = 2\n"
+RECIPE = "name = 'smoke'\nweights = 'first.safetensors'\ntarget_samples = 256\ncheckpoint_every = 2\nstaleness = 0\n"
 EPOCHS_TOGETHER = 6
 PATIENCE_S = 300
 

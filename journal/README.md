@@ -29,4 +29,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
-| [staleness](staleness.md) | what stale gradients cost, and the optimizer rule that makes them pay |
+| [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |

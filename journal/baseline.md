@@ -25,8 +25,8 @@ The machine was compiling and testing meanwhile. In run 1 the lab said that the 
 pace. Each run has only seven epochs, so one slow epoch moves the rate by 3%; none reaches the first checkpoint.
 
 The fluid model gives 59 for two whole rounds, which we did not build. Nesting the second round inside the first looked no harder to build,
-since both rounds are then the same thing, so the baseline has it already. Staleness 1 works too, but is not the default
-until the two have been compared by time to a given loss.
+since both rounds are then the same thing, so the baseline has it already. Staleness 1 works too, but was not the default
+until the two had been [compared by time to a given loss](staleness.md).
 
 ## What is visibly left on the table
 

@@ -45,3 +45,11 @@ that its link was too slow after 21, 21, 21, 66, 105 and 124 s, and once not wit
 Our first mend was never to wait long for a single straggler. Nine of 10,000 fuzz seeds then broke promise 4, by leaving the
 last one behind a lone weak server. So the wait is now dropped only when the straggler is the only other peer (004ab3d).
 A slow peer that has a seat still gets 3 s of each epoch, so it slows a run whose epochs are shorter than that.
+
+## When staleness 1 became the default
+
+Tests and fault scenarios that named no staleness now name 0, and the simulated fault tests play each seed at 1 as well.
+
+The test of a loop in bf16 autocast failed once, 0.31 from a reference in f32 where 0.1 was allowed. That reference was wrong.
+In PyTorch alone, three such steps in bf16 and in f32 were over 0.1 apart for 19 of 4,000 orders of the rows, and once by 0.35.
+Now each step is redone in bf16 from the parameters before it, to 0.00001. That fails if the gradients are scaled by 1.001.

@@ -2,8 +2,14 @@
 
 It is chosen by the time to a given held-out loss. On open-lexicon, staleness 1 closes epochs 1.7 to 1.8 times as fast,
 so it wins if it needs fewer than 1.7 times as many. With plain AdamW the small GPT needs 2.0 to 2.8 times as many, and
-that is why the default is 0. **With lookahead and caution it needs 1.1 to 1.6 times as many**, against the best that we
-could find for staleness 0. So that rule is built, and is what `init` gives staleness 1.
+that is why the default was at first 0. **With lookahead and caution it needs 1.1 to 1.6 times as many**, against the best that we
+could find for staleness 0. So that rule is built, `init` gives it to staleness 1, and **the default is now 1**.
+
+The risks: the evidence is of one small model, the margin shrinks as the batch grows ([below](#what-this-does-not-show)), and
+the rule needs a warm-up and a high enough rate. `init` supplies a warm-up of up to 100 epochs, but cannot know the rate.
+A default run is also no longer PyTorch's AdamW step for step.
+
+A command elsewhere in this journal that names no staleness was run at 0, and now needs `--set run.staleness=0`.
 
 ## What the swarm does
 
@@ -57,7 +63,7 @@ python -m bench.staleness_plot journal/staleness.csv journal/staleness.png      
 ```
 
 The same settings bear other shares. At 600 epochs on seed 0, 0% stale gave 1.517, 40% 1.515, 90% 1.562 and 100% 1.569.
-They want a long warm-up: 50 epochs of 600 gave 1.570 (at lr 0.01). With no warm-up and lr 0.001, which are `init`'s
+They want a long warm-up: 50 epochs of 600 gave 1.570 (at lr 0.01). With no warm-up and lr 0.001, which were `init`'s
 defaults, the rule gains nothing: 2.094 at 300 epochs, against 2.080 for AdamW with β₁ 0.6 and 2.009 at staleness 0.
 
 Sixteen real peers ran the built rule once, through 16 faults, with 42% of rows stale. They ended on one state, at a loss of
@@ -67,6 +73,10 @@ did not look for; a real swarm's stale share varies from epoch to epoch, and the
 ```sh
 python -m bench.churn out/ahead --staleness 1 --epochs 150 --lr .011 --beta2 .9 --lookahead 1 --rule cautious
 ```
+
+The lab's stand-in shows the same. With 80% of 500 samples late, on three seeds, its loss fell from 3.2 in 14 steps to between
+2.76 and 3.08 with its plain AdamW, and to between 1.60 and 1.67 with this rule at two thirds of the rate. So it has that at
+staleness 1. At the full rate it ended as low, but first rose as high as 3.28.
 
 ## What failed
 

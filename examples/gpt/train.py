@@ -16,7 +16,7 @@ parser.add_argument("invitation", help="the organiser's invitation, or a file th
 parser.add_argument("--preset", choices=PRESETS, default="small")
 parser.add_argument("--text", type=Path, default=text.GCIDE)
 parser.add_argument("--batch-size", type=int, default=16)
-parser.add_argument("--epochs", type=int, default=400, help="leave once the swarm has closed this many")
+parser.add_argument("--epochs", type=int, default=600, help="leave once the swarm has closed this many")
 parser.add_argument("--device", default="cpu")
 parser.add_argument("--folder", type=Path, default=Path("out/gpt"), help="each peer on a machine needs its own")
 args = parser.parse_args()

@@ -49,7 +49,10 @@ pub fn seeds() -> Seeds {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../scenarios");
     let paths = fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path());
     let scenarios = paths.filter(|path| path.is_file()).map(|path| ("scenario", fs::read(path).unwrap()));
-    let played = sim::play(&Scenario::load(&folder.join("demo.toml"), &[]).unwrap(), &sim::Options::default());
+    let played = sim::play(
+        &Scenario::load(&folder.join("demo.toml"), &["run.staleness=0".into()]).unwrap(),
+        &sim::Options::default(),
+    );
     let lines = played.lines.iter().take(2000).map(|line| ("record", line.to_json().into_bytes()));
     scenarios.chain(lines).chain([("checkpoint", file)]).collect()
 }

@@ -15,6 +15,20 @@ from examples.gpt import text
 from examples.gpt.model import GPT, PRESETS
 
 EPOCHS = 8
+AT_STALENESS_0 = {
+    "gpt": {"lr": "0.01", "warmup_epochs": "50", "decay_epochs": "350", "final_lr": "0.001"},
+    "huggingface": {"warmup_epochs": "20", "decay_epochs": "380"},
+}
+
+
+def recipe_of(example, staleness) -> str:
+    """The file as it is shipped, or changed as an organiser who chooses staleness 0 would change it."""
+    recipe = (ROOT / "examples" / example / "run.toml").read_text()
+    if staleness == 1:
+        return recipe
+    for key, value in (AT_STALENESS_0[example] | {"staleness": "0"}).items():
+        recipe = re.sub(rf"(?m)^{key} = .*", f"{key} = {value}", recipe)
+    return recipe.replace("[optimizer]", "[optimizer]\nbetas = [0.9, 0.95]")
 
 
 def run_example(office, module, *words) -> str:
@@ -31,13 +45,16 @@ def corpus(tmp_path):
     return path
 
 
+@pytest.mark.parametrize("staleness", [0, 1])
 @pytest.mark.parametrize(("example", "options"), [("gpt", ["--preset=tiny"]), ("huggingface", [])])
-def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboard(office, corpus, example, options):
+def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboard(
+    office, corpus, example, options, staleness
+):
     options = [*options, "--text", corpus]
     advice = run_example(office, f"{example}.prepare", *options, "--out", office.folder / "weights.safetensors")
     [rows] = re.findall(r"rows = \d+", advice)
     recipe = office.folder / "run.toml"
-    recipe.write_text(re.sub(r"rows = \d+", rows, (ROOT / "examples" / example / "run.toml").read_text()))
+    recipe.write_text(re.sub(r"rows = \d+", rows, recipe_of(example, staleness)))
     command("init", recipe, "--dir", office.dir)
     address, invitation, folder = free_address(), office.folder / "invitation", office.folder / "volunteer"
     office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, stdout=subprocess.DEVNULL)

@@ -50,6 +50,7 @@ fn describe(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
     writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
+    writeln!(out, "  warm-up   {} epochs", model.schedule().warmup_steps)?;
     match charter.staleness.epochs() {
         0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
         epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,

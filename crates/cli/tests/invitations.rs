@@ -12,8 +12,8 @@ use swarmstep_protocol::Charter;
 use tempfile::{TempDir, tempdir};
 
 fn charter() -> Charter {
-    let scenario = Scenario::load(Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/demo.toml")), &[]);
-    let scenario = scenario.unwrap();
+    let file = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/demo.toml"));
+    let scenario = Scenario::load(file, &["run.staleness=0".into()]).unwrap();
     let stand_in = StandIn::new(1, 0.0, scenario.run.padding_optimizer);
     stand_in.charter(&scenario.run, &stand_in.initial_state())
 }

@@ -13,8 +13,9 @@ const SCENARIOS: [&str; 2] =
     [include_str!("../../../scenarios/demo.toml"), include_str!("../../../scenarios/rough-day.toml")];
 const SPLINTERS: &[&str] = &["", "-", "0", "9", "e400", "99999999999999999999", "nan", "\"", "[", "{", "\n", "é", "."];
 
-static LINES: LazyLock<Vec<Line>> =
-    LazyLock::new(|| sim::play(&Scenario::parse(SCENARIOS[0], &[]).unwrap(), &sim::Options::default()).lines);
+static LINES: LazyLock<Vec<Line>> = LazyLock::new(|| {
+    sim::play(&Scenario::parse(SCENARIOS[0], &["run.staleness=0".into()]).unwrap(), &sim::Options::default()).lines
+});
 
 fn blows() -> impl Strategy<Value = Vec<(Index, &'static str)>> {
     vec((any::<Index>(), select(SPLINTERS)), 1..4)

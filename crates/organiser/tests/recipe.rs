@@ -62,11 +62,11 @@ fn exported(recipe: &Recipe, slots: Slots) -> Vec<u8> {
 }
 
 #[test]
-fn three_lines_give_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
-    let charter = load("").charter;
+fn staleness_0_gives_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
+    let charter = load("staleness = 0").charter;
     let adamw = ParameterGroup { weight_decay: 0.01, ..ParameterGroup::new(Optimizer::AdamW(Moments::default())) };
     assert_eq!((charter.model.groups(), charter.model.schedule()), (&[adamw][..], &Schedule::constant(1e-3)));
-    assert_eq!((charter.target.0, charter.rows, charter.staleness), (100, None, Staleness::default()));
+    assert_eq!((charter.target.0, charter.rows, charter.staleness), (100, None, Staleness::Zero));
     assert_eq!(charter.model.parameters(), 6);
     assert_eq!(charter.model.aliases()["head.weight"], "embed.weight");
     let fixed = [
@@ -75,6 +75,21 @@ fn three_lines_give_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
         Fixed::new("seen", &[3], Dtype::BOOL),
     ];
     assert_eq!(charter.model.fixed(), fixed);
+}
+
+#[test]
+fn three_lines_give_staleness_1_and_a_warm_up_of_at_most_a_third_of_the_run() {
+    assert_eq!(load("").charter.staleness, Staleness::One);
+    assert_eq!(load("").charter, load("staleness = 1").charter);
+    for (more, epochs) in [
+        ("", 100),
+        ("schedule = { decay = 'cosine', decay_epochs = 1000 }", 100),
+        ("schedule = { decay = 'cosine', decay_epochs = 60 }", 30),
+        ("schedule.warmup_epochs = 0", 0),
+        ("optimizer.kind = 'sgd'", 0),
+    ] {
+        assert_eq!(load(more).charter.model.schedule().warmup_steps, epochs, "{more}");
+    }
 }
 
 #[test]
@@ -111,7 +126,7 @@ fn every_setting_reaches_the_charter() {
     assert_eq!(trained, [("layer.bias", group(0.0, 1.0)), ("layer.weight", group(0.1, 2.0))]);
     assert_eq!(model.fixed()[0], Fixed::new("embed.weight", &[2, 1], Dtype::BF16));
 
-    let sgd = load("optimizer = { kind = 'sgd', momentum = 0.9 }").charter.model;
+    let sgd = load("staleness = 0\noptimizer = { kind = 'sgd', momentum = 0.9 }").charter.model;
     assert_eq!(sgd.groups(), [ParameterGroup::new(Optimizer::Sgd { momentum: 0.9 })]);
 }
 

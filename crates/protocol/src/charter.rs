@@ -13,9 +13,9 @@ use crate::payload::Manifest;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Staleness {
     /// Only the newest: exactly large-batch training, and machines idle while they average.
-    #[default]
     Zero,
     /// The newest or the one before it, so that computing overlaps averaging.
+    #[default]
     One,
 }
 

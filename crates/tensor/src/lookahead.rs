@@ -4,8 +4,14 @@
 //! and takes back what was added for it. One fact about that step is not in the slots' values: whether it was held.
 //! It is kept as the sign of the second slot, which is otherwise never negative.
 
-use crate::Lookahead;
 use crate::rule::Adam;
+use crate::{Lookahead, Moments};
+
+impl Lookahead {
+    /// With gradients that come a step late, AdamW needs far more epochs than it does with these (journal/staleness.md).
+    pub const FOR_LATE_GRADIENTS: Self =
+        Self { moments: Moments { beta1: 0.9, beta2: 0.9, epsilon: 1e-8 }, steps: 1.0, cautious: true };
+}
 
 /// One step of [`Lookahead`].
 pub(crate) struct Ahead {

@@ -19,11 +19,12 @@ fn file(scenario: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/faults/{scenario}.toml"))
 }
 
-/// One run for each of a few seeds.
+/// One run for each of a few seeds, at each staleness.
 pub fn simulated(scenario: &str, overrides: &[&str], mischief: Vec<Mischief>) -> impl Iterator<Item = Run> {
     let options = Options { mischief, ..Options::default() };
-    (1..=SIMULATED_SEEDS).map(move |seed| {
-        let overrides: Vec<String> = overrides.iter().map(|&set| set.into()).chain([format!("seed={seed}")]).collect();
+    (1..=SIMULATED_SEEDS).flat_map(|seed| [(seed, 0), (seed, 1)]).map(move |(seed, staleness)| {
+        let varied = [format!("seed={seed}"), format!("run.staleness={staleness}")];
+        let overrides: Vec<String> = overrides.iter().map(|&set| set.into()).chain(varied).collect();
         println!("swarmstep lab sim scenarios/faults/{scenario}.toml --set {}", overrides.join(" --set "));
         let played = sim::play(&Scenario::load(&file(scenario), &overrides).unwrap(), &options);
         assert_eq!(played.halt, None);

@@ -21,7 +21,7 @@ static MACHINE: Mutex<()> = Mutex::new(());
 pub fn swarm(peers: usize, duration_s: u32) -> String {
     format!(
         "seed = 5\nduration_s = {duration_s}\n\
-         [run]\ntarget_samples = 128\npadding_mb = 0.5\ncheckpoint_every = 2\n\
+         [run]\ntarget_samples = 128\npadding_mb = 0.5\ncheckpoint_every = 2\nstaleness = 0\n\
          [[class]]\nname = \"open\"\ncount = {peers}\nsamples_per_s = {}\n\
          up_mbit = 100\ndown_mbit = 300\nlatency_ms = 2\n",
         256 / peers
@@ -65,7 +65,11 @@ impl Lab {
 
     /// Plays the scenario to its end, and insists that it passes.
     pub fn pass(&self) -> Report {
-        let output = self.command().output().unwrap();
+        self.pass_with(&[])
+    }
+
+    pub fn pass_with(&self, options: &[&str]) -> Report {
+        let output = self.command().args(options).output().unwrap();
         let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
         assert!(output.status.success(), "{said}");
         let report = self.report();

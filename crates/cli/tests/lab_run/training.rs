@@ -55,7 +55,7 @@ fn three_peers_train() {
 }
 
 fn assert_one_process_agrees(staleness: u8) {
-    let lab = Lab::new(&(swarm(5, 25).replace("[run]", &format!("[run]\nstaleness = {staleness}")) + CHURN));
+    let lab = Lab::new(&(swarm(5, 25).replace("staleness = 0", &format!("staleness = {staleness}")) + CHURN));
     let report = lab.pass();
     let (stand_in, record) = (StandIn::of(&lab.scenario()), lab.record());
     let recomputed = recompute(&stand_in, &record).unwrap();
@@ -81,6 +81,7 @@ fn one_process_recomputes_a_churning_swarm_bit_for_bit_at_staleness_1() {
 
 #[test]
 fn a_rough_day_breaks_no_promise() {
-    let report = Lab::new(include_str!("../../../../scenarios/rough-day.toml")).pass();
+    let report =
+        Lab::new(include_str!("../../../../scenarios/rough-day.toml")).pass_with(&["--set", "run.staleness=0"]);
     assert!(report.epochs > 0 && report.checkpoints_saved > 0, "{report}");
 }

@@ -25,7 +25,7 @@ impl Stage {
     /// Peers 0 to 5 are online and 6 and 7 are spares, unless `sets` say otherwise.
     fn launch(events: &str, sets: &[&str]) -> Self {
         let text = format!(
-            "seed = 1\nduration_s = 100\nrun = {{ target_samples = 60, padding_mb = 0, checkpoint_every = 1 }}\n\
+            "seed = 1\nduration_s = 100\nrun = {{ target_samples = 60, padding_mb = 0, checkpoint_every = 1, staleness = 0 }}\n\
              class = [{{ name = 'p', count = 6, spare = 2, samples_per_s = 8, up_mbit = 50 }}]\nevent = [{events}]"
         );
         let scenario = Scenario::parse(&text, &Vec::from_iter(sets.iter().map(|set| set.to_string()))).unwrap();

@@ -134,7 +134,7 @@ struct Peer {
 impl Peer {
     fn start(assignment: &Assignment, briefing: Briefing) -> Result<(Self, Node), PeerError> {
         let Assignment { seed, ref run, clock, port, index, .. } = *assignment;
-        let stand_in = StandIn::new(seed, run.padding_mb, run.padding_optimizer);
+        let stand_in = StandIn::of_run(seed, run);
         let state = stand_in.initial_state();
         let (adopt, adopted) = watch::channel((0, Arc::new(Network::of_state(&state))));
         let names = serde_json::from_slice(&std::fs::read(&assignment.names)?).map_err(io::Error::from)?;

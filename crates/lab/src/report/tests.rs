@@ -16,7 +16,7 @@ const FAST: &[&str] = &["fast-0", "fast-1"];
 fn scenario(duration_s: f64) -> Scenario {
     let text = "seed = 1\nduration_s = 1\nrun = { target_samples = 60, padding_mb = 0, checkpoint_every = 1 }\n\
         class = [{ name = 'fast', count = 2, spare = 1, samples_per_s = 4 }, { name = 'slow', count = 1, samples_per_s = 2 }]";
-    Scenario::parse(text, &[format!("duration_s={duration_s}")]).unwrap()
+    Scenario::parse(text, &[format!("duration_s={duration_s}"), "run.staleness=0".into()]).unwrap()
 }
 
 fn outcome() -> Outcome {

@@ -47,7 +47,7 @@ fn omitted_keys_take_the_published_defaults() {
     let class = &scenario.classes[0];
     assert_eq!((class.batch, class.reachable, class.up_mbit, class.latency_ms), (4, true, None, 0.0));
     assert_eq!(class.exits, Exits { quit: 0.4, kill: 0.3, sleep: 0.3 });
-    assert_eq!((scenario.run.staleness, scenario.run.padding_optimizer), (0, PaddingOptimizer::Sgd));
+    assert_eq!((scenario.run.staleness, scenario.run.padding_optimizer), (1, PaddingOptimizer::Sgd));
     assert_eq!(scenario.events, [Event::new(5.0, Deed::Kill)]);
 }
 

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, Manifest, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Decay, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+use swarmstep_tensor::{Chunk, Decay, Lookahead, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 pub(crate) use gradient::GradientSum;
 use language::Language;
@@ -29,6 +29,8 @@ use crate::scenario::{PaddingOptimizer, Run, Scenario};
 const GRADIENT_LIMIT: f32 = 1e4;
 const HELD_OUT_SAMPLES: u64 = 256;
 const INITIAL_PADDING_BOUND: f32 = 0.1;
+/// The share of its rate at staleness 0 that the network has at staleness 1, as docs/training.md advises.
+const LATE_RATE_SCALE: f64 = 2.0 / 3.0;
 
 /// One run's model and data. Clones share them.
 #[derive(Clone)]
@@ -39,14 +41,26 @@ pub struct StandIn {
 }
 
 impl StandIn {
-    /// The network of `seed`, followed by `padding_mb` x 10^6 bytes of padding parameters (which may be none).
+    /// The network of `seed`, followed by `padding_mb` x 10^6 bytes of padding parameters (which may be none), to be
+    /// trained at staleness 0.
     pub fn new(seed: u64, padding_mb: f64, padding_optimizer: PaddingOptimizer) -> Self {
+        Self::at(Staleness::Zero, seed, padding_mb, padding_optimizer)
+    }
+
+    fn at(staleness: Staleness, seed: u64, padding_mb: f64, padding_optimizer: PaddingOptimizer) -> Self {
         let adamw = ParameterGroup::new(Optimizer::AdamW(Moments { beta1: 0.8, beta2: 0.98, epsilon: 1e-8 }));
         let padding = match padding_optimizer {
             PaddingOptimizer::Sgd => ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 }),
             PaddingOptimizer::AdamW => adamw,
         };
-        let groups = vec![ParameterGroup { weight_decay: 0.01, ..adamw }, adamw, padding];
+        let network = match staleness {
+            Staleness::Zero => adamw,
+            Staleness::One => ParameterGroup {
+                rate_scale: LATE_RATE_SCALE,
+                ..ParameterGroup::new(Optimizer::Lookahead(Lookahead::FOR_LATE_GRADIENTS))
+            },
+        };
+        let groups = vec![ParameterGroup { weight_decay: 0.01, ..network }, network, padding];
         let mut tensors = Network::tensors(0, 1);
         let padding_parameters = (padding_mb * 1e6 / size_of::<f32>() as f64).round() as u64;
         if padding_parameters > 0 {
@@ -59,7 +73,11 @@ impl StandIn {
 
     /// The stand-in that a scenario asks for.
     pub fn of(scenario: &Scenario) -> Self {
-        Self::new(scenario.seed, scenario.run.padding_mb, scenario.run.padding_optimizer)
+        Self::of_run(scenario.seed, &scenario.run)
+    }
+
+    pub(crate) fn of_run(seed: u64, run: &Run) -> Self {
+        Self::at(staleness(run), seed, run.padding_mb, run.padding_optimizer)
     }
 
     /// The model, for the run's charter.
@@ -75,7 +93,7 @@ impl StandIn {
             initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
             target: Samples(run.target_samples),
             rows: None,
-            staleness: if run.staleness == 0 { Staleness::Zero } else { Staleness::One },
+            staleness: staleness(run),
             checkpoint_every: run.checkpoint_every,
             gradient_limit: GRADIENT_LIMIT,
         }
@@ -119,6 +137,10 @@ impl StandIn {
         values.extend((start + values.len()..end).map(|position| padding.value(position as u64, padding_bound)));
         values
     }
+}
+
+fn staleness(run: &Run) -> Staleness {
+    if run.staleness == 0 { Staleness::Zero } else { Staleness::One }
 }
 
 #[cfg(test)]

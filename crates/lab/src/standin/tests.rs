@@ -99,3 +99,29 @@ fn a_poisoned_trainer_turns_in_nan_infinite_and_enormous_gradients_until_it_is_c
     controls.poison(false);
     assert_eq!(unsound_values(), "[]");
 }
+
+/// The held-out loss after each of `steps`, with `late` of each step's five batches computed on the state before.
+fn losses_with_late_batches(stand_in: &StandIn, steps: u64, late: u64) -> Vec<f64> {
+    const BATCH: u32 = 100;
+    let mut trainer = stand_in.trainer(FLAT_OUT, BATCH);
+    let mut states = [stand_in.initial_state(), stand_in.initial_state()];
+    let step = |number: u64| {
+        let mut part =
+            |index| contribution(&mut trainer, &states[usize::from(index >= late)], &[(5 * number + index) << 32]);
+        let parts: Vec<Chunk> = (0..5).flat_map(&mut part).collect();
+        let next = stand_in.model().step(&states[1], &[sum(&parts, Some((5 * BATCH).into()))], number).unwrap();
+        states = [std::mem::take(&mut states[1]), next];
+        stand_in.held_out_loss(&states[1])
+    };
+    (1..=steps).map(step).collect()
+}
+
+#[test]
+fn at_staleness_1_the_held_out_loss_falls_by_half_though_most_gradients_are_late() {
+    for seed in 0..3 {
+        let stand_in = StandIn::at(Staleness::One, seed, 0.0, PaddingOptimizer::Sgd);
+        let first = stand_in.held_out_loss(&stand_in.initial_state());
+        let losses = losses_with_late_batches(&stand_in, 20, 4);
+        assert!(losses.iter().all(|&loss| loss < first) && losses[19] < first / 2.0, "{first}, {losses:?}");
+    }
+}

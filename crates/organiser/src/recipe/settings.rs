@@ -10,9 +10,8 @@ use super::error::{Mistake, checked};
 
 const DEFAULT_RATE: f64 = 1e-3;
 const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
-/// With late gradients, PyTorch's AdamW needs far more epochs than it does with these (journal/staleness.md).
-const STALE_ADAMW: Lookahead =
-    Lookahead { moments: Moments { beta1: 0.9, beta2: 0.9, epsilon: 1e-8 }, steps: 1.0, cautious: true };
+/// Without a long warm-up, lookahead gains nothing over plain AdamW (journal/staleness.md).
+const STALE_WARMUP_EPOCHS: u64 = 100;
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,8 +39,7 @@ enum Kind {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct ScheduleTable {
-    #[serde(default)]
-    warmup_epochs: u64,
+    warmup_epochs: Option<u64>,
     decay: Option<Spanned<Curve>>,
     decay_epochs: Option<Spanned<u64>>,
     final_lr: Option<Spanned<f64>>,
@@ -95,7 +93,10 @@ pub(super) fn resolve(
             ..rest
         });
     }
-    Ok((Schedule { peak_rate, warmup_steps: schedule.warmup_epochs, decay: schedule.decay(peak_rate)? }, resolved))
+    let is_stale_adamw = optimizer.kind == Kind::AdamW && staleness == Staleness::One;
+    let warmup_steps =
+        schedule.warmup_epochs.unwrap_or(if is_stale_adamw { schedule.stale_warmup_epochs() } else { 0 });
+    Ok((Schedule { peak_rate, warmup_steps, decay: schedule.decay(peak_rate)? }, resolved))
 }
 
 impl OptimizerTable {
@@ -116,7 +117,7 @@ impl OptimizerTable {
         let steps = checked(self.lookahead.as_ref(), "lookahead", "0 or more", is_amount)?;
 
         let usual = match (self.kind, staleness) {
-            (Kind::AdamW, Staleness::One) => STALE_ADAMW,
+            (Kind::AdamW, Staleness::One) => Lookahead::FOR_LATE_GRADIENTS,
             _ => Lookahead { moments: Moments::default(), steps: 0.0, cautious: false },
         };
         let (beta1, beta2) = betas.map_or((usual.moments.beta1, usual.moments.beta2), |betas| (betas[0], betas[1]));
@@ -134,6 +135,11 @@ impl OptimizerTable {
 }
 
 impl ScheduleTable {
+    /// No more than a third of the run, if its length is known.
+    fn stale_warmup_epochs(&self) -> u64 {
+        self.decay_epochs.as_ref().map_or(STALE_WARMUP_EPOCHS, |epochs| STALE_WARMUP_EPOCHS.min(epochs.get_ref() / 2))
+    }
+
     fn decay(&self, peak_rate: f64) -> Result<Decay, Mistake> {
         let is_complete = |curve: &Curve| *curve == Curve::None || self.decay_epochs.is_some();
         let curve = checked(self.decay.as_ref(), "decay", "given with `decay_epochs`", is_complete)?;
