@@ -80,6 +80,11 @@ These are not fixed:
 
 There the checker takes an address as told the moment that it could have been. We left the checker as it is.
 
+At ed3b36b, after the work on speed, seeds 0..10000 pass, and two of the next 20,000 fail: 12990 as above, and 25230, in
+which a peer is two epochs behind after a link is throttled to 0.78 Mbit/s in a swarm with one dialable peer. That one is not
+traced further. On the way, the donors' ration and a shorter wait for stragglers each broke promise 4 on a few seeds in 10,000
+([five-donors.md](five-donors.md), [changed-tests.md](changed-tests.md)). The 300 seeds of `make test` caught neither.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -72,13 +72,16 @@ With one key the stampede's first epoch took 49.6 s against 34.3 s. A group of 8
 
 At 320 peers the rate is the same either way, 360 and 364 epochs an hour.
 
-## Real processes are not confirmed
+## Real processes
 
-The one run since (e48f365) shared the machine with builds, at a load of 300 to 600, and was stopped after 200 s with one
+The first run after this work (e48f365) shared the machine with builds, at a load of 300 to 600, and was stopped after 200 s with one
 epoch closed. It says nothing of the rate, but it showed what a starved crowd does. Callers that got no answer called
 again, and 2,593 requests reached one peer in a second. Hundreds gave up after 6 s and went on alone, at the start and
 again when the second round stalled. The peers whose logs we read bootstrapped twice. Now a caller waits for its answer, a peer that has seen signs of a crowd
-searches for 18 s, and the second bootstrap is called off. None of the three has been run with 1,000 real processes.
+searches for 18 s, and the second bootstrap is called off.
+
+On a quiet machine at staleness 1, 29a34dc then gave 215 epochs an hour with a longest epoch of 1.64 medians, because of
+[a storm of handshakes](spreading.md#what-failed). ed3b36b gave 279 and 1.26, with a busiest DHT second of 266 against 53.
 
 ## Wrong guesses
 
