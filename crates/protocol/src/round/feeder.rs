@@ -200,7 +200,6 @@ impl Feeder {
     /// The owners that take nothing, or far too little.
     pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
         let slack = uplink.time_for(4 * cx.charter.chunk_bytes());
-
         let allowed = LAGGING + slack;
         let pace = self.usual_pace(cx);
         let lagging = |lane: &Lane| {

@@ -40,9 +40,8 @@ impl Round {
             None => Urgency::Computing,
         };
         let count = carriers.count() as u32;
-
-        let pace = status.pace;
-        let worth = pace.map_or(0.0, |pace| f64::from(pace.batch) * 60.0 / pace.period.get().max(ms(1)).as_secs_f64());
+        let worth =
+            status.pace.map_or(0.0, |pace| f64::from(pace.batch) * 60.0 / pace.period.get().max(ms(1)).as_secs_f64());
         let worth = if urgency == Urgency::Seeding || hard_pressed { f64::MAX } else { worth };
         Claim { urgency, worth: worth as u32, stripe: place.map(|place| (place as u32, count)) }
     }
@@ -87,6 +86,7 @@ impl Round {
         seats.into_iter().map(|seat| plan.contact(seat)).collect()
     }
 
+    /// Dials its partners, once, shortly before they are needed.
     pub(super) fn warm_up(&mut self, cx: &mut Context, status: &Status, exchange: &Exchange) {
         let near = self.outlook(cx.now).within().is_some_and(|within| within < WARM_UP);
         if near && self.member.sums.layout().is_some() && !std::mem::replace(&mut self.warm, true) {

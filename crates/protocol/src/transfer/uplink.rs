@@ -82,22 +82,20 @@ impl Uplink {
 
     /// The speed to put on this peer's card, by which it is given work. It falls as soon as the link seems to.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
-        BytesPerSecond(self.advertised().0 / if self.is_choked(cx) { CHOKED } else { 1 })
+        BytesPerSecond(self.advertised().0 / if self.is_choked(cx, |flight| flight.telling) { CHOKED } else { 1 })
     }
 
-    fn is_choked(&self, cx: &Context) -> bool {
+    /// Whether nothing is getting through, going by the chunks that count as `evidence`.
+    fn is_choked(&self, cx: &Context, evidence: fn(&Flight) -> bool) -> bool {
         let late = VERY_LATE * self.expected(cx);
-        self.kept_waiting(cx, late) >= WITNESSES && cx.since(self.prompt_at) > late / 2
+        self.kept_waiting(cx, late, evidence) >= WITNESSES && cx.since(self.prompt_at) > late / 2
     }
 
     /// If the link is choked, takes it for as slow as was promised, and gives the receivers to hang up on. What is
     /// queued for them would hold up every message for as long as it takes to leave.
     pub fn unclog(&mut self, cx: &Context) -> Vec<PeerId> {
         // The link is under suspicion already, so any receiver's delay is evidence.
-        let late = VERY_LATE * self.expected(cx);
-        if self.flights.values().filter(|flights| cx.since(flights[0].sent) > late).count() < WITNESSES
-            || cx.since(self.prompt_at) <= late / 2
-        {
+        if !self.is_choked(cx, |_| true) {
             return Vec::new();
         }
         self.speed.collapse(cx.now - ms(1000), cx.now, (self.advertised().0 / CHOKED).into());
@@ -108,13 +106,13 @@ impl Uplink {
 
     /// Whether a receiver that is late has only itself to blame.
     pub fn is_sound(&self, cx: &Context) -> bool {
-        self.kept_waiting(cx, 2 * self.expected(cx)) < WITNESSES
+        self.kept_waiting(cx, 2 * self.expected(cx), |flight| flight.telling) < WITNESSES
             && self.slowed_at.is_none_or(|at| cx.now - at > RECOVERY)
     }
 
     /// How many receivers have had a chunk on its way for longer than `time`.
-    fn kept_waiting(&self, cx: &Context, time: Duration) -> usize {
-        self.flights.values().filter(|flights| flights[0].telling && cx.since(flights[0].sent) > time).count()
+    fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
+        self.flights.values().filter(|flights| evidence(&flights[0]) && cx.since(flights[0].sent) > time).count()
     }
 
     /// How long a chunk should take with the window full.
