@@ -53,3 +53,7 @@ Tests and fault scenarios that named no staleness now name 0, and the simulated 
 The test of a loop in bf16 autocast failed once, 0.31 from a reference in f32 where 0.1 was allowed. That reference was wrong.
 In PyTorch alone, three such steps in bf16 and in f32 were over 0.1 apart for 19 of 4,000 orders of the rows, and once by 0.35.
 Now each step is redone in bf16 from the parameters before it, to 0.00001. That fails if the gradients are scaled by 1.001.
+
+**Two side effects of making staleness 1 the default.** Tests that already ran at 1 (every-nuisance, crowd, slow_links, about half
+the fuzz seeds) keep their settings, but the stand-in's optimizer is now in a different charter, whose hash draws the roles. So
+a seed named before 56db49e replays only at its own commit. The organiser's export round trips now use lookahead's slots.

@@ -6,7 +6,7 @@ measures a capped link from its acknowledgements as it does any other. A connect
 quiet connection's heartbeat does not queue behind the others' chunks.
 
 **When a link is too slow.** "Behind for a long time" is also true of a first download, and "few bytes in a window" of a
-partition. The rule that tells them apart (`crates/node/src/status/slow_link.rs`) asks for six stretches in a row, each
+partition. The rule that tells them apart (`crates/node/src/status/slow_link.rs`) asks for six stretches, each
 from one seal to another, in which even the link's best moment was below an update an epoch.
 
 Two guesses were wrong, and the first run on real peers showed both: a 40 kB/s downlink, and updates of 200 kB.
@@ -19,3 +19,7 @@ Two guesses were wrong, and the first run on real peers showed both: a 40 kB/s d
   left with the error (at a patience of 18 s, the test took 28 s).
 
 That the rule stays quiet through hiccups, partitions, gaining downloads and busy donors is tested on made-up traces only.
+
+The six stretches at first had to come in a row. In an independent check a peer with a sixth of the speed that it needed then
+went 196 s without being told, at a patience of 30 s. Seals reached it in lumps, so we infer that an easy stretch kept starting
+the count again. Lost stretches are now forgiven only once the link could have made up their bytes.

@@ -1,8 +1,9 @@
 //! Finds out that a link cannot carry one update an epoch, so that its peer can only fall further behind.
 //!
 //! The time that the peer spends behind is cut into slices, each from one seal's arrival to a later one's. A slice is
-//! lost if the link, even at its best few seconds, could not have carried that slice's updates. Only a row of lost
-//! slices is a verdict. A hiccup or a partition loses one or two, and a long download that is gaining loses none.
+//! lost if the link, even at its best few seconds, could not have carried that slice's updates. Only several lost
+//! slices are a verdict, and they are forgiven once the link could have made up for them. A hiccup or a partition loses
+//! one or two, and a long download that is gaining loses none.
 
 use std::time::Duration;
 
@@ -56,19 +57,21 @@ pub(super) struct Judge {
     /// The most closed epochs that it has heard of. A peer that gives up on a tip is behind all the same.
     closed: u64,
     slice: Option<Slice>,
+    /// The slices lost since the link last owed nothing, and the bytes that it owes.
     lost: u32,
+    owed_bytes: f64,
 }
 
 impl Judge {
     pub(super) fn new(patience: Duration, update_bytes: u64) -> Self {
-        Self { shortest_slice: patience / LOST_SLICES, update_bytes, closed: 0, slice: None, lost: 0 }
+        Self { shortest_slice: patience / LOST_SLICES, update_bytes, closed: 0, slice: None, lost: 0, owed_bytes: 0.0 }
     }
 
     pub(super) fn look(&mut self, look: Look) -> Result<(), SlowLink> {
         let sealed = look.tip_closed > self.closed;
         self.closed = self.closed.max(look.tip_closed);
         if look.held_closed.is_some_and(|held| held + 1 >= self.closed) {
-            (self.slice, self.lost) = (None, 0);
+            (self.slice, self.lost, self.owed_bytes) = (None, 0, 0.0);
             return Ok(());
         }
         if let Some(slice) = &mut self.slice {
@@ -88,10 +91,15 @@ impl Judge {
         let next =
             Slice { began: look.now, closed: self.closed, reading, best_bytes_per_s: 0.0, looks: 0, declines: 0 };
         let Some(slice) = self.slice.replace(next) else { return Ok(()) };
-        let needed =
-            (self.closed - slice.closed) as f64 * self.update_bytes as f64 / (look.now - slice.began).as_secs_f64();
-        let lost = slice.best_bytes_per_s < needed && 2 * slice.declines < slice.looks;
-        self.lost = if lost { self.lost + 1 } else { 0 };
+        let length_s = (look.now - slice.began).as_secs_f64();
+        let needed = (self.closed - slice.closed) as f64 * self.update_bytes as f64 / length_s;
+        let short = slice.best_bytes_per_s < needed;
+        if short && 2 * slice.declines >= slice.looks {
+            return Ok(());
+        }
+        // Seals reach a choked peer in lumps, so one slice with few of them proves little.
+        self.owed_bytes = (self.owed_bytes + (needed - slice.best_bytes_per_s) * length_s).max(0.0);
+        self.lost = if self.owed_bytes > 0.0 { self.lost + u32::from(short) } else { 0 };
         if self.lost < LOST_SLICES {
             return Ok(());
         }
@@ -124,6 +132,20 @@ mod tests {
     fn a_link_that_cannot_carry_an_update_an_epoch_is_found_out() {
         let slow = SlowLink { bytes_per_s: 900_000, needed_bytes_per_s: NEEDED };
         assert_eq!(verdict(|_| 900_000, |_, look| look), Some((360, slow)));
+    }
+
+    #[test]
+    fn a_hopeless_link_is_found_out_though_seals_reach_it_in_lumps() {
+        // In every fourth minute it hears of one seal only, and of the rest afterwards.
+        let late = |second: u64, look: Look| {
+            let heard_s = if (1..=60).contains(&(second % 240)) {
+                second - second % 240 + second % 240 / 60 * 10
+            } else {
+                second
+            };
+            Look { tip_closed: 100 + heard_s / 10, ..look }
+        };
+        assert!(verdict(|_| NEEDED / 4, late).is_some());
     }
 
     #[test]
