@@ -45,3 +45,10 @@ loose, and they were tightened before the later runs.
   With eight peers, in the 50 s after one's link was slowed, that one was over an epoch behind for 3 s at staleness 0 and
   9 s at staleness 1, as late as the 44th and 49th second. In two runs of each after the change: 0 and 1.5 s, and 6 and 1.5 s,
   all within ten seconds of the slowing.
+
+That check's clients were `swarmstep.Peer`, `swarmstep.Optimizer` and `swarmstep join`, at both stalenesses, with exports and a
+revocation among the faults. A repeat at 56db49e found a hopeless link that was not told so
+([slow-links-and-caps.md](slow-links-and-caps.md)). **At 15fca3f all 32 checks held**, over 14 swarms of 10 to 72 peers, 1,614
+updates, 982 kills and 24 cuts, and all 46 planted violations were caught. The longest wait for a seal was 46 s. Its rule on
+deleting checkpoints raised false alarms twice, and each correction was reviewed. It trains with SGD only, and through Python
+it cannot see inside a round, so it aims its kills less exactly than the first did.
