@@ -52,6 +52,6 @@ state that the update leads to. They vote only on their own result, as before.
 
 The 77 had an epoch of 178 s. Over 28 seeds the slowest epochs were those of a proposer that its group had not relieved, or
 whose queue was for receivers that we no longer count as evidence. With both mended (5765413) the 28 gave 129 to 172 epochs an
-hour, against 115 to 173 before. **An epoch in which a link collapses still takes 25 to 85 s.** A
+hour, against 115 to 173 before. **An epoch in which a link collapses still takes 25 to 86 s.** A
 key's host that slows while it owns nothing is not relieved. Control messages share one ordered stream with data; a
 connection of their own would remove the cause, at twice the connections.

@@ -2,7 +2,8 @@
 
 At 72e1e15 simulated village closed 161 epochs an hour at staleness 1 and 93 at staleness 0. Nothing in the record said
 where the time went, so we first made the swarm key's host note each stage of a close (abc063e). All figures here are
-simulated, on the tuning seeds 11 to 13.
+simulated, on the tuning seeds 11 to 13, mostly on drafts of the commits named with the change behind a switch. The
+ceilings (187 and 120) are worked out from the links, not measured.
 
 ## What the stages showed
 
@@ -11,7 +12,7 @@ simulated, on the tuning seeds 11 to 13.
 | the groups' sums reach the second round | 1.2 | 1.1 | 1.1 |
 | **the proposer fetches the update** | **5.8** | 1.2 | 1.3 |
 | the vote | 0.3 | 0.3 | 0.3 |
-| from the last upload until cable behind a NAT has stepped | 9.4 | 6.8 | 5.9 |
+| from the last upload until cable behind a NAT has stepped | 9.4 | 6.8 | 5.9 (the mean peer; the others are medians) |
 
 The deciders stood in the same queue as 200 others, and the next round could not begin without their seal. Behind that lay a
 harder limit. Three peers in five cannot be dialled, so only the dialable tenth that has fibre can feed them: 19 updates
@@ -23,7 +24,7 @@ A request now says what waits for it (`Urgency`), and a server takes the most ur
 
 | step | commit | village, staleness 1 | open-lexicon, staleness 1 | village, staleness 0 |
 | --- | --- | --- | --- | --- |
-| before | 72e1e15 | 162, 161 | 152 (seed 1) | 93 |
+| before | 72e1e15 | 162, 161 | 152 (seed 1, at 35a08df) | 93 |
 | deciders first; then a group's first copy; then trainers; last, peers whose samples never count | | 166, 172 (200 s runs) | | |
 | and aim one peer's share over the target, not 3% | dc3dd08 | 177, 174 | 172 (a draft of it) | 97 |
 | the same, with [collapsing links](collapsing-links.md) mended, and paced reports | 4153ff4 | 176, 172 | 176, 173 | 100, 98 |
