@@ -6,6 +6,7 @@ mod plot;
 mod run;
 mod sim;
 mod source;
+mod sweep;
 mod tracing;
 
 use std::path::PathBuf;
@@ -32,6 +33,8 @@ pub enum Command {
     Show(source::Source),
     /// Play a scenario on simulated peers, in virtual time
     Sim(sim::Sim),
+    /// Simulate a scenario at many sizes, and draw how epochs and a peer's load grow
+    Sweep(sweep::Sweep),
     /// Simulate swarms and storms of faults drawn from seeds, and demand that each recovers
     Fuzz(fuzz::Fuzz),
     /// Draw where a run's time and memory went, as SVG files beside its record
@@ -47,6 +50,7 @@ impl Command {
             #[cfg(target_os = "linux")]
             Self::Peer { .. } => Ok(swarmstep_lab::launch::peer().map(|()| ExitCode::SUCCESS)?),
             Self::Sim(sim) => sim.execute(),
+            Self::Sweep(sweep) => sweep.execute(),
             Self::Fuzz(fuzz) => fuzz.execute(),
             Self::Plot(plot) => plot.execute(),
             Self::Show(source) => {

@@ -1,13 +1,15 @@
 //! `swarmstep lab sim`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Args;
 use swarmstep_lab::folder::{Folder, FolderError};
 use swarmstep_lab::plot;
-use swarmstep_lab::sim::{self, Options, Played, say};
+use swarmstep_lab::report::Report;
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played, Trace, say};
 
 use super::source::Source;
 use super::tracing::Tracing;
@@ -26,19 +28,24 @@ pub struct Sim {
 
 impl Sim {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let (began, scenario) = (Instant::now(), self.source.load()?);
-        let _claim = Folder::claim(&self.out, &scenario.to_toml())?;
-        let played = sim::play(&scenario, &Options { talks: true, trace: self.tracing.trace(), ..Options::default() });
-        let written =
-            played.report.write(&self.out, &played.lines).and_then(|()| plot::write(&self.out, &played.lines));
-        written.map_err(|error| FolderError::Unusable(self.out, error))?;
-        say(format_args!("{}", played.report));
-        if let Some(halt) = &played.halt {
-            say(format_args!("halted: {halt}"));
-        }
-        say(format_args!("simulated {:.0} s in {:.1} s", played_s(&played), began.elapsed().as_secs_f64()));
-        Ok(ExitCode::from(u8::from(!played.report.passed())))
+        let report = simulate(&self.source.load()?, &self.out, self.tracing.trace())?;
+        Ok(ExitCode::from(u8::from(!report.passed())))
     }
+}
+
+/// Plays a scenario into a folder, and says how it went.
+pub fn simulate(scenario: &Scenario, out: &Path, trace: Option<Trace>) -> Result<Report, FolderError> {
+    let began = Instant::now();
+    let _claim = Folder::claim(out, &scenario.to_toml())?;
+    let played = sim::play(scenario, &Options { talks: true, trace, ..Options::default() });
+    let written = played.report.write(out, &played.lines).and_then(|()| plot::write(out, &played.lines));
+    written.map_err(|error| FolderError::Unusable(out.into(), error))?;
+    say(format_args!("{}", played.report));
+    if let Some(halt) = &played.halt {
+        say(format_args!("halted: {halt}"));
+    }
+    say(format_args!("simulated {:.0} s in {:.1} s", played_s(&played), began.elapsed().as_secs_f64()));
+    Ok(played.report)
 }
 
 fn played_s(played: &Played) -> f64 {

@@ -13,10 +13,14 @@ pub struct Source {
     /// Override a key of the scenario, such as seed=9 or run.staleness=0
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Scale every class and the target by one factor, so that this many peers are online at the launch
+    #[arg(long, value_name = "PEERS")]
+    online: Option<usize>,
 }
 
 impl Source {
     pub fn load(&self) -> Result<Scenario, ScenarioError> {
-        Scenario::load(&self.file, &self.set)
+        let scenario = Scenario::load(&self.file, &self.set)?;
+        self.online.map_or(Ok(scenario.clone()), |online| scenario.scaled_to(online))
     }
 }

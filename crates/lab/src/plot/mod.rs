@@ -3,6 +3,7 @@
 mod epochs;
 mod footprint;
 mod page;
+mod sweep;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -12,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::record::{History, Line};
-use crate::report::{Footprint, Phased};
+use crate::report::{Footprint, Phased, Report};
 use typical::Typical;
 
 /// What the plots are called in a run's folder.
@@ -32,4 +33,9 @@ pub fn write(dir: &Path, lines: &[Line]) -> io::Result<Vec<PathBuf>> {
         Some(svg?.map_err(io::Error::other).and_then(|svg| fs::write(&file, svg)).map(|()| file))
     };
     FILES.into_iter().zip(plots).filter_map(write).collect()
+}
+
+/// Writes the plot of one scenario's reports, each with how many peers were online, in rising order.
+pub fn write_sweep(file: &Path, runs: &[(usize, Report)]) -> io::Result<()> {
+    fs::write(file, sweep::draw(runs).map_err(io::Error::other)?)
 }

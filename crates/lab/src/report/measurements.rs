@@ -24,6 +24,25 @@ pub struct PeerMeasurements {
     pub peak_rss_bytes: Option<u64>,
     /// Real processes only.
     pub cpu_s: Option<f64>,
+    /// Simulator only.
+    pub load: Option<PeerLoad>,
+}
+
+/// What one peer's link has carried, in both directions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerLoad {
+    /// Everything.
+    pub bytes: u64,
+    /// The part of that which is the values of chunks.
+    pub tensor_bytes: u64,
+    /// The most connections that it had at once.
+    pub connections: usize,
+}
+
+impl PeerLoad {
+    pub(super) fn control_bytes(&self) -> u64 {
+        self.bytes - self.tensor_bytes
+    }
 }
 
 /// How the machine that ran the real processes fared.

@@ -4,6 +4,7 @@ mod attendance;
 mod epochs;
 mod footprint;
 mod healings;
+mod load;
 mod measurements;
 mod phases;
 mod spread;
@@ -20,7 +21,8 @@ use attendance::{Attendance, Attendee};
 use epochs::Epochs;
 pub use footprint::{Footprint, Trend, Window};
 pub use healings::Healing;
-pub use measurements::{Machine, Measurements, PeerMeasurements};
+pub use load::Load;
+pub use measurements::{Machine, Measurements, PeerLoad, PeerMeasurements};
 pub use phases::Phase;
 pub(crate) use phases::{Phased, mean_s};
 use serde::{Deserialize, Serialize};
@@ -70,6 +72,8 @@ pub struct Report {
     pub sent_per_payload: f64,
     /// Over peers, what each sent to catch others up.
     pub state_sent_mb: Spread,
+    /// Bytes, control traffic and connections. Simulator only.
+    pub load: Option<Load>,
     /// Over peers. Real processes only.
     pub peak_rss_mb: Option<Spread>,
     /// Over peers. Real processes only.
@@ -133,6 +137,9 @@ impl Report {
         let if_measured = |spread: Spread| (spread.count > 0).then_some(spread);
         let launch_s = -outcome.zero().as_secs_f64();
         let first_close_s = history.seals().filter_map(|s| history.seal(s.seal)?.closed_at_s()).reduce(f64::min);
+        let regulars = peers.iter().filter(|peer| 2.0 * peer.attendee.online_s() >= scenario.duration_s);
+        let epochs_online = |peer: &Participant| (peer.attendee.online_s() * epochs.per_hour() / 3600.0).max(1.0);
+        let loads: Vec<_> = regulars.filter_map(|peer| Some((peer.measured.load?, epochs_online(peer)))).collect();
 
         Self {
             epochs: epochs.counted.len(),
@@ -152,6 +159,7 @@ impl Report {
             dht_requests_per_s: peers.iter().map(|peer| peer.measured.dht_requests_per_s as f64).collect(),
             sent_per_payload: ratio(total(|peer| peer.measured.sent_bytes as f64), payload_bytes),
             state_sent_mb: peers.iter().map(|peer| peer.measured.state_sent_bytes as f64 / 1e6).collect(),
+            load: Load::of(&loads),
             peak_rss_mb: if_measured(peers.iter().filter_map(Participant::peak_rss_mb).collect()),
             cpu_s_per_epoch: if_measured(peers.iter().filter_map(|peer| peer.cpu_s_per_epoch(&epochs)).collect()),
             footprint: Footprint::of(lines),
@@ -171,6 +179,11 @@ impl Report {
             && self.violations.is_empty()
             && self.events_missed.is_empty()
             && self.crashed.is_empty()
+    }
+
+    /// Reads DIR/report.json.
+    pub fn read(dir: &Path) -> io::Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(dir.join("report.json"))?)?)
     }
 
     /// Writes DIR/record.jsonl and then DIR/report.json, making the folder if need be.

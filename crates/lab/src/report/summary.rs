@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::healings::AFTER_S;
-use super::{Footprint, Report};
+use super::{Footprint, Load, Report};
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -55,6 +55,11 @@ impl Report {
             write!(f, "; catching up took {:.1} s, at most {:.1} s", self.catch_up_s.p50, self.catch_up_s.max)?;
         }
         writeln!(f, "\nSent         {:.2} gradients a peer and epoch", self.sent_per_payload)?;
+        if let Some(Load { control_share, connections, .. }) = self.load {
+            let (median, greatest) = (100.0 * control_share.p50, 100.0 * control_share.max);
+            write!(f, "Control      {median:.2}% of the median peer's bytes, at most {greatest:.2}%")?;
+            writeln!(f, "; {} connections, at most {}", connections.p50, connections.max)?;
+        }
         if let [healing] = self.healings[..]
             && let Some(before) = healing.epochs_per_hour_before
         {

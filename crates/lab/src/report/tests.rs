@@ -163,6 +163,7 @@ fn measurements_are_spread_over_the_peers_that_were_online() {
         dht_requests_per_s: n,
         peak_rss_bytes: Some(n * 100_000_000),
         cpu_s: Some(6.0 * n as f64),
+        load: Some(PeerLoad { bytes: n * 100_000_000, tensor_bytes: 98_000_000 * n.min(1), connections: n as usize }),
     };
     let measurements = Measurements { peers: vec![peer(1), peer(2), peer(0), peer(3)], machine: None };
     let report = Report::new(&scenario(36.0), &steady(4).record(), &outcome(), &measurements);
@@ -170,6 +171,8 @@ fn measurements_are_spread_over_the_peers_that_were_online() {
     assert!((report.by_class["fast"].sent_gb_per_hour - 0.45).abs() < 1e-9);
     assert_eq!((range(report.dht_requests_per_s), range(report.state_sent_mb)), ((1.0, 3.0, 3), (1.0, 3.0, 3)));
     assert_eq!(report.peak_rss_mb.map(range), Some((100.0, 300.0, 3)));
+    let load = report.load.unwrap();
+    assert_eq!((load.control_share.min, range(load.connections)), (0.02, (1.0, 3.0, 3)));
     assert_eq!(report.cpu_s_per_epoch.map(range), Some((2.0, 6.0, 3)));
 }
 

@@ -3,6 +3,7 @@
 mod enrol;
 mod event;
 mod parse;
+mod scale;
 #[cfg(test)]
 mod tests;
 mod validate;

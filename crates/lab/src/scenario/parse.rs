@@ -26,6 +26,9 @@ pub enum ScenarioError {
     /// A value that cannot be.
     #[error("{0}: {1}")]
     Impossible(Place, Flaw),
+    /// A value that cannot be, once the swarm is scaled to so many peers.
+    #[error("with {0} peers online: {1}")]
+    Unscalable(usize, Flaw),
     /// An override without an `=`.
     #[error("--set {0}: expected KEY=VALUE")]
     NotAnAssignment(String),

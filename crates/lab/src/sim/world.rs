@@ -19,7 +19,7 @@ use super::{CALM_EPOCHS, Options, Played};
 use crate::check::{CALM_S, Violation};
 use crate::director::{Conditions, Director, Order, Output};
 use crate::record::{Entry, Exit, Line, Merger, Name};
-use crate::report::{Measurements, Report};
+use crate::report::{Measurements, PeerMeasurements, Report};
 use crate::scenario::Scenario;
 use crate::standin::StandIn;
 
@@ -124,8 +124,7 @@ impl<'a> World<'a> {
             self.record(self.running, Entry::Offline { how: Exit::Crash });
         }
         let outcome = self.director.outcome_at(self.now);
-        self.read_links();
-        let peers = self.machines.iter_mut().map(|machine| machine.meter.take()).collect();
+        let peers = self.take_measurements();
         let lines = self.merger.finish(outcome.zero());
         let played_s = outcome.ended.saturating_sub(outcome.zero()).as_secs_f64().max(1e-3);
         let scenario = Scenario { duration_s: self.scenario.duration_s.min(played_s), ..self.scenario.clone() };
@@ -190,10 +189,7 @@ impl<'a> World<'a> {
                     }
                     self.merger.push(line);
                 }
-                Output::FirstClose => {
-                    self.read_links();
-                    self.machines.iter_mut().for_each(|machine| _ = machine.meter.take());
-                }
+                Output::FirstClose => _ = self.take_measurements(),
             }
         }
         Ok(())
@@ -342,6 +338,16 @@ impl<'a> World<'a> {
             self.director.end_early(self.now);
         }
         self.obey()
+    }
+
+    /// What has been measured of each machine since this was last asked.
+    fn take_measurements(&mut self) -> Vec<PeerMeasurements> {
+        self.read_links();
+        let take = |(index, machine): (usize, &mut Machine)| PeerMeasurements {
+            load: Some(self.net.take_load(index)),
+            ..machine.meter.take()
+        };
+        self.machines.iter_mut().enumerate().map(take).collect()
     }
 
     fn read_links(&mut self) {

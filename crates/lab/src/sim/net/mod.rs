@@ -24,6 +24,7 @@ use wire::{StreamId, Wire};
 
 use super::agenda::Agenda;
 use crate::director::Partitions;
+use crate::report::PeerLoad;
 use crate::scenario::{Enrolled, Link};
 
 /// What a message costs beyond its own bytes: a frame's header, yamux's, and a Noise record's.
@@ -89,6 +90,12 @@ impl Network {
     /// All that a machine has put on its uplink.
     pub fn sent_bytes(&self, machine: usize) -> u64 {
         self.wire.sent_bytes(machine)
+    }
+
+    /// A machine's load since this was last asked.
+    pub fn take_load(&mut self, machine: usize) -> PeerLoad {
+        let connections = self.hosts[machine].sockets.as_ref().map_or(0, |sockets| sockets.open.len());
+        std::mem::replace(self.wire.load(machine), PeerLoad { connections, ..PeerLoad::default() })
     }
 
     /// A process starts on a machine that has none.
@@ -221,11 +228,15 @@ impl Network {
 
     fn write(&mut self, now: Duration, end: StreamId, letter: Letter) {
         self.ends[end].touch(now);
+        self.wire.count_tensor(end, letter.tensor_bytes());
         self.wire.write(now, end, letter.wire_bytes(), Frame::Letter(Box::new(letter)));
     }
 
     /// A machine has opened a connection to another.
     fn meet(&mut self, now: Duration, machine: usize, other: usize) {
+        let open = self.sockets(machine).open.len();
+        let load = self.wire.load(machine);
+        load.connections = load.connections.max(open);
         self.kademlia.acquaint(&self.hosts, machine, other);
         let sockets = self.sockets(machine);
         if !std::mem::replace(&mut sockets.in_touch, true) {
@@ -259,10 +270,13 @@ impl Network {
 }
 
 impl Letter {
+    fn tensor_bytes(&self) -> u64 {
+        self.payload.as_ref().map_or(0, |chunk| chunk.value_count() * size_of::<f32>()) as u64
+    }
+
     /// What it costs on a link, with its chunk at a real one's size.
     pub fn wire_bytes(&self) -> u64 {
-        let chunk_bytes = self.payload.as_ref().map_or(0, |chunk| chunk.value_count() * size_of::<f32>());
-        let bytes = (self.message.encoded_len() + chunk_bytes) as u64;
+        let bytes = self.message.encoded_len() as u64 + self.tensor_bytes();
         FRAME_BYTES + bytes + bytes / RECORD_CAPACITY_BYTES * RECORD_BYTES
     }
 }

@@ -10,6 +10,7 @@ use slotmap::SlotMap;
 
 use super::paths::Paths;
 use crate::home_router::{BUFFER, PACKET_BYTES, QUIET_BYTES, REFILL};
+use crate::report::PeerLoad;
 use crate::scenario::Link;
 use crate::sim::agenda::Agenda;
 
@@ -72,6 +73,7 @@ struct Port {
     routers: [Router; 2],
     latency: Duration,
     sent_bytes: u64,
+    load: PeerLoad,
 }
 
 /// A run of bytes, of which the first so many have passed each point on the way.
@@ -160,12 +162,23 @@ impl<F> Wire<F> {
     /// Takes the time for bytes that belong to no stream from both links.
     pub fn charge(&mut self, now: Duration, from: usize, to: usize, bytes: u64) {
         self.ports[from].sent_bytes += bytes;
+        [from, to].into_iter().for_each(|port| self.ports[port].load.bytes += bytes);
         self.ports[from].routers[Way::Up as usize].queue(now, bytes);
         self.ports[to].routers[Way::Down as usize].queue(now, bytes);
     }
 
     pub fn sent_bytes(&self, port: usize) -> u64 {
         self.ports[port].sent_bytes
+    }
+
+    /// What has been written to or for a port. Its owner adds what the wire cannot know.
+    pub fn load(&mut self, port: usize) -> &mut PeerLoad {
+        &mut self.ports[port].load
+    }
+
+    /// Notes that so many of the bytes written to a stream are a chunk's values.
+    pub fn count_tensor(&mut self, id: StreamId, bytes: u64) {
+        self.streams[id].ports.into_iter().for_each(|port| self.ports[port].load.tensor_bytes += bytes);
     }
 
     pub fn open(&mut self, from: usize, to: usize) -> StreamId {
@@ -185,6 +198,7 @@ impl<F> Wire<F> {
 
     pub fn write(&mut self, now: Duration, id: StreamId, bytes: u64, frame: F) {
         let stream = &mut self.streams[id];
+        stream.ports.into_iter().for_each(|port| self.ports[port].load.bytes += bytes);
         stream.written += bytes.max(1);
         stream.frames.push_back((stream.written, frame));
         self.advance(now, id, Way::Up);
