@@ -46,8 +46,14 @@ impl Update {
         Loss::mean(self.contributions().map(|contribution| (contribution.loss, contribution.samples()))).map(Loss::get)
     }
 
-    fn set(&self) -> Hash {
-        Set::of_swarm(self.groups.iter().map(Vec::as_slice)).id()
+    /// Checks its evidence and its samples, and gives its chunks.
+    pub(crate) fn check(&self, terms: Terms, target: Samples) -> Result<Manifest, SealError> {
+        let set = Set::of_swarm(self.groups.iter().map(Vec::as_slice)).id();
+        let samples = terms.check(self.contributions(), set, &self.vouchers)?;
+        if samples < target {
+            return Err(SealError::BelowTarget(samples));
+        }
+        Ok(receipt::assemble(&self.vouchers, set, terms.chunks)?)
     }
 }
 
@@ -158,13 +164,8 @@ impl UncheckedProposal {
         let Some(update) = &body.update else {
             return if body.bases[0] == state { Ok(Facts { state, update: None }) } else { Err(SealError::Malformed) };
         };
-        let (set, chunks) = (update.set(), charter.model.gradient_chunks());
-        let terms = Terms { epoch: body.epoch, bases: &body.bases, chunks, verifier };
-        let samples = terms.check(update.contributions(), set, &update.vouchers)?;
-        if samples < charter.target {
-            return Err(SealError::BelowTarget(samples));
-        }
-        let manifest = receipt::assemble(&update.vouchers, set, chunks)?;
+        let terms = Terms { epoch: body.epoch, bases: &body.bases, chunks: charter.model.gradient_chunks(), verifier };
+        let manifest = update.check(terms, charter.target)?;
         Ok(Facts { state, update: Some((manifest.root(), manifest)) })
     }
 }

@@ -12,7 +12,7 @@ use crate::plan::Key;
 use crate::progress::{Curve, Outlook, Pace};
 use crate::receipt::{Receipt, Set, Voucher};
 use crate::roster::Card;
-use crate::seal::{Ballot, PackedProposal};
+use crate::seal::{Ballot, PackedProposal, Update};
 use crate::time::Millis;
 
 /// A message within a round.
@@ -30,6 +30,8 @@ pub enum RoundMessage {
     Redirect(Key, View),
     /// The update that is likely to be sealed, so that it can spread while the deciders agree.
     Draft(Manifest),
+    /// The draft's evidence, to those who are next in line to propose.
+    Bequest(Update),
     /// A decider's word to a proposer that is slow to fetch the draft: this update leads to this state.
     Rehearsed(Hash, Manifest),
     /// Between deciders.

@@ -34,7 +34,7 @@ use self::delegate::Delegate;
 use self::group_host::{GroupHost, Word};
 use self::member::Member;
 pub(crate) use self::member::Status;
-use self::swarm_host::SwarmHost;
+use self::swarm_host::{Draft, SwarmHost};
 use self::verdict::Ending;
 use crate::branch::Checkpoint;
 use crate::context::Context;
@@ -85,6 +85,10 @@ pub(crate) struct Round {
     decider: Option<Decider>,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
+    /// Whether a draft has just been announced. If it is the same as before, it has other owners now.
+    redrafted: bool,
+    /// The swarm's proposer's last draft, for this peer to go on with if it takes over.
+    bequest: Option<Draft>,
     saved: Option<Checkpoint>,
     /// As last told to the user.
     stage: Option<Stage>,
@@ -112,6 +116,8 @@ impl Round {
             swarm_host: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             draft: None,
+            redrafted: false,
+            bequest: None,
             saved: parent.saved,
             stage: None,
             stepped_down: false,
@@ -223,6 +229,9 @@ impl Round {
         if let Some(delegate) = &mut self.delegate {
             delegate.advance(cx, plan, status, self.group_host.as_ref());
             if let Some(host) = &mut self.swarm_host {
+                if let Some(draft) = self.bequest.as_ref().filter(|draft| exchange.whole(draft.contents.0).is_some()) {
+                    host.inherit(cx, plan, draft);
+                }
                 host.advance(cx, plan, exchange);
                 host.brief(cx, plan, &delegate.follower, status.uplink);
                 if host.followers().count() > 1 {

@@ -99,20 +99,24 @@ impl Round {
     }
 
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
-    pub(super) fn fetch_updates(&self, cx: &Context, status: &Status, exchange: &mut Exchange) {
+    pub(super) fn fetch_updates(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange) {
+        let redrafted = std::mem::take(&mut self.redrafted);
         let drafted = |outlook| outlook == Outlook::Drafted;
         let live = drafted(self.outlook(cx.now)) || self.delegate.as_ref().is_some_and(|d| drafted(d.outlook(cx.now)));
         let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
         let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
         let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));
         self.draft.iter().for_each(|(root, _)| exchange.keep(*root));
-        for (root, manifest) in proposed.chain(draft.filter(|_| live)) {
-            if !exchange.want(cx, root, manifest, false) {
-                continue;
-            }
-            exchange.claim = self.claim(cx, status, exchange);
+        // Summing again for a lost owner mostly gives the same draft, so a decider goes on fetching meanwhile.
+        for (root, manifest) in proposed.chain(draft.filter(|_| live || self.decider.is_some())) {
+            let new = exchange.want(cx, root, manifest, false);
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
+            if new {
+                exchange.claim = self.claim(cx, status, exchange);
+            } else if !redrafted {
+                continue;
+            }
             // Should its group have no strong owner left, a weak one still brings in its own chunks.
             if exchange.claim.urgency <= Urgency::Seeding || !self.has_strong_owner(cx) {
                 exchange.introduce(cx, root, self.partners(exchange.claim.urgency));

@@ -35,6 +35,8 @@ const SERVERS_PER_STRAGGLER: usize = 16;
 const STRAGGLER_PATIENCE: Duration = ms(45_000);
 /// How many of one proposer's receipts are remembered.
 const RECEIPTS_PER_GROUP: usize = 3;
+/// How many of those next in line are given a draft's evidence.
+const HEIRS: usize = 2;
 
 struct Entry {
     card: Card,
@@ -50,9 +52,16 @@ struct Entry {
 }
 
 /// An update that the owners have summed.
+#[derive(Clone)]
 pub(super) struct Draft {
     pub update: Update,
     pub contents: (Hash, Manifest),
+}
+
+impl Draft {
+    pub fn new(update: Update, manifest: Manifest) -> Self {
+        Self { update, contents: (manifest.root(), manifest) }
+    }
 }
 
 pub(super) struct SwarmHost {
@@ -69,6 +78,7 @@ pub(super) struct SwarmHost {
     /// The receipts in the named set.
     named: Vec<Receipt>,
     pub draft: Option<Draft>,
+    drafted_at: Time,
     /// The update that each decider last said it had rehearsed, and the state that it got.
     pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
     pub outlook: Outlook,
@@ -96,6 +106,7 @@ impl SwarmHost {
             reducer: Reducer::new(cx, seat, layout),
             named: Vec::new(),
             draft: None,
+            drafted_at: cx.now,
             rehearsals: BTreeMap::new(),
             outlook: Outlook::Unknown,
             forecast_at: cx.now,
@@ -156,6 +167,15 @@ impl SwarmHost {
         self.receipts.push((from, id, receipt));
     }
 
+    /// Goes on with the last proposer's draft, which this peer holds whole, once it knows who is there for the roster.
+    pub fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
+        let missing = plan.roster.0.len().saturating_sub(self.register.heads());
+        let mustered = missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE;
+        if mustered && self.draft.is_none() {
+            self.draft = Some(draft.clone());
+        }
+    }
+
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
         let gone = self.entries.extract_if(.., |&peer, entry| !cx.is_present(peer, entry.at));
         gone.for_each(|(peer, _)| self.register.strike(peer));
@@ -169,7 +189,7 @@ impl SwarmHost {
             self.exclude_overlaps();
             self.reduce(cx);
         }
-        let pledged = self.reducer.orders().set.is_some() || self.ask_for_sums(cx.charter.target);
+        let pledged = self.draft.is_some() || self.is_proposing() || self.ask_for_sums(cx.charter.target);
         self.outlook = match (&self.draft, pledged) {
             (Some(_), _) => Outlook::Drafted,
             (None, true) => Outlook::Closing,
@@ -208,7 +228,7 @@ impl SwarmHost {
     /// Takes the chunks from an owner that vouched for them, and does not serve them or serves other bytes.
     fn bar_barren_owners(&mut self, cx: &Context, exchange: &Exchange) {
         let Some(root) = self.draft.as_ref().map(|draft| draft.contents.0) else { return };
-        if exchange.stalled_for(cx, root) > 2 * SILENCE {
+        if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
             let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
             let owners: Vec<Seat> = missing.map(|index| self.reducer.orders().layout.owner(index)).collect();
             self.reducer.barred.extend(owners);
@@ -280,7 +300,8 @@ impl SwarmHost {
             && let Ok(manifest) = receipt::assemble(&vouchers, vouchers[0].set, cx.charter.model.gradient_chunks())
         {
             let groups = self.named.iter().map(|receipt| receipt.contributions.clone()).collect();
-            self.draft = Some(Draft { update: Update { groups, vouchers }, contents: (manifest.root(), manifest) });
+            self.draft = Some(Draft::new(Update { groups, vouchers }, manifest));
+            self.drafted_at = cx.now;
         }
     }
 
@@ -341,6 +362,9 @@ impl SwarmHost {
         }
         let heads = (quorate && !wedged).then(|| self.register.heads().max(presumed) as u32);
         let (view, outlook, horizon) = (follower.view, self.outlook, self.horizon.0.into());
+        let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len() + 1);
+        let line = line.take(plan.deciders.len() - 1).map(|&seat| plan.contact(seat).id);
+        let heirs: Vec<PeerId> = line.filter(|heir| self.entries.contains_key(heir)).take(HEIRS).collect();
         for (&peer, entry) in &mut self.entries {
             let orders = self.reducer.orders();
             let news = entry.group.is_some() && outlook.is_news(entry.told.1.aged(cx.now - entry.told.0));
@@ -349,10 +373,13 @@ impl SwarmHost {
                 let brief = Brief { view, orders: orders.clone(), ask: entry.ask.clone(), outlook, horizon, heads };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
-            if let Some(Draft { contents: (root, manifest), .. }) = &self.draft
-                && entry.draft.replace(*root) != Some(*root)
+            let told = std::mem::replace(&mut entry.draft, self.draft.as_ref().map(|draft| draft.contents.0));
+            if let Some(Draft { update, contents: (_, manifest) }) = self.draft.as_ref().filter(|_| told != entry.draft)
             {
                 cx.send_in(plan.id, peer.into(), RoundMessage::Draft(manifest.clone()));
+                if heirs.contains(&peer) {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Bequest(update.clone()));
+                }
             }
         }
     }

@@ -3,6 +3,7 @@
 use super::Round;
 use super::cadence::Cadence;
 use super::follower::Follower;
+use super::swarm_host::Draft;
 use crate::action::JobId;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
@@ -57,13 +58,20 @@ impl Round {
                 let by_delegate = self.delegate.as_mut().filter(|delegate| delegate.follower.host(plan).id == from);
                 let by_member = self.member.follower.host(plan).id == from;
                 if by_member || by_delegate.is_some() {
-                    self.draft = Some((manifest.root(), manifest));
+                    (self.draft, self.redrafted) = (Some((manifest.root(), manifest)), true);
                 }
                 by_delegate.into_iter().for_each(|delegate| delegate.set_outlook(cx.now, Outlook::Drafted));
                 if by_member {
                     self.member.set_outlook(cx.now, Outlook::Drafted);
                 }
             }
+            RoundMessage::Bequest(update) if self.decider.is_some() && self.is_led_by(from) => {
+                match update.check(terms, cx.charter.target) {
+                    Ok(manifest) => self.bequest = Some(Draft::new(update, manifest)),
+                    Err(error) => cx.refuse(Some(from), error),
+                }
+            }
+            RoundMessage::Bequest(_) => {}
             RoundMessage::Rehearsed(update, state) if state.0.len() == cx.charter.model.state_chunks() as usize => {
                 let decider = plan.seat_of(from).filter(|seat| plan.deciders.contains(seat));
                 if let Some((host, seat)) = self.swarm_host.as_mut().zip(decider) {
