@@ -1,6 +1,8 @@
 //! The `swarmstep lab` commands.
 
 mod fuzz;
+#[cfg(target_os = "linux")]
+mod merge;
 mod plot;
 #[cfg(target_os = "linux")]
 mod run;
@@ -22,6 +24,9 @@ pub enum Command {
     /// Play a scenario on real processes, one for each peer, over emulated links
     #[cfg(target_os = "linux")]
     Run(run::Run),
+    /// Merge the logs of a `lab run` on many hosts into one record, check it, and report
+    #[cfg(target_os = "linux")]
+    Merge(merge::Merge),
     /// Be one peer of `lab run`, which says the rest on standard input
     #[cfg(target_os = "linux")]
     #[command(hide = true)]
@@ -49,6 +54,8 @@ impl Command {
             Self::Run(run) => run.execute(program),
             #[cfg(target_os = "linux")]
             Self::Peer { .. } => Ok(swarmstep_lab::launch::peer().map(|()| ExitCode::SUCCESS)?),
+            #[cfg(target_os = "linux")]
+            Self::Merge(merge) => merge.execute(),
             Self::Sim(sim) => sim.execute(),
             Self::Sweep(sweep) => sweep.execute(),
             Self::Fuzz(fuzz) => fuzz.execute(),

@@ -43,18 +43,38 @@ impl Folder {
     /// Clears away an earlier run and writes down this one's scenario. A refusal changes nothing.
     pub fn claim(path: &Path, scenario_toml: &str) -> Result<Self, FolderError> {
         let unusable = |error| FolderError::Unusable(path.into(), error);
+        let folder = Self { path: path.into(), _lock: Self::lock(path)? };
+        if !folder.is_replaceable().map_err(unusable)? {
+            return Err(FolderError::Foreign(path.into()));
+        }
+        folder.lay_out(scenario_toml).map_err(unusable)?;
+        Ok(folder)
+    }
+
+    /// Takes up a folder that this same run has claimed before, and leaves its files be.
+    pub fn resume(path: &Path, scenario_toml: &str) -> Result<Self, FolderError> {
+        let folder = Self { path: path.into(), _lock: Self::lock(path)? };
+        folder.mark(scenario_toml).map_err(|error| FolderError::Unusable(path.into(), error))?;
+        Ok(folder)
+    }
+
+    /// Makes a folder if need be, and keeps other labs out of it for as long as the result is held.
+    pub fn lock(path: &Path) -> Result<Option<File>, FolderError> {
+        let unusable = |error| FolderError::Unusable(path.into(), error);
         fs::create_dir_all(path).map_err(unusable)?;
         let lock = cfg!(unix).then(|| File::open(path)).transpose().map_err(unusable)?;
         lock.iter().try_for_each(File::try_lock).map_err(|error| match error {
             TryLockError::WouldBlock => FolderError::InUse(path.into()),
             TryLockError::Error(error) => unusable(error),
         })?;
-        let folder = Self { path: path.into(), _lock: lock };
-        if !folder.is_replaceable().map_err(unusable)? {
-            return Err(FolderError::Foreign(path.into()));
-        }
-        folder.lay_out(scenario_toml).map_err(unusable)?;
-        Ok(folder)
+        Ok(lock)
+    }
+
+    fn mark(&self, scenario_toml: &str) -> io::Result<()> {
+        fs::write(
+            self.path.join(SCENARIO),
+            format!("{MARK}`. A later run in this folder replaces this one's files.\n\n{scenario_toml}"),
+        )
     }
 
     fn is_replaceable(&self) -> io::Result<bool> {
@@ -71,10 +91,7 @@ impl Folder {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             other => other,
         };
-        fs::write(
-            self.path.join(SCENARIO),
-            format!("{MARK}`. A later run in this folder replaces this one's files.\n\n{scenario_toml}"),
-        )?;
+        self.mark(scenario_toml)?;
         for file in [REPORT, RECORD, CHECKPOINT, NAMES, CHARTER].into_iter().chain(plot::FILES) {
             unless_absent(fs::remove_file(self.path.join(file)))?;
         }
@@ -83,7 +100,7 @@ impl Folder {
 
     /// Makes the folders that only real peers need.
     pub fn make_room_for_peers(&self) -> io::Result<()> {
-        [PEERS, LOGS].iter().try_for_each(|folder| fs::create_dir(self.path.join(folder)))
+        [PEERS, LOGS].iter().try_for_each(|folder| fs::create_dir_all(self.path.join(folder)))
     }
 
     /// Each peer's public key, with its name in the record.

@@ -6,6 +6,8 @@ pub mod folder;
 pub mod fuzz;
 mod home_router;
 #[cfg(target_os = "linux")]
+pub mod hosts;
+#[cfg(target_os = "linux")]
 pub mod launch;
 #[cfg(target_os = "linux")]
 pub mod link;

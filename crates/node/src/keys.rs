@@ -23,6 +23,10 @@ impl Identity {
         Self(ed25519::Keypair::generate())
     }
 
+    pub(crate) fn from_secret(secret: [u8; 32]) -> Self {
+        Self(ed25519::SecretKey::try_from_bytes(secret).expect("any 32 bytes are a secret key").into())
+    }
+
     /// `None` unless the bytes are a secret key followed by its own public key.
     pub(crate) fn from_bytes(bytes: &mut [u8]) -> Option<Self> {
         ed25519::Keypair::try_from_bytes(bytes).ok().map(Self)

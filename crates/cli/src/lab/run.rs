@@ -1,14 +1,18 @@
 //! `swarmstep lab run`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_lab::launch::{self, Finished, Setting};
+use swarmstep_lab::hosts::{Plan, Terms};
+use swarmstep_lab::launch::{self, Finished, Setting, Share};
 
 use super::source::Source;
 use crate::Failure;
+
+/// Below the ports that Linux gives to outgoing connections, with room for thousands of peers.
+const FIRST_PORT: u16 = 10_000;
 
 #[derive(Args)]
 pub struct Run {
@@ -17,23 +21,64 @@ pub struct Run {
     /// Where to write: a folder that is new, empty, or holds an earlier run, which is replaced
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// The port that the peers listen on, each at a loopback address of its own [default: any free one]
+    /// The port that the peers listen on, each at a loopback address of its own [default: any free one]. With --hosts,
+    /// the first of one port for each enrolled peer [default: 10000]
     #[arg(long)]
     port: Option<u16>,
     /// Put each peer behind the kernel's own NAT and queues, in network namespaces, and emulate nothing. Needs root
     #[arg(long)]
     kernel_links: bool,
+    #[command(flatten)]
+    many: ManyHosts,
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "On many hosts")]
+struct ManyHosts {
+    /// The names or IPv4 addresses of all hosts, in the same order on each. This one plays only its share
+    #[arg(long, value_name = "A,B,..", value_delimiter = ',', requires_all = ["place", "start_at"])]
+    #[arg(conflicts_with = "kernel_links")]
+    hosts: Vec<String>,
+    /// This host's place in that list, from 0
+    #[arg(long, value_name = "N", requires = "hosts")]
+    place: Option<usize>,
+    /// When all hosts launch their peers. The same command with the same time resumes a host's share
+    #[arg(long, value_name = "UNIX_S", requires = "hosts")]
+    start_at: Option<u64>,
+    /// How long after that the scenario's clock starts: about as long as the first epoch takes
+    #[arg(long, value_name = "S", default_value_t = 60, requires = "hosts")]
+    lead_s: u32,
+    /// Where the peers' disks and logs are [default: disks, in the folder of --out]
+    #[arg(long, value_name = "DIR", requires = "hosts")]
+    disks: Option<PathBuf>,
+    /// The longest real round trip between hosts, for which sockets' buffers are sized
+    #[arg(long, value_name = "MS", default_value_t = 5, requires = "hosts")]
+    round_trip_ms: u16,
 }
 
 impl Run {
     pub fn execute(self, program: Option<PathBuf>) -> Result<ExitCode, Failure> {
         // This goes on naming the running program even if a rebuild replaces its file in mid-run.
         let program = program.unwrap_or_else(|| format!("/proc/{}/exe", std::process::id()).into());
+        if let Some((place, start_at_s)) = self.many.place.zip(self.many.start_at) {
+            return self.play_share(&program, place, start_at_s);
+        }
         let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links: self.kernel_links };
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.
         let _ = self.summarise(&finished);
         Ok(if finished.report.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    fn play_share(self, program: &Path, place: usize, start_at_s: u64) -> Result<ExitCode, Failure> {
+        let ManyHosts { hosts, lead_s, disks, round_trip_ms, .. } = self.many;
+        let plan = Plan::new(Terms { scenario: self.source.load()?, hosts, start_at_s, lead_s })?;
+        let (disks, first_port) = (disks.unwrap_or_else(|| self.out.join("disks")), self.port.unwrap_or(FIRST_PORT));
+        let share = Share { program, place, out: &self.out, disks: &disks, first_port, round_trip_ms };
+        let crashes = launch::run_share(&plan, share)?;
+        let out = self.out.display();
+        let _ = writeln!(io::stdout(), "\nThis host's share is played, with {crashes} crashes. Its log is in {out}");
+        Ok(if crashes == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     fn summarise(&self, Finished { report, checkpoint, overrun_packets }: &Finished) -> io::Result<()> {

@@ -1,9 +1,9 @@
 //! Checks that "saved" means three matching copies, and that they are kept until newer ones are saved (promise 5).
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use super::Findings;
 use super::Promise::Checkpoints;
+use super::{Findings, Gaps};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// Nobody can know of a loss that happened while the holder's word was on its way. So a copy still counts if it was
@@ -18,12 +18,14 @@ type Checkpoint = (u64, Digest);
 struct Disk {
     /// Each checkpoint that it has stored, and when it was lost if it has been.
     copies: HashMap<Checkpoint, Option<f64>>,
+    /// Those that it had at a power cut, and that the lab has yet to read back.
+    unverified: HashSet<Checkpoint>,
     exit: Option<(f64, Exit)>,
     /// When its last sleep began and ended.
     slept_s: Option<(f64, f64)>,
 }
 
-pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) {
+pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) {
     let seals: HashMap<Checkpoint, Digest> =
         history.seals().filter_map(|sealed| Some(((sealed.epoch, sealed.resulting_state()?), sealed.seal))).collect();
     let mut disks: HashMap<&Name, Disk> = HashMap::new();
@@ -41,9 +43,26 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                 let disk = disks.entry(peer).or_default();
                 disk.exit = Some((line.t, how));
                 disk.lose_if_harmed();
+                if how == Exit::PowerCut {
+                    disk.unverified =
+                        disk.copies.iter().filter(|(_, lost)| lost.is_none()).map(|(it, _)| *it).collect();
+                }
+            }
+            Entry::Verified { epoch, state, intact } => {
+                let disk = disks.entry(peer).or_default();
+                disk.unverified.remove(&(epoch, state));
+                if !intact && let Some(lost_at_s @ None) = disk.copies.get_mut(&(epoch, state)) {
+                    *lost_at_s = Some(line.t);
+                    let evidence = format!("had called checkpoint {state:.8} stored, and lost it in a power cut");
+                    findings.blame(Checkpoints, line, epoch, evidence);
+                }
             }
             Entry::Online => {
                 let disk = disks.entry(peer).or_default();
+                if let Some((epoch, state)) = disk.unverified.drain().max() {
+                    let evidence = format!("came back from a power cut with checkpoint {state:.8} not read back");
+                    findings.blame(Checkpoints, line, epoch, evidence);
+                }
                 if let Some((at_s, Exit::Sleep)) = disk.exit.take() {
                     disk.slept_s = Some((at_s, line.t));
                 }
@@ -57,9 +76,13 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
             Entry::Saved { epoch, state, ref holders } => {
                 let checkpoint = (epoch, state);
                 let known_until_s = disks.entry(peer).or_default().known_until_s(line.t);
+                let sealed_at_s = seals.get(&checkpoint).and_then(|seal| Some(history.seal(*seal)?.t));
                 let holds = |holder: &&Name| {
                     let copy = disks.get(holder).and_then(|disk| disk.copies.get(&checkpoint));
-                    copy.is_some_and(|lost_at_s| lost_at_s.is_none_or(|at_s| at_s >= known_until_s))
+                    match copy {
+                        Some(lost_at_s) => lost_at_s.is_none_or(|at_s| at_s >= known_until_s),
+                        None => sealed_at_s.is_some_and(|from_s| gaps.was_lost_between(holder, from_s, line.t)),
+                    }
                 };
                 let true_holders: BTreeSet<&Name> = holders.iter().filter(holds).collect();
                 if true_holders.len() < COPIES {
@@ -75,7 +98,15 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                 let Some(lost_at_s @ None) = copy else { continue };
                 *lost_at_s = Some(line.t);
                 let Some(closed) = saved.get(&checkpoint) else { continue };
-                if !saved.iter().any(|(other, other_closed)| *other != checkpoint && other_closed >= closed) {
+                let is_newer =
+                    |other: &Checkpoint, other_closed: usize| *other != checkpoint && other_closed >= *closed;
+                // The `saved` line of a newer one may have been lost with its announcer's host. Its copies must show.
+                let may_be_saved = |(other, seal): (&Checkpoint, &Digest)| {
+                    let sealed_at_s = history.seal(*seal).map_or(line.t, |known| known.t);
+                    let copies = disks.values().filter(|disk| disk.copies.contains_key(other)).count();
+                    copies > 0 && is_newer(other, history.closed(*seal)) && gaps.any_lost_between(sealed_at_s, line.t)
+                };
+                if !saved.iter().any(|(other, closed)| is_newer(other, *closed)) && !seals.iter().any(may_be_saved) {
                     let evidence = format!("deleted saved checkpoint {state:.8} before a newer one was saved");
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }

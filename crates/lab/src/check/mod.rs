@@ -5,6 +5,7 @@
 mod checkpoints;
 mod circles;
 mod convergence;
+mod gaps;
 mod lives;
 mod seals;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use checkpoints::NEWS_S;
 pub use convergence::CALM_S;
+use gaps::Gaps;
 
 use crate::record::{History, Line, Name};
 
@@ -72,12 +74,24 @@ impl fmt::Display for Violation {
 pub fn check(lines: &[Line]) -> Vec<Violation> {
     let history = History::of(lines);
     let mut findings = Findings::default();
-    seals::check(lines, &history, &mut findings);
+    let gaps = Gaps::of(lines);
+    seals::check(lines, &history, &gaps, &mut findings);
     lives::check(lines, &history, &mut findings);
     convergence::check(lines, &history, &mut findings);
-    checkpoints::check(lines, &history, &mut findings);
+    checkpoints::check(lines, &history, &gaps, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     findings.violations
+}
+
+/// How many of the contributions that seals count have no `offered` line. Each is a violation, unless a host's failure
+/// may have taken that line with it.
+pub fn unrecorded_contributions(lines: &[Line]) -> usize {
+    let history = History::of(lines);
+    history
+        .seals()
+        .flat_map(|sealed| sealed.contributions.iter().flatten())
+        .filter(|id| history.offer(id).is_none())
+        .count()
 }
 
 #[derive(Default)]

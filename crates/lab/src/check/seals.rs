@@ -1,14 +1,14 @@
 //! Checks each seal against what trainers handed in: tags, staleness, distinct samples, the target (promises 1 to 3).
 
-use super::Findings;
 use super::Promise::{DistinctSamples, EpochsAndTags, SameAverage};
+use super::{Findings, Gaps};
 use crate::record::{Digest, Entry, History, Line, Name, Offered, Sealed};
 
-pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) {
+pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) {
     let mut offers = Vec::new();
     for line in lines {
         match &line.entry {
-            Entry::Sealed(sealed) => check_seal(line, sealed, history, findings),
+            Entry::Sealed(sealed) => check_seal(line, sealed, history, gaps, findings),
             Entry::Offered(offered) => {
                 if history.offer(&offered.id).is_some_and(|(_, first)| first != &**offered) {
                     let evidence = format!("contribution {} was offered before with other contents", offered.id);
@@ -27,7 +27,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
     }
 }
 
-fn check_seal(line: &Line, sealed: &Sealed, history: &History, findings: &mut Findings) {
+fn check_seal(line: &Line, sealed: &Sealed, history: &History, gaps: &Gaps, findings: &mut Findings) {
     let Sealed { epoch, seal, .. } = *sealed;
     let mut blame =
         |promise, evidence: &str| findings.blame(promise, line, epoch, format!("seal {seal:.8} {evidence}"));
@@ -56,10 +56,17 @@ fn check_seal(line: &Line, sealed: &Sealed, history: &History, findings: &mut Fi
     if !sealed.groups.is_empty() && !sealed.groups.iter().flatten().eq(ids) {
         blame(SameAverage, "sums other contributions in its groups than it counts");
     }
-    check_contributions(line, sealed, parent, history, findings);
+    check_contributions(line, sealed, parent, history, gaps, findings);
 }
 
-fn check_contributions(line: &Line, sealed: &Sealed, parent: &Sealed, history: &History, findings: &mut Findings) {
+fn check_contributions(
+    line: &Line,
+    sealed: &Sealed,
+    parent: &Sealed,
+    history: &History,
+    gaps: &Gaps,
+    findings: &mut Findings,
+) {
     let mut blame = |promise, peer: Option<&Name>, evidence: String| {
         findings.add(promise, line.t, peer, sealed.epoch, format!("seal {:.8} {evidence}", sealed.seal));
     };
@@ -75,10 +82,17 @@ fn check_contributions(line: &Line, sealed: &Sealed, parent: &Sealed, history: &
         bases.extend((bases.last() != Some(&state)).then_some(state));
     }
 
+    // A contribution is cut no earlier than in the epoch before its own.
+    let offered_from_s = history.ancestry(parent.seal).take(2).last().map_or(line.t, |known| known.t);
+    let unrecorded = sealed.contributions.iter().flatten().filter(|id| history.offer(id).is_none()).count();
+    let is_excused = unrecorded > 0 && gaps.any_between(offered_from_s, line.t);
+
     let mut counted = Vec::new();
     for id in sealed.contributions.iter().flatten() {
         let Some((peer, offered)) = history.offer(id) else {
-            blame(DistinctSamples, None, format!("counts {id}, which nobody offered"));
+            if !is_excused {
+                blame(DistinctSamples, None, format!("counts {id}, which nobody offered"));
+            }
             continue;
         };
         if offered.epoch != sealed.epoch {
@@ -98,7 +112,7 @@ fn check_contributions(line: &Line, sealed: &Sealed, parent: &Sealed, history: &
         blame(DistinctSamples, Some(peer), evidence);
     }
     let samples: u64 = counted.iter().map(|(offered, _)| offered.sample_count()).sum();
-    if samples < target {
+    if samples < target && !is_excused {
         blame(DistinctSamples, None, format!("has {samples} samples, below the target of {target}"));
     }
 }

@@ -199,7 +199,7 @@ impl Cast {
             Exit::Tear => Some(Order::Tear),
             Exit::Revert => Some(Order::Revert),
             Exit::Sleep => Some(Order::Freeze),
-            Exit::Crash | Exit::End => None,
+            Exit::PowerCut | Exit::Lost | Exit::Crash | Exit::End => None,
         };
         self.line(peer, Entry::Offline { how });
         self.outputs.extend(order.map(|order| Output::Order(peer, order)));

@@ -10,6 +10,7 @@ mod firing;
 mod first_close;
 mod order;
 mod partitions;
+mod schedule;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use firing::Firing;
 use first_close::FirstClose;
 pub use order::{Conditions, MissReason, MissedEvent, Order, Outcome, Output};
 pub use partitions::Partitions;
+pub use schedule::{Schedule, Unforeseeable};
 
 use crate::record::{Entry, Exit, Line};
 use crate::scenario::{Deed, Scenario};

@@ -49,6 +49,19 @@ pub enum Order {
     Set(Conditions),
 }
 
+impl Order {
+    /// Whether the peer is online afterwards, if this changes that.
+    pub fn leaves_online(self) -> Option<bool> {
+        match self {
+            Self::Start(_) | Self::Wake => Some(true),
+            Self::Quit | Self::Kill | Self::Wipe | Self::Corrupt | Self::Tear | Self::Revert | Self::Freeze => {
+                Some(false)
+            }
+            Self::Readdress | Self::Set(_) => None,
+        }
+    }
+}
+
 /// A peer's machine, with all the events that bear on it put together. They outlast its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Conditions {

@@ -28,11 +28,12 @@ pub struct Shortage {
 
 /// Raises this process's soft limits, which its peers inherit, and compares what there is with a low estimate of
 /// what is needed: a scenario that is refused could not have run.
-pub(super) fn check(scenario: &Scenario, out: &Path) -> Result<(), Shortage> {
-    let peers = peak_online(scenario);
+pub(super) fn check(scenario: &Scenario, out: &Path, hosts: usize) -> Result<(), Shortage> {
+    let all_peers = peak_online(scenario);
+    let peers = all_peers / hosts as f64;
     let gradient_mb = scenario.run.padding_mb;
     let state_mb = gradient_mb * if scenario.run.padding_optimizer == PaddingOptimizer::AdamW { 3.0 } else { 1.0 };
-    let stored_states = CHECKPOINT_COPIES.min(3.0 * peers) + quitters(scenario);
+    let stored_states = CHECKPOINT_COPIES.min(3.0 * peers) + quitters(scenario) / hosts as f64;
 
     let memory_limits = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     let memory_bytes = memory_limits.into_iter().filter_map(kernel::number).chain(kernel::available_memory_bytes());
@@ -44,7 +45,7 @@ pub(super) fn check(scenario: &Scenario, out: &Path) -> Result<(), Shortage> {
         ("MB of memory", peers * (PROCESS_MB + 2.0 * state_mb + gradient_mb), megabytes(memory_bytes.min())),
         (
             "file descriptors (ulimit -n)",
-            peers * DESCRIPTORS_PER_PEER + DESCRIPTORS_SPARE,
+            (peers * DESCRIPTORS_PER_PEER).max(all_peers) + DESCRIPTORS_SPARE,
             raise(Resource::RLIMIT_NOFILE),
         ),
         ("process ids (ulimit -u)", peers * THREADS_PER_PEER, threads.min()),

@@ -5,16 +5,20 @@ use std::path::PathBuf;
 
 use super::capacity::Shortage;
 use super::port::PortError;
+use super::share::ShareError;
 use crate::folder::FolderError;
 use crate::link::TooManyCuts;
 use crate::scenario::Deed;
 
-/// Why a run was not played to its end. The first three come before anything is changed.
+/// Why a run was not played to its end. The first four come before anything is changed.
 #[derive(Debug, thiserror::Error)]
 pub enum LaunchError {
     /// The machine is too small.
     #[error(transparent)]
     Shortage(#[from] Shortage),
+    /// The host is not one of the run's, or not in the same run as before.
+    #[error(transparent)]
+    Share(#[from] ShareError),
     /// The port is taken.
     #[error(transparent)]
     Port(#[from] PortError),

@@ -1,4 +1,4 @@
-//! Plays a scenario on real processes: one for each peer, on emulated links, all on this machine. Linux only.
+//! Plays a scenario on real processes: one for each peer, on emulated links. Linux only.
 
 mod capacity;
 mod clock;
@@ -12,6 +12,7 @@ mod pipe;
 mod port;
 mod process;
 mod progress;
+mod share;
 mod stage;
 mod troupe;
 
@@ -27,6 +28,7 @@ use homes::Homes;
 pub use peer::{PeerError, peer};
 use port::Port;
 pub use port::PortError;
+pub use share::{Share, ShareError, run_share};
 use stage::Played;
 use swarmstep_node::trust::Organiser;
 use swarmstep_tensor::Model;
@@ -70,7 +72,7 @@ pub fn run(
     scenario: &Scenario,
     Setting { program, out, port, kernel_links }: Setting,
 ) -> Result<Finished, LaunchError> {
-    capacity::check(scenario, out)?;
+    capacity::check(scenario, out, 1)?;
     let port = Port::reserve(port)?;
     let homes = kernel_links.then(|| Homes::build(scenario, port.number)).transpose()?.map(Rc::new);
     let folder = Folder::claim(out, &scenario.to_toml())?;

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use swarmstep_node::trust::SignedCharter;
 use swarmstep_node::{Config, Handle, Invitation, Node, Observer, StartError, StopError, transport};
 use swarmstep_protocol::{Note, PeerKey, Seal, Traffic};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::{Chunk, Hash};
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::unix::pipe::Receiver;
 use tokio::signal::unix::{SignalKind, signal};
@@ -31,6 +31,9 @@ use crate::record::{Entry, Line, Name};
 use crate::standin::{Controls, Network, StandIn};
 
 const TALLY_EVERY: Duration = Duration::from_secs(1);
+
+/// Only a seal's maker notes it. About so many of those who take it write it down too, so that it outlives a host.
+const SEAL_WITNESSES: u64 = 16;
 
 /// What Rust's own runtime exits with after a panic on the main thread.
 const PANICKED: i32 = 101;
@@ -161,7 +164,7 @@ impl Peer {
             ..Config::new(&assignment.folder, assignment.invitation.parse::<Invitation>().map_err(io::Error::other)?)
         };
         let config = Config { initial_state: Some(state), ..config };
-        let node = Node::start(config, Some(trainer), Scribe { clock, names, adopt })?;
+        let node = Node::start(config, Some(trainer), Scribe { index, clock, names, adopt, saved_epoch: 0 })?;
         let mut peer = Self {
             node: node.handle(),
             trainer: controls,
@@ -211,10 +214,19 @@ impl Peer {
 
 /// Writes down each note before the node acts on it.
 struct Scribe {
+    index: usize,
     clock: Clock,
     /// By public key, in hex.
     names: BTreeMap<String, Name>,
     adopt: watch::Sender<(u64, Arc<Network>)>,
+    saved_epoch: u64,
+}
+
+impl Scribe {
+    fn is_witness(&self, seal: &Seal) -> bool {
+        let draw = Hash::of_value("witness", &(seal.hash(), self.index)).prefix();
+        draw % (seal.roster.0.len().max(1) as u64) < SEAL_WITNESSES
+    }
 }
 
 impl Observer for Scribe {
@@ -227,5 +239,12 @@ impl Observer for Scribe {
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk]) {
         self.adopt.send_replace((seal.epoch.0, Arc::new(Network::of_state(state))));
+        if seal.epoch.0 > 0 && self.is_witness(seal) {
+            record(self.clock, Entry::of_seal(seal));
+        }
+        if let Some(saved) = seal.saved.filter(|saved| saved.rank.epoch.0 > self.saved_epoch) {
+            self.saved_epoch = saved.rank.epoch.0;
+            say(&Word::Saved { epoch: self.saved_epoch, state: saved.state.into() });
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
-use crate::record::Line;
+use crate::record::{Digest, Line};
 use crate::scenario::Run;
 
 /// The first line in. Of all this, the node is told only what a volunteer's would be: its folder, the charter, its
@@ -45,6 +45,11 @@ pub(super) struct Briefing {
 pub(super) enum Word {
     Line(Line),
     Tally(Tally),
+    /// A seal has told it of a newer saved checkpoint. Only that seal's proposer writes a `saved` line.
+    Saved {
+        epoch: u64,
+        state: Digest,
+    },
 }
 
 /// What the node has counted in this life. It is sent at most once a second, so a kill loses that much.

@@ -21,7 +21,7 @@ use super::kernel;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
 use crate::director::Order;
 use crate::netns::Host;
-use crate::record::{Entry, FOOTPRINT_EVERY, Line, Name};
+use crate::record::{Digest, Entry, FOOTPRINT_EVERY, Line, Name};
 use crate::report::PeerMeasurements;
 
 /// A peer that has not left this long after SIGTERM is killed, and that fails the run.
@@ -43,6 +43,7 @@ pub(super) enum Phase {
 #[derive(Debug)]
 pub(super) enum News {
     Line(Line),
+    Saved { epoch: u64, state: Digest },
     Crashed(Crash),
 }
 
@@ -211,6 +212,7 @@ impl Keeper {
     async fn hear(&mut self, word: Word, life: &mut Life, phase: Phase) {
         match word {
             Word::Line(line) => self.tell(News::Line(Line { peer: Some(self.name.clone()), ..line })).await,
+            Word::Saved { epoch, state } => self.tell(News::Saved { epoch, state }).await,
             Word::Tally(tally) => {
                 if phase != Phase::Opening {
                     self.usage.state_sent_bytes += tally.state_sent_bytes - life.tally.state_sent_bytes;

@@ -136,13 +136,15 @@ fn exit_word(how: Exit) -> &'static str {
         Exit::Tear => "killed in mid-write",
         Exit::Revert => "killed and given an old disk",
         Exit::Sleep => "asleep",
+        Exit::PowerCut => "cut off from power",
+        Exit::Lost => "lost",
         Exit::Crash => "CRASHED",
         Exit::End => "stopped",
     }
 }
 
 /// A reader that has gone away, as `head` does, is no reason to stop the run.
-fn print(text: &str) {
+pub(super) fn print(text: &str) {
     let mut output = io::stdout().lock();
     let _ = output.write_all(text.as_bytes()).and_then(|()| output.flush());
 }

@@ -60,6 +60,7 @@ pub(super) async fn play(
         while let Some((peer, news)) = news.recv().await {
             match news {
                 News::Line(line) => journal.write(line),
+                News::Saved { .. } => {}
                 News::Crashed(crash) => journal.crash(peer, &crash),
             }
         }
@@ -127,6 +128,7 @@ impl Stage<'_> {
                 self.director.observe(now, peer, &line);
                 self.journal.write(line);
             }
+            News::Saved { .. } => {}
             News::Crashed(crash) => {
                 self.director.crashed(now, peer);
                 self.journal.crash(peer, &crash);
@@ -140,7 +142,8 @@ impl Stage<'_> {
         while let Some(output) = self.director.poll() {
             match output {
                 Output::Order(peer, order) => {
-                    troupe.carry_out(peer, order);
+                    troupe.shape_link(peer, order);
+                    troupe.command(peer, order);
                     ordered = true;
                 }
                 Output::Partitions(partitions) => troupe.partition(&partitions)?,

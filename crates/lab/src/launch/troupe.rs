@@ -108,17 +108,11 @@ impl Troupe {
         Ok((Self { links, homes: homes.cloned(), members, phase }, heard))
     }
 
-    pub(super) fn carry_out(&self, peer: usize, order: Order) {
-        let (row, member) = (&self.links.rows()[peer], &self.members[peer]);
+    /// Does what an order does to a peer's link, which is all that hosts other than its own see of it.
+    pub(super) fn shape_link(&self, peer: usize, order: Order) {
+        let row = &self.links.rows()[peer];
         match order {
-            Order::Start(conditions) | Order::Set(conditions) => {
-                let Conditions { samples_per_s, link, poisoned, disk_full, skew_s: _ } = conditions;
-                row.set_link(link);
-                member.briefing.send_modify(|briefing| {
-                    let loss_of_epoch = briefing.loss_of_epoch.filter(|_| matches!(order, Order::Set(_)));
-                    *briefing = Briefing { samples_per_s, poisoned, disk_full, loss_of_epoch };
-                });
-            }
+            Order::Start(conditions) | Order::Set(conditions) => row.set_link(conditions.link),
             Order::Freeze => row.set_frozen(true),
             Order::Wake => {
                 row.set_frozen(false);
@@ -129,6 +123,18 @@ impl Troupe {
                 self.refresh_links();
             }
             Order::Quit | Order::Kill | Order::Wipe | Order::Corrupt | Order::Tear | Order::Revert => {}
+        }
+    }
+
+    /// Does what an order does to a peer's process.
+    pub(super) fn command(&self, peer: usize, order: Order) {
+        let member = &self.members[peer];
+        if let Order::Start(conditions) | Order::Set(conditions) = order {
+            let Conditions { samples_per_s, poisoned, disk_full, link: _, skew_s: _ } = conditions;
+            member.briefing.send_modify(|briefing| {
+                let loss_of_epoch = briefing.loss_of_epoch.filter(|_| matches!(order, Order::Set(_)));
+                *briefing = Briefing { samples_per_s, poisoned, disk_full, loss_of_epoch };
+            });
         }
         // A keeper listens until it is dismissed. If it has panicked, `dismiss` says so.
         let _ = member.orders.send(order);
@@ -162,6 +168,11 @@ impl Troupe {
         for (member, row) in self.members.iter_mut().zip(self.links.rows()) {
             member.sent_bytes_at_first_close = row.counters.sent_bytes.load(Relaxed);
         }
+    }
+
+    /// What a peer has sent since the measuring began.
+    pub(super) fn measured_sent_bytes(&self, peer: usize) -> u64 {
+        self.links.rows()[peer].counters.sent_bytes.load(Relaxed) - self.members[peer].sent_bytes_at_first_close
     }
 
     /// Kills every process, frozen ones too. The news must be read meanwhile.

@@ -3,12 +3,15 @@
 //! The launcher writes what every link is like into one shared [`Table`]. Each peer's [`Router`] reads it, and makes
 //! all of that peer's connections queue for one uplink and one downlink. Rates count the bytes that TCP carries, not
 //! its headers, and no packet is ever lost: a full queue pushes back instead.
+//!
+//! On many hosts each has a table of its own, and all make the same changes to theirs at the same time.
 
 mod address;
 mod connection;
 mod lane;
 mod outbox;
 mod queue;
+mod remote;
 mod router;
 mod table;
 #[cfg(test)]
@@ -16,6 +19,7 @@ mod tests;
 mod transport;
 
 pub use connection::Connection;
+pub use remote::Berth;
 pub use router::Router;
 pub use table::{Counters, Cut, Row, Table, TooManyCuts};
 pub use transport::LinkTransport;

@@ -1,6 +1,6 @@
 //! One peer's end of the emulated network: its two queues, its clock, and the routes to other peers.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -49,6 +49,14 @@ impl Router {
 
     pub(super) fn row(&self) -> &Row {
         &self.table.rows()[self.peer]
+    }
+
+    /// The real address to listen on, if the peer's link has another for it.
+    pub(super) fn real_address(&self) -> Option<SocketAddrV4> {
+        let address = self.row().berth()?.address;
+        // A host's name may mean loopback to that host alone, so only a lab that is all on loopback stays there.
+        let is_local = self.table.rows().iter().filter_map(Row::berth).all(|berth| berth.address.ip().is_loopback());
+        Some(if is_local { address } else { SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, address.port()) })
     }
 
     /// The route from one of this peer's addresses to `far_ip`, if that is in the lab.

@@ -13,6 +13,7 @@ use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use super::address;
+use super::remote::Berth;
 use crate::scenario::Link;
 
 /// How many partitions one peer can be in at once.
@@ -34,6 +35,8 @@ pub struct Row {
     down_bytes_per_s: AtomicU64,
     latency_us: AtomicU64,
     undialable: AtomicU64,
+    /// A packed [`Berth`]; 0 if the whole lab is on this machine.
+    berth: AtomicU64,
     moves: AtomicU64,
     /// Goes up by one at each freezing and each waking, so it is odd while the peer is frozen.
     naps: AtomicU64,
@@ -135,6 +138,11 @@ impl Row {
         self.undialable.store(u64::from(!dialable), SeqCst);
     }
 
+    /// Says where the peer is in a lab of many hosts, before any peer starts.
+    pub fn set_berth(&self, berth: Berth) {
+        self.berth.store(berth.pack(), SeqCst);
+    }
+
     /// Says that the peer's process is frozen, so that its kernel does not answer dials for it, or is no longer.
     pub fn set_frozen(&self, frozen: bool) {
         if self.is_frozen() != frozen {
@@ -162,6 +170,10 @@ impl Row {
     /// Whether no partition stops this peer's bytes on their way to `other`.
     pub(super) fn reaches(&self, other: &Self) -> bool {
         self.cuts().all(|cut| other.has(cut)) && other.cuts().all(|cut| cut & ONE_WAY != 0 || self.has(cut))
+    }
+
+    pub(super) fn berth(&self) -> Option<Berth> {
+        Berth::unpack(self.berth.load(SeqCst))
     }
 
     pub(super) fn answers_dials(&self) -> bool {

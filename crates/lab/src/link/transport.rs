@@ -8,15 +8,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{BoxFuture, Ready, ready};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use libp2p::Multiaddr;
 use libp2p::core::transport::{DialOpts, ListenerId, Transport, TransportError, TransportEvent};
 use swarmstep_node::transport::{multiaddr, socket_address};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::connection::Connection;
+use super::remote;
 use super::router::{Direction, Route, Router};
 
 /// Linux gives up on an unanswered dial after about this long.
@@ -28,6 +30,9 @@ const SOCKET_BUFFER_BYTES: u32 = 128 << 10;
 const BACKLOG: u32 = 1024;
 
 type Event = TransportEvent<Ready<io::Result<Connection>>, io::Error>;
+
+/// An incoming connection, and the address that it seems to come from.
+type Call = (Route, TcpStream, SocketAddr);
 
 /// Stands in for libp2p's TCP transport. It listens on one port of the peer's own address, whatever address it is
 /// asked for, follows the peer when that moves, and dials nothing outside the lab.
@@ -43,6 +48,8 @@ struct Listener {
     ip: Ipv4Addr,
     port: u16,
     socket: TcpListener,
+    /// Those that were accepted, and have yet to say who they are.
+    calls: FuturesUnordered<BoxFuture<'static, io::Result<Call>>>,
     moved: BoxFuture<'static, ()>,
 }
 
@@ -60,12 +67,15 @@ impl LinkTransport {
 
     fn listen(&mut self, id: ListenerId, port: u16) -> io::Result<()> {
         let (router, ip) = (self.router.clone(), self.router.ip());
-        let socket = socket()?;
+        let real_address = router.real_address();
+        // Buffers that are fixed before the handshake would cap the window for good.
+        let socket = if real_address.is_some() { TcpSocket::new_v4()? } else { socket()? };
         socket.set_reuseaddr(true)?;
-        socket.bind((ip, port).into())?;
-        let port = socket.local_addr()?.port();
+        socket.bind(real_address.map_or((ip, port).into(), SocketAddr::V4))?;
+        let port = if port == 0 { socket.local_addr()?.port() } else { port };
         let moved = async move { router.until(|| router.ip() != ip).await }.boxed();
-        let listener = Listener { id, ip, port, socket: socket.listen(BACKLOG)?, moved };
+        let listener =
+            Listener { id, ip, port, socket: socket.listen(BACKLOG)?, calls: FuturesUnordered::new(), moved };
         self.tell(Event::NewAddress { listener_id: id, listen_addr: listener.address() });
         self.listener = Some(listener);
         Ok(())
@@ -74,6 +84,8 @@ impl LinkTransport {
     fn follow_move(&mut self) {
         let Some(old) = self.listener.take() else { return };
         self.tell(Event::AddressExpired { listener_id: old.id, listen_addr: old.address() });
+        // On many hosts the new address has the same real port.
+        drop(old.socket);
         if let Err(error) = self.listen(old.id, old.port) {
             self.tell(Event::ListenerClosed { listener_id: old.id, reason: Err(error) });
         }
@@ -127,11 +139,8 @@ impl Transport for LinkTransport {
                 this.follow_move();
                 continue;
             }
-            let (socket, from) = match ready!(listener.socket.poll_accept(cx)) {
-                Ok(accepted) => accepted,
-                Err(error) => return Poll::Ready(Event::ListenerError { listener_id: listener.id, error }),
-            };
-            if let Some(route) = this.router.route(listener.ip, from.ip()) {
+            if let Poll::Ready(Some(call)) = listener.calls.poll_next_unpin(cx) {
+                let Ok((route, socket, from)) = call else { continue };
                 return Poll::Ready(Event::Incoming {
                     listener_id: listener.id,
                     upgrade: ready(Connection::new(route, socket)),
@@ -139,8 +148,35 @@ impl Transport for LinkTransport {
                     send_back_addr: multiaddr(from),
                 });
             }
+            match ready!(listener.socket.poll_accept(cx)) {
+                Ok((socket, from)) if listener.calls.len() < BACKLOG as usize => {
+                    listener.calls.push(answer(this.router.clone(), listener.ip, socket, from).boxed());
+                }
+                Ok(_) => {}
+                Err(error) => return Poll::Ready(Event::ListenerError { listener_id: listener.id, error }),
+            }
         }
     }
+}
+
+/// Finds out which peer of the lab is calling `own_ip`.
+async fn answer(
+    router: Arc<Router>,
+    own_ip: Ipv4Addr,
+    mut socket: TcpStream,
+    mut from: SocketAddr,
+) -> io::Result<Call> {
+    let berth = router.row().berth();
+    if berth.is_some() {
+        let (caller, called) = timeout(DIAL_TIMEOUT, remote::answer(&mut socket)).await??;
+        if called != own_ip {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
+        from.set_ip(caller.into());
+    }
+    let route = router.route(own_ip, from.ip()).ok_or(io::ErrorKind::NetworkUnreachable)?;
+    berth.map_or(Ok(()), |berth| remote::size_buffers(&socket, &route, berth, SOCKET_BUFFER_BYTES as usize))?;
+    Ok((route, socket, from))
 }
 
 /// Hangs for as long as a real handshake would go unanswered, then takes a round trip, even to be refused.
@@ -152,6 +188,11 @@ async fn dial(route: Route, to: SocketAddr) -> io::Result<Connection> {
         if answered() {
             break;
         }
+    }
+    if let (Some(berth), SocketAddr::V4(to)) = (route.far().berth(), to) {
+        let socket = remote::call(berth, route.near_ip, *to.ip()).await?;
+        remote::size_buffers(&socket, &route, berth, SOCKET_BUFFER_BYTES as usize)?;
+        return Connection::new(route, socket);
     }
     let socket = socket()?;
     socket.bind((route.near_ip, 0).into())?;

@@ -64,24 +64,46 @@ pub enum RecomputeError {
 /// Redoes the history that the swarm ended on. It takes about as long as all its contributions took to make without
 /// their sleeps, and the memory of two states and an update.
 pub fn recompute(stand_in: &StandIn, record: &[Line]) -> Result<Recomputed, RecomputeError> {
+    let (recomputed, obstacle) = recompute_while(stand_in, record, || true);
+    obstacle.map_or(Ok(recomputed), Err)
+}
+
+/// As [`recompute`], but only for as long as `go_on` says and the record allows. Gives what stood in the way too.
+pub fn recompute_while(
+    stand_in: &StandIn,
+    record: &[Line],
+    go_on: impl Fn() -> bool,
+) -> (Recomputed, Option<RecomputeError>) {
+    let (mut state, mut epochs) = (stand_in.initial_state(), Vec::new());
+    let obstacle = redo(stand_in, record, go_on, &mut state, &mut epochs).err();
+    let (hashes_compared, mismatches) = compare(record, &epochs);
+    (Recomputed { epochs, state, hashes_compared, mismatches }, obstacle)
+}
+
+fn redo(
+    stand_in: &StandIn,
+    record: &[Line],
+    go_on: impl Fn() -> bool,
+    state: &mut Vec<Chunk>,
+    epochs: &mut Vec<RecomputedEpoch>,
+) -> Result<(), RecomputeError> {
     let history = History::of(record);
     let mut past = Past { stand_in, history: &history, networks: HashMap::new() };
-    let (mut state, mut closed, mut epochs) = (stand_in.initial_state(), 0, Vec::new());
-    for sealed in final_history(&history).ok_or(RecomputeError::BrokenChain)? {
+    let mut closed = 0;
+    for sealed in final_history(&history).ok_or(RecomputeError::BrokenChain)?.into_iter().take_while(|_| go_on()) {
         let Sealed { epoch, seal, .. } = *sealed;
         let update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
         if let Some(update) = &update {
             closed += 1;
-            state =
-                stand_in.model().step(&state, update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
+            *state =
+                stand_in.model().step(state, update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
         }
         let root = |chunks: &[Chunk]| Digest(Chunk::root(chunks));
-        epochs.push(RecomputedEpoch { epoch, seal, update: update.as_deref().map(root), state: root(&state) });
+        epochs.push(RecomputedEpoch { epoch, seal, update: update.as_deref().map(root), state: root(state) });
         // Filed under the seal's word for it: if that is wrong, it is reported as a mismatch and the work goes on.
-        past.networks.extend(sealed.resulting_state().map(|root| (root, Network::of_state(&state))));
+        past.networks.extend(sealed.resulting_state().map(|root| (root, Network::of_state(state))));
     }
-    let (hashes_compared, mismatches) = compare(record, &epochs);
-    Ok(Recomputed { epochs, state, hashes_compared, mismatches })
+    Ok(())
 }
 
 /// The seals of [`History::last`], if they lead back to epoch 0.

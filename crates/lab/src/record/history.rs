@@ -73,6 +73,11 @@ impl<'a> History<'a> {
             .filter_map(|line| if let Entry::Sealed(sealed) = &line.entry { Some(&**sealed) } else { None })
     }
 
+    /// When the first epoch closed, on any history.
+    pub fn first_close_s(&self) -> Option<f64> {
+        self.seals.values().filter_map(Known::closed_at_s).reduce(f64::min)
+    }
+
     /// The contribution with this id, and who offered it.
     pub fn offer(&self, id: &str) -> Option<(&'a Name, &'a Offered)> {
         self.offers.get(id).copied()

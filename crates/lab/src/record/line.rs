@@ -68,6 +68,8 @@ pub enum Entry {
     Saved { epoch: u64, state: Digest, holders: Vec<Name> },
     /// The peer deletes a checkpoint that it had stored.
     Dropped { epoch: u64, state: Digest },
+    /// After a power cut, and before the peer runs again, the lab has read a stored checkpoint back from its disk.
+    Verified { epoch: u64, state: Digest, intact: bool },
     /// The peer, as its group's proposer, has fixed who is in the group.
     Grouped { epoch: u64, group: Digest, size: u32 },
     /// A rostered peer that is in sync has found its group, or has not in time.
@@ -111,6 +113,10 @@ pub enum Exit {
     Revert,
     /// It was frozen.
     Sleep,
+    /// Its whole host was killed, and its disk lost what was not synced.
+    PowerCut,
+    /// Its host's log breaks off. It may have gone on, unrecorded.
+    Lost,
     /// It ended though the lab had not told it to.
     Crash,
     /// The run is over.

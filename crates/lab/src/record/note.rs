@@ -17,11 +17,16 @@ impl Entry {
         }))
     }
 
+    /// The entry for any later seal.
+    pub fn of_seal(seal: &Seal) -> Self {
+        Self::Sealed(Box::new(sealed(seal)))
+    }
+
     /// The entry for a note. `name_of` gives the name of the enrolled peer that has a key.
     pub fn from_note(note: &Note, name_of: impl Fn(&PeerKey) -> Name) -> Self {
         match *note {
             Note::Offered(ref contribution) => Self::Offered(Box::new(offered(contribution))),
-            Note::Sealed(ref seal) => Self::Sealed(Box::new(sealed(seal))),
+            Note::Sealed(ref seal) => Self::of_seal(seal),
             Note::Applied { epoch, seal, update, state } => {
                 Self::Applied { epoch: epoch.0, seal: seal.into(), update: update.into(), state: state.into() }
             }

@@ -45,6 +45,17 @@ impl PeerLoad {
     }
 }
 
+impl PeerMeasurements {
+    /// Takes in another stretch of the same peer's time.
+    pub fn add(&mut self, other: &Self) {
+        self.sent_bytes += other.sent_bytes;
+        self.state_sent_bytes += other.state_sent_bytes;
+        self.dht_requests_per_s = self.dht_requests_per_s.max(other.dht_requests_per_s);
+        self.peak_rss_bytes = self.peak_rss_bytes.max(other.peak_rss_bytes);
+        self.cpu_s = self.cpu_s.into_iter().chain(other.cpu_s).reduce(|a, b| a + b);
+    }
+}
+
 /// How the machine that ran the real processes fared.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Machine {

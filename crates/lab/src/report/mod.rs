@@ -4,6 +4,7 @@ mod attendance;
 mod epochs;
 mod footprint;
 mod healings;
+mod hosts;
 mod load;
 mod measurements;
 mod phases;
@@ -21,6 +22,7 @@ use attendance::{Attendance, Attendee};
 use epochs::Epochs;
 pub use footprint::{Footprint, Trend, Window};
 pub use healings::Healing;
+pub use hosts::{FaultKind, Hosts, OutsideFault};
 pub use load::Load;
 pub use measurements::{Machine, Measurements, PeerLoad, PeerMeasurements};
 pub use phases::Phase;
@@ -92,8 +94,11 @@ pub struct Report {
     pub violations: Vec<Violation>,
     /// Peers whose process ended though the lab had not told it to.
     pub crashed: Vec<Name>,
-    /// Real processes only.
+    /// Real processes only. Of many hosts, the busiest.
     pub machine: Option<Machine>,
+    /// Only for a run on many hosts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hosts: Option<Hosts>,
 }
 
 /// The figures of one class.
@@ -136,7 +141,6 @@ impl Report {
         let payload_bytes = update_bytes * mean_online * epochs.counted.len() as f64;
         let if_measured = |spread: Spread| (spread.count > 0).then_some(spread);
         let launch_s = -outcome.zero().as_secs_f64();
-        let first_close_s = history.seals().filter_map(|s| history.seal(s.seal)?.closed_at_s()).reduce(f64::min);
         let regulars = peers.iter().filter(|peer| 2.0 * peer.attendee.online_s() >= scenario.duration_s);
         let epochs_online = |peer: &Participant| (peer.attendee.online_s() * epochs.per_hour() / 3600.0).max(1.0);
         let loads: Vec<_> = regulars.filter_map(|peer| Some((peer.measured.load?, epochs_online(peer)))).collect();
@@ -148,7 +152,7 @@ impl Report {
             closed_at_s: epochs.closed_at_s().collect(),
             epoch_s: epochs.lengths_s(),
             phases_s: mean_s(&Phased::all(lines, &history)),
-            first_epoch_s: first_close_s.map(|at_s| at_s - launch_s),
+            first_epoch_s: history.first_close_s().map(|at_s| at_s - launch_s),
             epochs_discarded: epochs.discarded,
             samples_per_epoch: epochs.samples(),
             in_sync_share: ratio(attendance.in_sync_s, attendance.connected_s),
@@ -170,15 +174,17 @@ impl Report {
             violations: check::check(lines),
             crashed: crashed(lines),
             machine: measurements.machine.clone(),
+            hosts: None,
         }
     }
 
-    /// Whether an epoch closed, every promise was kept, every event fired and no peer crashed.
+    /// Whether an epoch closed, every promise was kept, every event fired, and no peer crashed or host vanished.
     pub fn passed(&self) -> bool {
         self.first_epoch_s.is_some()
             && self.violations.is_empty()
             && self.events_missed.is_empty()
             && self.crashed.is_empty()
+            && self.hosts.as_ref().is_none_or(|hosts| hosts.unaccounted.is_empty())
     }
 
     /// Reads DIR/report.json.

@@ -13,7 +13,9 @@ impl fmt::Display for Report {
             Some(first_epoch_s) => self.figures(f, first_epoch_s)?,
             None => writeln!(f, "No epoch closed: the lab gave up waiting for the first.")?,
         }
-        if self.machine.as_ref().is_some_and(|machine| machine.was_the_limit) {
+        if let Some(hosts) = &self.hosts {
+            write!(f, "{hosts}")?;
+        } else if self.machine.as_ref().is_some_and(|machine| machine.was_the_limit) {
             writeln!(f, "This machine, and not the emulated links, set the pace.")?;
         }
         if !self.crashed.is_empty() {

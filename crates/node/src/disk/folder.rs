@@ -25,12 +25,26 @@ const LOCK_FILE: &str = "lock";
 
 /// The public key of the peer that lives in `folder`. The folder and the key are made if they are missing.
 pub fn identity(folder: &Path) -> Result<PeerKey, FolderError> {
+    identity_or(folder, &Identity::generate())
+}
+
+/// As [`identity`], but a folder that has none gets the one with this secret key.
+pub fn identity_from(folder: &Path, secret: [u8; 32]) -> Result<PeerKey, FolderError> {
+    identity_or(folder, &Identity::from_secret(secret))
+}
+
+/// The public half of a secret key.
+pub fn public_key(secret: [u8; 32]) -> PeerKey {
+    Identity::from_secret(secret).key()
+}
+
+fn identity_or(folder: &Path, fresh: &Identity) -> Result<PeerKey, FolderError> {
     if let Some(identity) = read_identity(folder)? {
         return Ok(identity.key());
     }
     file::create_folder(folder)?;
     let _lock = lock(folder, true)?;
-    settle_identity(folder, &Identity::generate())
+    settle_identity(folder, fresh)
 }
 
 /// The charter of the run that `folder` belongs to, if it belongs to one.
