@@ -63,8 +63,8 @@ pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
 /// [`run`], inside a process that is not the command's own. The lab then launches its peers by running `program`.
 pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
     let command = Arguments::parse_from(arguments).command;
-    // The fuzzer's threads share nothing, and would only queue for one pool.
-    if !matches!(command, Command::Lab(lab::Command::Fuzz(_))) {
+    // The simulator's threads would only queue for one pool.
+    if !matches!(command, Command::Lab(lab::Command::Fuzz(_) | lab::Command::Sim(_) | lab::Command::Sweep(_))) {
         allocator::share_one_pool();
     }
     let result = match command {

@@ -35,3 +35,10 @@ fn a_crowd_finds_even_groups_and_no_peer_is_asked_much_more_than_a_host_can_take
     assert!(report.group_imbalance.max <= 1.25 && report.ungrouped_share <= 0.01, "{report:?}");
     assert!(report.dht_requests_per_s.max <= 175.0, "{:?}", report.dht_requests_per_s);
 }
+
+#[test]
+fn a_crowd_leaves_the_same_record_on_one_thread_and_on_several() {
+    let scenario = Scenario::parse(CROWD, &["duration_s=8".into()]).unwrap();
+    let [alone, together] = [1, 3].map(|threads| play(&scenario, &Options { threads, ..Options::default() }));
+    assert!(alone.report.passed() && alone.lines == together.lines && alone.report == together.report);
+}

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::thread::available_parallelism;
 use std::time::Instant;
 
 use clap::Args;
@@ -14,6 +15,9 @@ use swarmstep_lab::sim::{self, Options, Played, Trace, say};
 use super::source::Source;
 use super::tracing::Tracing;
 use crate::Failure;
+
+/// More threads than this gain little. Their number does not change the result.
+const THREADS_MAX: usize = 8;
 
 #[derive(Args)]
 pub struct Sim {
@@ -36,8 +40,9 @@ impl Sim {
 /// Plays a scenario into a folder, and says how it went.
 pub fn simulate(scenario: &Scenario, out: &Path, trace: Option<Trace>) -> Result<Report, FolderError> {
     let began = Instant::now();
+    let threads = available_parallelism().map_or(1, |cores| cores.get().min(THREADS_MAX));
     let _claim = Folder::claim(out, &scenario.to_toml())?;
-    let played = sim::play(scenario, &Options { talks: true, trace, ..Options::default() });
+    let played = sim::play(scenario, &Options { talks: true, threads, trace, ..Options::default() });
     let written = played.report.write(out, &played.lines).and_then(|()| plot::write(out, &played.lines));
     written.map_err(|error| FolderError::Unusable(out.into(), error))?;
     say(format_args!("{}", played.report));

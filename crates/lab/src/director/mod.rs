@@ -167,6 +167,11 @@ impl Director {
         self.advance(now);
     }
 
+    /// Whether any event is waiting for a victim, so that a peer's line may set it off.
+    pub fn is_watching(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     /// Events that are waiting for a victim stop waiting.
     pub fn give_up_waiting(&mut self) {
         self.waiting.clear();

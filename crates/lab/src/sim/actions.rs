@@ -5,55 +5,86 @@ use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Manifest, Message, 
 use super::audit::{self, Breach};
 use super::halt::Cause;
 use super::net::Letter;
+use super::shift::{Errand, Shift};
 use super::world::World;
 use crate::record::Entry;
 
-impl World<'_> {
-    /// Does what the process of a machine asks.
-    pub fn perform(&mut self, index: usize, action: Action) -> Result<(), Cause> {
-        let (now, charter, machine) = (self.now, &*self.invitation.charter, &mut self.machines[index]);
+impl Shift<'_> {
+    /// Does what the machine's process asks, as far as the machine can by itself.
+    pub fn perform(&mut self, action: Action) -> Result<(), Errand> {
+        let (now, charter, machine) = (self.machine.now, self.commons.charter, &mut *self.machine);
         let process = machine.process.as_mut().expect("only a process acts");
         match action {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),
-            Action::Send { to, message, payload } => self.send(index, to, Letter { message, payload })?,
-            Action::Greet(address) => self.net.greet(now, index, address),
-            Action::Hangup(id) => self.net.hang_up(now, index, id),
-            Action::Lookup(key) => self.net.look_up(now, index, key),
+            Action::Send { to, message, payload } => self.send(to, Letter { message, payload })?,
             Action::Compute { epoch, first_sample, state } => {
                 audit::whole_state(charter, &state)?;
                 process.trainer.begin(process.work_time(now), epoch, first_sample, Manifest::of(&state).root())?;
             }
             Action::Accumulate(pile) => process.trainer.accumulate(pile)?,
             Action::Discard(pile) => process.trainer.discard(pile),
-            Action::Run(job, work) => process.run(now, job, work, charter, &self.audit, &machine.disk)?,
-            Action::Adopt { seal, state } => self.audit.taken(charter, seal.hash(), &state)?,
+            Action::Run(job, work) => process.run(now, job, work, charter, self.commons.audit, &machine.disk)?,
+            Action::Adopt { seal, state } => self.commons.audit.taken(charter, seal.hash(), &state)?,
             // Only `swarmstep audit` reads the chain on a disk.
             Action::Log(_) => {}
             Action::Delete(seal) => process.delete(now, seal),
             Action::Remember(_) if machine.disk.full => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,
-            Action::Note(note) => self.note(index, &note)?,
-            Action::Stop => self.stop(index, true)?,
+            Action::Greet(_) | Action::Hangup(_) | Action::Lookup(_) | Action::Note(Note::Sealed(_)) | Action::Stop => {
+                return Err(Errand::Act(Box::new(action)));
+            }
+            Action::Note(note) => {
+                machine.entries.push((now, Entry::from_note(&note, |key| self.commons.names[key].clone())))
+            }
         }
         Ok(())
     }
 
-    fn send(&mut self, machine: usize, to: Contact, mut letter: Letter) -> Result<(), Breach> {
-        if self.options.encodes {
+    fn send(&mut self, to: Contact, mut letter: Letter) -> Result<(), Errand> {
+        if self.commons.options.encodes {
             let bytes = letter.message.encode();
             letter.message = Message::decode(&bytes).map_err(|_| Breach::Unsendable)?;
             if bytes.len() > MAX_MESSAGE_BYTES {
-                return Err(Breach::Unsendable);
+                return Err(Breach::Unsendable.into());
             }
         }
         match letter.message.traffic() {
-            Traffic::State => self.machines[machine].meter.count_state(letter.wire_bytes()),
-            Traffic::Dht => self.machines[machine].meter.count_dht_request(self.now),
+            Traffic::State => self.machine.meter.count_state(letter.wire_bytes()),
+            Traffic::Dht => self.machine.meter.count_dht_request(self.machine.now),
             _ => {}
         }
-        let extra = self.trickster.tamper(self.now, machine, to, &mut letter);
-        for (to, letter) in std::iter::once((to, letter)).chain(extra) {
-            self.net.send(self.now, machine, to, letter);
+        if self.commons.trickster.involves(self.index) {
+            return Err(Errand::Tamper(to, Box::new(letter)));
+        }
+        Ok(self.adapter.send(self.machine.now, to, letter)?)
+    }
+}
+
+impl World<'_> {
+    /// Sees to what a machine could not do by itself, at the time that it has got to.
+    pub fn attend(&mut self, index: usize, errand: Errand) -> Result<(), Cause> {
+        let now = self.machines[index].now;
+        (self.running, self.now) = (index, now);
+        match errand {
+            Errand::Network(chore) => self.net.attend(now, index, chore),
+            Errand::Tamper(to, mut letter) => {
+                let extra = self.trickster.tamper(now, index, to, &mut letter);
+                for (to, letter) in std::iter::once((to, *letter)).chain(extra) {
+                    self.net.send(now, index, to, letter);
+                }
+            }
+            Errand::Act(action) => match *action {
+                Action::Greet(address) => self.net.greet(now, index, address),
+                Action::Hangup(id) => self.net.hang_up(now, index, id),
+                Action::Lookup(key) => self.net.look_up(now, index, key),
+                Action::Note(note) => self.note(index, &note)?,
+                Action::Stop => self.stop(index, true)?,
+                action => unreachable!("a machine does this by itself: {action:?}"),
+            },
+            Errand::Halt(cause) => return Err(cause),
+        }
+        for machine in self.net.queried.drain(..) {
+            self.machines[machine].meter.count_dht_request(now);
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ thread_local! {
 }
 
 /// Turns a panic into a [`Cause`]. Only a hook learns where it happened, so one is added for the whole process.
-pub(super) fn catching_panics(talks: bool, run: impl FnOnce() -> Result<(), Cause>) -> Result<(), Cause> {
+pub(super) fn catching_panics<T>(talks: bool, run: impl FnOnce() -> Result<T, Cause>) -> Result<T, Cause> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let earlier = panic::take_hook();
@@ -74,8 +74,8 @@ pub(super) fn catching_panics(talks: bool, run: impl FnOnce() -> Result<(), Caus
             }
         }));
     });
-    QUIET.set(!talks);
+    let was_quiet = QUIET.replace(!talks);
     let result = panic::catch_unwind(AssertUnwindSafe(run));
-    QUIET.set(false);
+    QUIET.set(was_quiet);
     result.unwrap_or_else(|_| Err(Cause::Panic(LAST_PANIC.take())))
 }

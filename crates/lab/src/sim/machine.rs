@@ -14,6 +14,7 @@ use super::meter::Meter;
 use super::process::Process;
 use super::trainer::Trainer;
 use crate::director::Conditions;
+use crate::record::Entry;
 use crate::scenario::{Deed, Enrolled, Scenario};
 
 /// What every volunteer is given.
@@ -33,8 +34,10 @@ pub struct Machine {
     pub is_filled: bool,
     pub meter: Meter,
     pub process: Option<Process>,
-    /// When the world will next look at its process. Later entries on the agenda are stale.
-    pub alarm_at: Duration,
+    /// How far it has got. Within a span of time, machines differ.
+    pub now: Duration,
+    /// What it has written for the record in this span, and when.
+    pub entries: Vec<(Duration, Entry)>,
     /// When its process was asked to leave.
     pub leaving_since: Option<Duration>,
     /// A start that waits for that process to stop.
@@ -55,7 +58,8 @@ impl Machine {
             is_filled: false,
             meter: Meter::default(),
             process: None,
-            alarm_at: Duration::MAX,
+            now: Duration::ZERO,
+            entries: Vec::new(),
             leaving_since: None,
             next_start: None,
             applied_in_calm: 0,
@@ -95,7 +99,7 @@ impl Machine {
     }
 
     pub fn end_process(&mut self, has_left: bool) {
-        (self.alarm_at, self.leaving_since) = (Duration::MAX, None);
+        self.leaving_since = None;
         if let Some(process) = self.process.take() {
             process.end(has_left, &mut self.disk, &mut self.rng);
         }

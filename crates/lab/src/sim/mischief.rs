@@ -96,6 +96,11 @@ impl Trickster {
         }
     }
 
+    /// Whether any trick is planned for a machine.
+    pub fn involves(&self, machine: usize) -> bool {
+        self.plan.iter().any(|mischief| mischief.machines.contains(&machine))
+    }
+
     /// May damage a letter that a machine sends, and gives what it sends after it.
     pub fn tamper(
         &mut self,

@@ -14,6 +14,8 @@ mod meter;
 mod mischief;
 mod net;
 mod process;
+mod shift;
+mod spans;
 mod symbol;
 #[cfg(test)]
 mod tests;
@@ -48,6 +50,8 @@ pub struct Options {
     pub talks: bool,
     /// What else to print.
     pub trace: Option<Trace>,
+    /// How many threads run the machines. The result is the same with any number. A trace takes one.
+    pub threads: usize,
 }
 
 impl Default for Options {
@@ -59,6 +63,7 @@ impl Default for Options {
             calm: None,
             talks: false,
             trace: None,
+            threads: 1,
         }
     }
 }

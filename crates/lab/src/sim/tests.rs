@@ -105,6 +105,6 @@ fn a_contribution_that_retags_or_misnames_its_batch_is_caught() {
 
 #[test]
 fn a_panic_is_a_halt_that_says_where() {
-    let Err(Cause::Panic(what)) = halt::catching_panics(false, || panic!("planted")) else { panic!("no halt") };
+    let Err(Cause::Panic(what)) = halt::catching_panics::<()>(false, || panic!("planted")) else { panic!("no halt") };
     assert!(what.contains("planted") && what.contains("tests.rs"), "{what}");
 }

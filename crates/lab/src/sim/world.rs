@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::FxHashMap;
-use swarmstep_protocol::{Charter, Event, Manifest, Payload, PeerKey, Seal, Traffic};
+use swarmstep_protocol::{Charter, Event, Manifest, Payload, PeerKey, Seal};
 
-use super::agenda::Agenda;
 use super::audit::Audit;
 use super::halt::{Cause, Halt};
 use super::machine::{Invitation, Machine};
@@ -24,12 +24,9 @@ use crate::scenario::Scenario;
 use crate::standin::StandIn;
 
 const ROUNDS_EVERY: Duration = Duration::from_secs(1);
-/// Real timers are no finer than this.
-const TIMER_GRAIN: Duration = Duration::from_millis(1);
-/// A peer whose next tick is overdue right after this many ticks in a row is spinning.
-const OVERDUE_TICKS_MAX: u32 = 1000;
 /// How long a calm goes on after the promise to have caught up has come due.
 const OVERTIME_S: f64 = 10.0;
+const AN_INSTANT: Duration = Duration::from_nanos(1);
 const LEAVING_MAX: Duration = Duration::from_secs(30);
 
 pub struct World<'a> {
@@ -47,10 +44,14 @@ pub struct World<'a> {
     merger: Merger,
     /// Peers' lines that the director has yet to notice, with when it will.
     unnoticed: VecDeque<(Duration, usize, Line)>,
-    alarms: Agenda<usize>,
+    /// When each machine next has anything to do.
+    pub due_at: Vec<Duration>,
+    /// The machines that have run since what they sent and wrote was last collected.
+    pub stirred: Vec<usize>,
+    pub threads: Option<ThreadPool>,
     rounds_at: Duration,
     /// The machine whose code ran last, and so is to blame for a halt.
-    running: usize,
+    pub running: usize,
     pub newest_epoch: u64,
 }
 
@@ -75,7 +76,11 @@ impl<'a> World<'a> {
             tracer: options.trace.clone().map(|trace| Tracer::new(trace, &enrolled, &keys)),
             director: Director::new(scenario),
             unnoticed: VecDeque::new(),
-            alarms: Agenda::default(),
+            due_at: vec![Duration::MAX; machines.len()],
+            stirred: Vec::new(),
+            threads: (options.threads > 1 && options.trace.is_none())
+                .then(|| ThreadPoolBuilder::new().num_threads(options.threads).build().ok())
+                .flatten(),
             rounds_at: Duration::ZERO,
             running: 0,
             newest_epoch: 0,
@@ -89,29 +94,44 @@ impl<'a> World<'a> {
         self.director.advance(self.now);
         self.obey()?;
         while let Some(deadline) = self.director.deadline() {
+            self.collect();
             let notice_at = self.unnoticed.front().map_or(Duration::MAX, |(at, ..)| *at);
-            let (direct_at, net_at, alarm_at) = (deadline.min(notice_at), self.net.next_at(), self.alarms.next_at());
-            self.now = direct_at.min(net_at).min(alarm_at).min(self.rounds_at).max(self.now);
-            if direct_at <= self.now {
+            if deadline.min(notice_at) <= self.now {
                 self.direct()?;
-            } else if net_at <= self.now {
-                self.net.step(self.now);
-            } else if alarm_at <= self.now {
-                self.ring()?;
-            } else {
+                continue;
+            }
+            if self.rounds_at <= self.now {
                 self.do_rounds()?;
+                continue;
             }
-            while let Some((machine, event)) = self.net.poll(self.now) {
-                if matches!(&event, Event::Received { message, .. } if message.traffic() == Traffic::Dht) {
-                    self.machines[machine].meter.count_dht_request(self.now);
-                }
-                self.deliver(machine, event)?;
+            let due_at = self.due_at.iter().copied().min().unwrap_or(Duration::MAX);
+            let mut until =
+                due_at.min(notice_at).saturating_add(self.net.lookahead()).min(deadline).min(self.rounds_at);
+            if self.director.is_watching() {
+                // A line may set off an event, which must strike on time. Otherwise lines can wait for the span's end.
+                until = until.min(notice_at).min(due_at.saturating_add(self.options.notice_lag.max(AN_INSTANT)));
             }
-            for machine in self.net.queried.drain(..) {
-                self.machines[machine].meter.count_dht_request(self.now);
-            }
+            self.run_span(until)?;
         }
         Ok(())
+    }
+
+    /// Passes on what machines have sent, and what they have written for the record.
+    fn collect(&mut self) {
+        let mut written = Vec::new();
+        for index in self.stirred.drain(..) {
+            self.net.carry(self.now, index, |to, at| self.due_at[to] = self.due_at[to].min(at));
+            written.extend(self.machines[index].entries.drain(..).map(|(at, entry)| (at, index, entry)));
+        }
+        written.sort_by_key(|(at, ..)| *at);
+        let is_calm = self.options.calm.zip(self.trickster.clock_s).is_some_and(|(calm, now_s)| now_s > calm.from_s);
+        for (at, index, entry) in written {
+            let machine = &mut self.machines[index];
+            machine.applied_in_calm += u32::from(is_calm && matches!(entry, Entry::Applied { .. }));
+            let line = Line { t: at.as_secs_f64(), entry, peer: Some(machine.enrolled.name.clone()) };
+            self.unnoticed.push_back((at + self.options.notice_lag, index, line.clone()));
+            self.merger.push(line);
+        }
     }
 
     pub fn conclude(mut self, cause: Option<Cause>) -> Played {
@@ -123,6 +143,7 @@ impl<'a> World<'a> {
         if halt.as_ref().is_some_and(|halt| halt.cause.promise().is_none()) {
             self.record(self.running, Entry::Offline { how: Exit::Crash });
         }
+        self.collect();
         let outcome = self.director.outcome_at(self.now);
         let peers = self.take_measurements();
         let lines = self.merger.finish(outcome.zero());
@@ -143,11 +164,8 @@ impl<'a> World<'a> {
 
     /// Writes a line for a machine.
     pub fn record(&mut self, machine: usize, entry: Entry) {
-        let is_calm = self.options.calm.zip(self.trickster.clock_s).is_some_and(|(calm, now_s)| now_s > calm.from_s);
-        self.machines[machine].applied_in_calm += u32::from(is_calm && matches!(entry, Entry::Applied { .. }));
-        let line = Line { t: self.now.as_secs_f64(), entry, peer: Some(self.machines[machine].enrolled.name.clone()) };
-        self.unnoticed.push_back((self.now + self.options.notice_lag, machine, line.clone()));
-        self.merger.push(line);
+        self.machines[machine].entries.push((self.now, entry));
+        self.stirred.push(machine);
     }
 
     /// Ends a machine's process, and starts the next if one is waiting.
@@ -182,11 +200,15 @@ impl<'a> World<'a> {
         while let Some(output) = self.director.poll() {
             match output {
                 Output::Order(machine, order) => self.carry_out(machine, order)?,
-                Output::Partitions(partitions) => self.net.partition(self.now, partitions),
+                Output::Partitions(partitions) => {
+                    let held_up = self.net.partition(self.now, partitions);
+                    self.rouse(held_up);
+                }
                 Output::Line(line) => {
                     if let Some(tracer) = &self.tracer {
                         tracer.lab_line(&line);
                     }
+                    self.collect();
                     self.merger.push(line);
                 }
                 Output::FirstClose => _ = self.take_measurements(),
@@ -207,7 +229,7 @@ impl<'a> World<'a> {
             (Order::Start(conditions), Some(_)) => machine.next_start = Some(conditions),
             (Order::Quit, _) => {
                 machine.leaving_since = Some(now);
-                self.deliver(index, Event::Leave)?;
+                machine.process.iter_mut().for_each(|process| process.backlog.push_back(Event::Leave));
             }
             (Order::Kill, _) => self.stop(index, false)?,
             (Order::Wipe, _) => {
@@ -230,16 +252,13 @@ impl<'a> World<'a> {
             }
             (Order::Freeze, Some(process)) => {
                 process.freeze(now);
-                machine.alarm_at = Duration::MAX;
-                self.net.freeze(now, index, true);
+                let held_up = self.net.freeze(now, index, true);
+                self.rouse(held_up);
             }
             (Order::Wake, Some(process)) => {
                 process.wake(now);
-                self.net.freeze(now, index, false);
-                for event in std::mem::take(&mut process.backlog) {
-                    self.deliver(index, event)?;
-                }
-                self.settle(index)?;
+                let held_up = self.net.freeze(now, index, false);
+                self.rouse(held_up);
             }
             (Order::Readdress, _) => self.net.readdress(now, index),
             // The protocol has no wall clock, so there is none to skew.
@@ -247,68 +266,14 @@ impl<'a> World<'a> {
                 process.trainer.set(process.work_time(now), conditions.samples_per_s, conditions.poisoned);
                 machine.fill_disk(conditions.disk_full);
                 self.net.throttle(index, &conditions.link);
-                self.settle(index)?;
             }
             (Order::Freeze | Order::Wake | Order::Set(_), None) => {}
-        }
-        Ok(())
-    }
-
-    fn deliver(&mut self, machine: usize, event: Event) -> Result<(), Cause> {
-        let Some(process) = &mut self.machines[machine].process else { return Ok(()) };
-        if process.is_frozen() {
-            process.backlog.push_back(event);
-            return Ok(());
-        }
-        self.running = machine;
-        if let Some(tracer) = &self.tracer {
-            tracer.event(self.now.as_secs_f64(), machine, &event);
-        }
-        process.peer.handle(process.time(self.now), event);
-        self.settle(machine)
-    }
-
-    /// Does the one thing that the first alarm was set for.
-    fn ring(&mut self) -> Result<(), Cause> {
-        let index = self.alarms.pop().expect("an alarm is due");
-        let machine = &mut self.machines[index];
-        let Some(process) = machine.process.as_mut().filter(|_| machine.alarm_at == self.now) else { return Ok(()) };
-        (self.running, machine.alarm_at) = (index, Duration::MAX);
-        if let Some(event) = process.finish(self.now, &mut machine.disk) {
-            return self.deliver(index, event);
-        }
-        if process.tick_at() <= self.now && process.ticked_at + TIMER_GRAIN <= self.now {
-            process.peer.tick(process.time(self.now));
-            process.ticked_at = self.now;
-            process.overdue_ticks = if process.tick_at() <= self.now { process.overdue_ticks + 1 } else { 0 };
-            if process.overdue_ticks > OVERDUE_TICKS_MAX {
-                return Err(Cause::Spins);
-            }
         }
         self.settle(index)
     }
 
-    /// Carries out all that a peer asks for, and sets its alarm.
-    fn settle(&mut self, index: usize) -> Result<(), Cause> {
-        self.running = index;
-        loop {
-            let machine = &mut self.machines[index];
-            let Some(process) = machine.process.as_mut().filter(|process| !process.is_frozen()) else { return Ok(()) };
-            let action = process.peer.poll();
-            if let Some(tracer) = &self.tracer {
-                tracer.flush_log(self.now.as_secs_f64(), index);
-                action.iter().for_each(|action| tracer.action(self.now.as_secs_f64(), index, action));
-            }
-            let Some(action) = action else {
-                let due_at = process.tick_at().max(process.ticked_at + TIMER_GRAIN).min(process.finishes_at());
-                if due_at.max(self.now) < machine.alarm_at {
-                    machine.alarm_at = due_at.max(self.now);
-                    self.alarms.add(machine.alarm_at, index);
-                }
-                return Ok(());
-            };
-            self.perform(index, action)?;
-        }
+    fn rouse(&mut self, machines: Vec<usize>) {
+        machines.into_iter().for_each(|machine| self.due_at[machine] = self.now);
     }
 
     /// What is looked after once a second.

@@ -4,13 +4,15 @@
 //! same cuts.
 
 use std::net::SocketAddr;
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use slotmap::SecondaryMap;
 use swarmstep_protocol::{Contact, Event, PeerId};
 
-use super::host::{Dial, Letter, machine_at};
-use super::wire::{Arrival, StreamId};
-use super::{Due, FRAME_BYTES, Network};
+use super::host::{Dial, Due, Letter, machine_at};
+use super::wire::{Slot, StreamId};
+use super::{FRAME_BYTES, Network};
 
 pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
@@ -59,6 +61,48 @@ impl End {
     pub fn touch(&mut self, now: Duration) {
         self.active_at = now;
     }
+
+    /// Notes that bytes have come, and says from whom if the connection is open.
+    pub fn note_arrival(&mut self, now: Duration) -> Option<PeerId> {
+        (self.active_at, self.arrival_at) = (now, now);
+        if let Stage::Open(from) = self.stage { Some(from) } else { None }
+    }
+
+    /// Whether it is time to tell the process again that bytes are coming.
+    pub fn is_news(&mut self, now: Duration) -> bool {
+        let is_news = now >= self.heard_at + HEARD_EVERY;
+        self.heard_at = if is_news { now } else { self.heard_at };
+        is_news
+    }
+}
+
+/// One machine's ends.
+pub type OwnEnds = SecondaryMap<Slot, End>;
+
+/// Every machine's.
+pub struct Ends(pub Vec<OwnEnds>);
+
+impl Ends {
+    fn get(&self, id: StreamId) -> Option<&End> {
+        self.0[id.machine()].get(id.slot)
+    }
+
+    fn get_mut(&mut self, id: StreamId) -> Option<&mut End> {
+        self.0[id.machine()].get_mut(id.slot)
+    }
+}
+
+impl Index<StreamId> for Ends {
+    type Output = End;
+    fn index(&self, id: StreamId) -> &End {
+        &self.0[id.machine()][id.slot]
+    }
+}
+
+impl IndexMut<StreamId> for Ends {
+    fn index_mut(&mut self, id: StreamId) -> &mut End {
+        &mut self.0[id.machine()][id.slot]
+    }
 }
 
 impl Network {
@@ -73,7 +117,7 @@ impl Network {
         let Some(listener) = machine_at(&self.hosts, address).filter(|&listener| listener != machine) else {
             return self.end_dial(machine, address);
         };
-        let (own, other) = (self.wire.open(machine, listener), self.wire.open(listener, machine));
+        let (own, other) = self.wire.connect(machine, listener);
         let end = |machine, other, stage, dialled| End {
             machine,
             other,
@@ -86,11 +130,11 @@ impl Network {
             arrival_at: now,
             heard_at: now,
         };
-        self.ends.insert(own, end(machine, other, Stage::Shaking, true));
-        self.ends.insert(other, end(listener, own, Stage::Unborn, false));
+        self.ends.0[machine].insert(own.slot, end(machine, other, Stage::Shaking, true));
+        self.ends.0[listener].insert(other.slot, end(listener, own, Stage::Unborn, false));
         self.sockets(machine).dials.insert(address, Dial { greets });
         self.sockets(machine).ends.insert(own);
-        self.agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
+        self.hosts[own.machine()].agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
         self.wire.write(now, own, HANDSHAKE_BYTES[0], Frame::Handshake(0, id));
     }
 
@@ -101,7 +145,7 @@ impl Network {
         };
         if !std::mem::replace(&mut self.ends[own].greets, true) {
             self.ends[own].arrival_at = now;
-            self.agenda.add(now + GREETING_TIMEOUT, Due::Unanswered(own));
+            self.hosts[own.machine()].agenda.add(now + GREETING_TIMEOUT, Due::Unanswered(own));
             self.wire.write(now, own, FRAME_BYTES, Frame::Greet);
         }
     }
@@ -109,7 +153,7 @@ impl Network {
     /// Closes an end whose greeting has met with silence.
     pub(super) fn miss_welcome(&mut self, now: Duration, own: StreamId) {
         match self.ends.get(own).filter(|end| end.greets).map(|end| end.arrival_at + GREETING_TIMEOUT) {
-            Some(at) if now < at => self.agenda.add(at, Due::Unanswered(own)),
+            Some(at) if now < at => self.hosts[own.machine()].agenda.add(at, Due::Unanswered(own)),
             Some(_) => self.close(now, own),
             None => {}
         }
@@ -131,28 +175,18 @@ impl Network {
         self.hosts[machine].sockets.as_ref()?.ends.iter().copied().find(|&end| fits(&self.ends[end]))
     }
 
-    /// Takes what came out of a stream to the end that reads it.
-    pub(super) fn receive(&mut self, now: Duration, stream: StreamId, arrival: Arrival<Frame>) {
-        let Some(own) = self.ends.get(stream).map(|writer| writer.other) else { return };
-        let end = &mut self.ends[own];
-        (end.active_at, end.arrival_at) = (now, now);
-        match (end.stage, arrival) {
-            (Stage::Open(from), Arrival::Frame(Frame::Letter(letter))) => {
-                let Letter { message, payload } = *letter;
-                self.events.push_back((end.machine, Event::Received { from, message, payload }));
-            }
-            (Stage::Open(from), Arrival::Part) if now >= end.heard_at + HEARD_EVERY => {
-                end.heard_at = now;
-                self.events.push_back((end.machine, Event::Heard(from)));
-            }
-            (Stage::Open(_), Arrival::Frame(Frame::Greet)) => self.wire.write(now, own, FRAME_BYTES, Frame::Welcome),
-            (Stage::Open(id), Arrival::Frame(Frame::Welcome)) => {
+    /// Takes a frame that opens, probes or ends a connection to the end that reads it.
+    pub(super) fn receive(&mut self, now: Duration, own: StreamId, frame: Frame) {
+        let Some(end) = self.ends.get_mut(own) else { return };
+        match (end.stage, frame) {
+            (Stage::Open(_), Frame::Greet) => self.wire.write(now, own, FRAME_BYTES, Frame::Welcome),
+            (Stage::Open(id), Frame::Welcome) => {
                 end.greets = false;
-                self.events.push_back((end.machine, Event::Met(Contact { id, address: end.leads_to })));
+                self.hosts[end.machine].events.push_back(Event::Met(Contact { id, address: end.leads_to }));
             }
-            (Stage::Unborn, Arrival::Frame(Frame::Handshake(flight, from))) => self.accept(now, own, flight, from),
-            (Stage::Shaking, Arrival::Frame(Frame::Handshake(flight, from))) => self.shake(now, own, flight, from),
-            (_, Arrival::Frame(Frame::Reset)) => self.close(now, own),
+            (Stage::Unborn, Frame::Handshake(flight, from)) => self.accept(now, own, flight, from),
+            (Stage::Shaking, Frame::Handshake(flight, from)) => self.shake(now, own, flight, from),
+            (_, Frame::Reset) => self.close(now, own),
             _ => {}
         }
     }
@@ -166,7 +200,7 @@ impl Network {
         let Some(sockets) = &mut host.sockets else { return self.close(now, own) };
         sockets.ends.insert(own);
         end.stage = Stage::Shaking;
-        self.agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
+        self.hosts[own.machine()].agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
         self.shake(now, own, flight, from);
     }
 
@@ -192,11 +226,11 @@ impl Network {
         (self.ends[own].stage, self.ends[own].leads_to) = (Stage::Open(from), dialled.then_some(address).or(announced));
         self.sockets(machine).open.entry(from).or_default().push(own);
         for letter in self.sockets(machine).unsent.remove(&from).into_iter().flat_map(|(_, letters)| letters) {
-            self.write(now, own, letter);
+            self.adapter(machine).write(now, own, letter);
         }
         if dialled {
             if self.sockets(machine).dials[&address].greets {
-                self.events.push_back((machine, Event::Met(Contact { id: from, address: Some(address) })));
+                self.hosts[machine].events.push_back(Event::Met(Contact { id: from, address: Some(address) }));
             }
             self.end_dial(machine, address);
         }
@@ -205,10 +239,11 @@ impl Network {
 
     /// Letters that still wait for this address were for somebody who did not answer there.
     fn end_dial(&mut self, machine: usize, address: SocketAddr) {
-        let Some(sockets) = &mut self.hosts[machine].sockets else { return };
+        let host = &mut self.hosts[machine];
+        let Some(sockets) = &mut host.sockets else { return };
         sockets.dials.remove(&address);
         sockets.unsent.retain(|&id, (dialled, _)| {
-            self.events.extend((*dialled == address).then_some((machine, Event::Lost(id))));
+            host.events.extend((*dialled == address).then_some(Event::Lost(id)));
             *dialled != address
         });
     }
@@ -218,7 +253,7 @@ impl Network {
         let Some(&End { stage, machine, .. }) = self.ends.get(own) else { return };
         let ends = if let Stage::Open(id) = stage { self.sockets(machine).open[&id].clone() } else { Vec::new() };
         match ends.into_iter().map(|end| self.ends[end].active_at + IDLE_TIMEOUT).max() {
-            Some(at) if now < at => self.agenda.add(at, Due::Timeout(own)),
+            Some(at) if now < at => self.hosts[own.machine()].agenda.add(at, Due::Timeout(own)),
             _ => self.close(now, own),
         }
     }
@@ -227,8 +262,7 @@ impl Network {
     pub(super) fn sever(&mut self, own: StreamId) -> Option<SocketAddr> {
         let end = &mut self.ends[own];
         end.greets = false;
-        self.wire.sever(own);
-        self.wire.sever(end.other);
+        [own, end.other].into_iter().for_each(|end| self.wire.port(end).sever(end.slot));
         end.leads_to
     }
 
@@ -243,11 +277,11 @@ impl Network {
         (end.stage, end.greets) = (Stage::Closed, false);
         if matches!(self.ends[other].stage, Stage::Unborn | Stage::Closed) {
             for end in [own, other] {
-                self.wire.remove(end);
-                self.ends.remove(end);
+                self.wire.port(end).remove(end.slot);
+                self.ends.0[end.machine()].remove(end.slot);
             }
         } else {
-            self.wire.truncate(own, last_bytes);
+            self.wire.port(own).truncate(own.slot, last_bytes);
             self.wire.write(now, own, 1, Frame::Reset);
         }
         let Some(sockets) = &mut self.hosts[machine].sockets else { return };
@@ -255,7 +289,7 @@ impl Network {
         match stage {
             Stage::Open(id) => {
                 if let Some(ends) = sockets.open.remove(&id) {
-                    self.events.push_back((machine, Event::Lost(id)));
+                    self.hosts[machine].events.push_back(Event::Lost(id));
                     ends.into_iter().for_each(|end| self.close(now, end));
                 }
             }

@@ -1,13 +1,14 @@
 //! One machine's place on the network: its address, and what its process has open.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 
-use swarmstep_protocol::{Message, Payload, PeerId, PeerKey};
+use swarmstep_protocol::{Event, Message, Payload, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
 
 use super::wire::StreamId;
 use crate::scenario::Enrolled;
+use crate::sim::agenda::Agenda;
 
 const FIRST_IP: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
 const FIRST_PORT: u16 = 4000;
@@ -55,6 +56,16 @@ impl Sockets {
     }
 }
 
+/// A timer. Those that name a process do not outlast it.
+pub enum Due {
+    Opening(PeerId),
+    Timeout(StreamId),
+    Unanswered(StreamId),
+    DialledBack(PeerId),
+    Refresh(PeerId),
+    Found(PeerId, Vec<SocketAddr>),
+}
+
 /// One machine.
 pub struct Host {
     /// A new address is a new port, so every address tells which machine it was given to.
@@ -65,6 +76,9 @@ pub struct Host {
     /// Its place in Kademlia's key space.
     pub place: u64,
     pub sockets: Option<Sockets>,
+    pub agenda: Agenda<Due>,
+    /// What its process has yet to be told.
+    pub events: VecDeque<Event>,
 }
 
 impl Host {
@@ -75,6 +89,8 @@ impl Host {
             named: enrolled.bootstrap,
             place: Hash(key.0).prefix(),
             sockets: None,
+            agenda: Agenda::default(),
+            events: VecDeque::new(),
         }
     }
 

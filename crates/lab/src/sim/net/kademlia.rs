@@ -135,7 +135,7 @@ fn query<F>(
     machine: usize,
     address: SocketAddr,
 ) -> Result<Duration, Duration> {
-    if !hosts[machine].listens_at(address) || !wire.paths().pass(asker, machine) || !wire.paths().pass(machine, asker) {
+    if !hosts[machine].listens_at(address) || !wire.paths.pass(asker, machine) || !wire.paths.pass(machine, asker) {
         return Err(DIAL_TIMEOUT);
     }
     let round_trip = wire.delay(now, asker, machine) + wire.delay(now, machine, asker);

@@ -1,6 +1,7 @@
 //! The simulated network: it carries out the protocol's network actions, and raises the events that a real node would.
 //! Its constants are the real node's.
 
+mod adapter;
 mod connection;
 mod host;
 mod kademlia;
@@ -9,20 +10,18 @@ mod paths;
 mod tests;
 mod wire;
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use connection::{End, Frame};
+pub use adapter::{Adapter, Chore};
+use connection::{Ends, Frame, OwnEnds};
 pub use host::Letter;
-use host::{Host, Sockets};
+use host::{Due, Host, Sockets};
 use kademlia::Kademlia;
-use slotmap::SecondaryMap;
 use swarmstep_protocol::{Contact, Event, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
-use wire::{StreamId, Wire};
+use wire::Wire;
 
-use super::agenda::Agenda;
 use crate::director::Partitions;
 use crate::report::PeerLoad;
 use crate::scenario::{Enrolled, Link};
@@ -46,23 +45,12 @@ const REFRESH_EVERY: Duration = Duration::from_secs(600);
 /// A peer fills its table at a random moment within this long of its start.
 const OPENING_MS: u64 = 20_000;
 
-enum Due {
-    Opening(usize, PeerId),
-    Timeout(StreamId),
-    Unanswered(StreamId),
-    DialledBack(usize, PeerId),
-    Refresh(usize, PeerId),
-    Found(usize, PeerId, Vec<SocketAddr>),
-}
-
 /// The links, connections and routing tables of all machines, which are named by their index in the enrolment.
 pub struct Network {
     wire: Wire<Frame>,
     hosts: Vec<Host>,
-    ends: SecondaryMap<StreamId, End>,
+    ends: Ends,
     kademlia: Kademlia,
-    agenda: Agenda<Due>,
-    events: VecDeque<(usize, Event)>,
     /// A peer that falls this far behind on what is sent to it is lost.
     unsent_bytes_max: u64,
     /// For each Kademlia query, the machines that sent and served it, since the caller last looked.
@@ -74,10 +62,8 @@ impl Network {
         Self {
             wire: Wire::new(&machines.iter().map(|machine| machine.link).collect::<Vec<_>>()),
             hosts: machines.iter().zip(keys).map(|(machine, key)| Host::new(machine, *key)).collect(),
-            ends: SecondaryMap::new(),
+            ends: Ends(machines.iter().map(|_| OwnEnds::new()).collect()),
             kademlia: Kademlia::new(machines.len()),
-            agenda: Agenda::default(),
-            events: VecDeque::new(),
             unsent_bytes_max: 2 * state_bytes + QUEUE_SLACK_BYTES,
             queried: Vec::new(),
         }
@@ -89,21 +75,51 @@ impl Network {
 
     /// All that a machine has put on its uplink.
     pub fn sent_bytes(&self, machine: usize) -> u64 {
-        self.wire.sent_bytes(machine)
+        self.wire.ports[machine].sent_bytes
+    }
+
+    /// Nothing that one machine sends reaches another in less than this.
+    pub fn lookahead(&self) -> Duration {
+        self.wire.paths.lookahead
+    }
+
+    pub fn adapter(&mut self, machine: usize) -> Adapter<'_> {
+        self.adapters()(machine).expect("there is such a machine")
+    }
+
+    /// Hands out the machines' adapters in order. Each call skips so many, and gives the next.
+    pub fn adapters<'a>(&'a mut self) -> impl FnMut(usize) -> Option<Adapter<'a>> {
+        let (mut hosts, mut ports, mut ends) =
+            (self.hosts.iter_mut(), self.wire.ports.iter_mut(), self.ends.0.iter_mut());
+        let (paths, unsent_bytes_max) = (&self.wire.paths, self.unsent_bytes_max);
+        move |skip| {
+            Some(Adapter {
+                host: hosts.nth(skip)?,
+                port: ports.nth(skip)?,
+                ends: ends.nth(skip)?,
+                paths,
+                unsent_bytes_max,
+            })
+        }
+    }
+
+    /// Takes what a machine has sent to the others, and says by when each of those must run.
+    pub fn carry(&mut self, now: Duration, machine: usize, wake: impl FnMut(usize, Duration)) {
+        self.wire.carry(now, machine, wake);
     }
 
     /// A machine's load since this was last asked.
     pub fn take_load(&mut self, machine: usize) -> PeerLoad {
         let connections = self.hosts[machine].sockets.as_ref().map_or(0, |sockets| sockets.open.len());
-        std::mem::replace(self.wire.load(machine), PeerLoad { connections, ..PeerLoad::default() })
+        std::mem::replace(&mut self.wire.ports[machine].load, PeerLoad { connections, ..PeerLoad::default() })
     }
 
     /// A process starts on a machine that has none.
     pub fn attach(&mut self, now: Duration, machine: usize, id: PeerId) {
         self.hosts[machine].sockets = Some(Sockets::new(id));
         let wait = Duration::from_millis(Hash::of_value("opening", &id).prefix() % OPENING_MS);
-        self.agenda.add(now + wait, Due::Opening(machine, id));
-        self.agenda.add(now + REFRESH_EVERY, Due::Refresh(machine, id));
+        self.hosts[machine].agenda.add(now + wait, Due::Opening(id));
+        self.hosts[machine].agenda.add(now + REFRESH_EVERY, Due::Refresh(id));
         if self.hosts[machine].named {
             self.announce(machine);
         }
@@ -114,20 +130,22 @@ impl Network {
         for end in self.hosts[machine].sockets.take().into_iter().flat_map(|sockets| sockets.ends) {
             self.close_after(now, end, if has_left { FAREWELL_BYTES } else { 0 });
         }
-        self.events.retain(|(to, _)| *to != machine);
+        self.hosts[machine].events.clear();
         self.kademlia.forget(machine);
     }
 
-    pub fn freeze(&mut self, now: Duration, machine: usize, frozen: bool) {
-        self.wire.reroute(now, |paths| paths.frozen[machine] = frozen);
+    /// Gives the machines that have to run now.
+    pub fn freeze(&mut self, now: Duration, machine: usize, frozen: bool) -> Vec<usize> {
+        self.wire.reroute(now, |paths| paths.frozen[machine] = frozen)
     }
 
-    pub fn partition(&mut self, now: Duration, partitions: Partitions) {
-        self.wire.reroute(now, |paths| paths.partitions = partitions);
+    /// Gives the machines that have to run now.
+    pub fn partition(&mut self, now: Duration, partitions: Partitions) -> Vec<usize> {
+        self.wire.reroute(now, |paths| paths.partitions = partitions)
     }
 
     pub fn throttle(&mut self, machine: usize, link: &Link) {
-        self.wire.throttle(machine, link);
+        self.wire.paths.throttle(machine, link);
     }
 
     /// A machine moves. It gives up its connections, whose other ends hear nothing, and dials a few peers anew.
@@ -137,7 +155,7 @@ impl Network {
         host.named = false;
         let Some(sockets) = &mut host.sockets else { return };
         sockets.in_touch = false;
-        self.events.extend(sockets.announced.take().map(|_| (machine, Event::Reachable(None))));
+        host.events.extend(sockets.announced.take().map(|_| Event::Reachable(None)));
         let ends = sockets.ends.clone();
         let known: Vec<_> = ends.iter().filter_map(|&end| self.sever(end)).collect();
         ends.into_iter().for_each(|end| self.close(now, end));
@@ -145,19 +163,30 @@ impl Network {
     }
 
     pub fn send(&mut self, now: Duration, machine: usize, to: Contact, letter: Letter) {
+        if let Err(chore) = self.adapter(machine).send(now, to, letter) {
+            self.attend(now, machine, chore);
+        }
+    }
+
+    /// Does what a machine could not do by itself.
+    pub fn attend(&mut self, now: Duration, machine: usize, chore: Chore) {
+        match chore {
+            Chore::Send(to, letter) => self.send_unconnected(now, machine, to, *letter),
+            Chore::Close(end) => self.close(now, end),
+            Chore::Receive(end, frame) => self.receive(now, end, frame),
+            Chore::Due(due) => self.ring(now, machine, due),
+        }
+    }
+
+    fn send_unconnected(&mut self, now: Duration, machine: usize, to: Contact, letter: Letter) {
         let sockets = self.sockets(machine);
-        if let Some(end) = sockets.open.get(&to.id).map(|open| open[0]) {
-            self.write(now, end, letter);
-            if self.wire.unsent_bytes(end) > self.unsent_bytes_max {
-                self.close(now, end);
-            }
-        } else if let Some((_, letters)) = sockets.unsent.get_mut(&to.id) {
+        if let Some((_, letters)) = sockets.unsent.get_mut(&to.id) {
             letters.push(letter);
         } else if let Some(address) = to.address {
             sockets.unsent.insert(to.id, (address, vec![letter]));
             self.dial(now, machine, address, false);
         } else {
-            self.events.push_back((machine, Event::Lost(to.id)));
+            self.hosts[machine].events.push_back(Event::Lost(to.id));
         }
     }
 
@@ -165,7 +194,7 @@ impl Network {
         if let Some(end) = self.sockets(machine).open.get(&id).map(|open| open[0]) {
             self.close(now, end);
         } else if self.sockets(machine).unsent.remove(&id).is_some() {
-            self.events.push_back((machine, Event::Lost(id)));
+            self.hosts[machine].events.push_back(Event::Lost(id));
         }
     }
 
@@ -176,73 +205,50 @@ impl Network {
         let walk = self.walk(now, machine, key.prefix());
         for (at, found) in [(now, known), (now + walk.took, walk.found)] {
             if !found.is_empty() {
-                self.agenda.add(at, Due::Found(machine, id, found));
+                self.hosts[machine].agenda.add(at, Due::Found(id, found));
             }
         }
     }
 
-    pub fn next_at(&self) -> Duration {
-        self.wire.next_at().min(self.agenda.next_at())
-    }
-
-    /// Does the one thing that is due at [`next_at`](Self::next_at), which is `now`.
-    pub fn step(&mut self, now: Duration) {
-        if self.wire.next_at() <= now {
-            return self.wire.step(now);
-        }
-        match self.agenda.pop() {
-            Some(Due::Opening(machine, id)) if self.hosts[machine].is(id) => self.open_table(now, machine),
-            Some(Due::Timeout(end)) => self.time_out(now, end),
-            Some(Due::Unanswered(end)) => self.miss_welcome(now, end),
-            Some(Due::DialledBack(machine, id)) if self.hosts[machine].is(id) => {
+    fn ring(&mut self, now: Duration, machine: usize, due: Due) {
+        match due {
+            Due::Opening(id) if self.hosts[machine].is(id) => self.open_table(now, machine),
+            Due::Timeout(end) => self.time_out(now, end),
+            Due::Unanswered(end) => self.miss_welcome(now, end),
+            Due::DialledBack(id) if self.hosts[machine].is(id) => {
                 if self.hosts[machine].dialable && self.sockets(machine).in_touch {
                     self.announce(machine);
                 }
                 self.walk(now, machine, self.hosts[machine].place);
             }
-            Some(Due::Refresh(machine, id)) if self.hosts[machine].is(id) => {
-                self.agenda.add(now + REFRESH_EVERY, Due::Refresh(machine, id));
-                if !self.wire.paths().frozen[machine] {
+            Due::Refresh(id) if self.hosts[machine].is(id) => {
+                self.hosts[machine].agenda.add(now + REFRESH_EVERY, Due::Refresh(id));
+                if !self.wire.paths.frozen[machine] {
                     self.walk(now, machine, self.hosts[machine].place);
                 }
             }
-            Some(Due::Found(machine, id, found)) if self.hosts[machine].is(id) => {
-                self.events.push_back((machine, Event::Found(found)));
+            Due::Found(id, found) if self.hosts[machine].is(id) => {
+                self.hosts[machine].events.push_back(Event::Found(found));
             }
             _ => {}
         }
-    }
-
-    /// The next event for a machine's process.
-    pub fn poll(&mut self, now: Duration) -> Option<(usize, Event)> {
-        while self.events.is_empty() {
-            let (stream, arrival) = self.wire.poll()?;
-            self.receive(now, stream, arrival);
-        }
-        self.events.pop_front()
     }
 
     fn sockets(&mut self, machine: usize) -> &mut Sockets {
         self.hosts[machine].sockets.as_mut().expect("only a machine with a process uses the network")
     }
 
-    fn write(&mut self, now: Duration, end: StreamId, letter: Letter) {
-        self.ends[end].touch(now);
-        self.wire.count_tensor(end, letter.tensor_bytes());
-        self.wire.write(now, end, letter.wire_bytes(), Frame::Letter(Box::new(letter)));
-    }
-
     /// A machine has opened a connection to another.
     fn meet(&mut self, now: Duration, machine: usize, other: usize) {
         let open = self.sockets(machine).open.len();
-        let load = self.wire.load(machine);
+        let load = &mut self.wire.ports[machine].load;
         load.connections = load.connections.max(open);
         self.kademlia.acquaint(&self.hosts, machine, other);
         let sockets = self.sockets(machine);
         if !std::mem::replace(&mut sockets.in_touch, true) {
             let id = sockets.id;
             let round_trip = self.wire.delay(now, machine, other) + self.wire.delay(now, other, machine);
-            self.agenda.add(now + CALL_BACK_ROUND_TRIPS * round_trip, Due::DialledBack(machine, id));
+            self.hosts[machine].agenda.add(now + CALL_BACK_ROUND_TRIPS * round_trip, Due::DialledBack(id));
         }
     }
 
@@ -252,12 +258,12 @@ impl Network {
             for other in self.tell_address(machine, address) {
                 self.kademlia.acquaint(&self.hosts, machine, other);
             }
-            self.events.push_back((machine, Event::Reachable(Some(address))));
+            self.hosts[machine].events.push_back(Event::Reachable(Some(address)));
         }
     }
 
     fn open_table(&mut self, now: Duration, machine: usize) {
-        if !std::mem::replace(&mut self.kademlia.open[machine], true) && !self.wire.paths().frozen[machine] {
+        if !std::mem::replace(&mut self.kademlia.open[machine], true) && !self.wire.paths.frozen[machine] {
             self.walk(now, machine, self.hosts[machine].place);
         }
     }

@@ -40,14 +40,25 @@ impl Bench {
         let (start, until) = (self.now, self.now + Duration::from_secs_f64(seconds));
         let mut events = Vec::new();
         loop {
-            while let Some((machine, event)) = self.net.poll(self.now) {
-                events.push(((self.now - start).as_secs_f64(), machine, event));
+            let machines = 0..self.net.hosts.len();
+            for machine in machines.clone() {
+                while let Some(polled) = self.net.adapter(machine).poll(self.now).transpose() {
+                    match polled {
+                        Ok(event) => events.push(((self.now - start).as_secs_f64(), machine, event)),
+                        Err(chore) => self.net.attend(self.now, machine, chore),
+                    }
+                }
+                self.net.carry(self.now, machine, |_, _| {});
             }
-            self.now = self.net.next_at().min(until);
+            machines.clone().for_each(|machine| self.net.adapter(machine).read_inbox());
+            let (at, machine) = machines.map(|machine| (self.net.adapter(machine).next_at(), machine)).min().unwrap();
+            self.now = at.min(until);
             if self.now == until {
                 return events;
             }
-            self.net.step(self.now);
+            if let Err(chore) = self.net.adapter(machine).step(self.now) {
+                self.net.attend(self.now, machine, chore);
+            }
         }
     }
 

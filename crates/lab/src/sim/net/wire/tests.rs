@@ -1,5 +1,6 @@
 //! How links share their bandwidth.
 
+use super::port::QUEUE;
 use super::*;
 
 const MB: u64 = 1_000_000;
@@ -13,19 +14,27 @@ fn wire(speeds: &[(f64, f64)]) -> Wire<&'static str> {
 }
 
 fn send(wire: &mut Wire<&'static str>, from: usize, to: usize, bytes: u64, name: &'static str) -> StreamId {
-    let stream = wire.open(from, to);
+    let (stream, _) = wire.connect(from, to);
     wire.write(ZERO, stream, bytes, name);
     stream
 }
 
 fn assert_arrivals(wire: &mut Wire<&'static str>, expected: &[(&str, f64)]) {
     let mut seen = Vec::new();
-    while wire.next_at() < Duration::MAX {
-        let now = wire.next_at();
-        wire.step(now);
-        while let Some((_, arrival)) = wire.poll() {
-            if let Arrival::Frame(name) = arrival {
-                seen.push((name, now.as_secs_f64()));
+    let (ports, mut until) = (0..wire.ports.len(), ZERO);
+    loop {
+        ports.clone().for_each(|port| wire.carry(until, port, |_, _| {}));
+        wire.ports.iter_mut().for_each(Port::read_inbox);
+        let Some(first) = wire.ports.iter().map(Port::next_at).min().filter(|at| *at < Duration::MAX) else { break };
+        until = first + wire.paths.lookahead;
+        for port in &mut wire.ports {
+            while let Some(now) = Some(port.next_at()).filter(|at| *at < until) {
+                port.step(&wire.paths, now);
+                while let Some((_, arrival)) = port.poll() {
+                    if let Arrival::Frame(name) = arrival {
+                        seen.push((name, now.as_secs_f64()));
+                    }
+                }
             }
         }
     }
@@ -41,7 +50,7 @@ fn streams_share_an_uplink_fairly() {
     send(&mut wire, 0, 1, 6 * MB, "long");
     send(&mut wire, 0, 2, 2 * MB, "short");
     assert_arrivals(&mut wire, &[("short", 4.1), ("long", 8.0)]);
-    assert_eq!(wire.sent_bytes(0), 8 * MB);
+    assert_eq!(wire.ports[0].sent_bytes, 8 * MB);
 }
 
 #[test]
