@@ -30,7 +30,7 @@ seeds. Both share the director, the checker and the report with real runs.
 
 ## What is not modelled
 
-TCP's slow start and losses, yamux's windows, limits on connections, CPU contention, the time that a process takes to
+TCP's slow start and losses, limits on connections, CPU contention, the time that a process takes to
 start, and a torn mark or seal log (`tear` cuts only stored states here).
 `skew` does nothing, because the protocol reads no wall clock.
 

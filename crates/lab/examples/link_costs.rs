@@ -31,7 +31,7 @@ mod linux {
     use swarmstep_node::transport::multiaddr;
 
     const PORT: u16 = 20999;
-    /// What yamux writes at a time.
+    /// What the multiplexer writes at a time.
     const FRAME_BYTES: usize = 16 << 10;
 
     pub fn main() {

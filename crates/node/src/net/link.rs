@@ -1,5 +1,6 @@
 //! A link: one connection, and the task that reads and writes its frames.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -98,7 +99,7 @@ pub(super) struct Link {
 impl Link {
     /// Starts the link's task, which says `hello` first.
     pub(super) fn start(opened: Opened, key: PeerKey, hello: Hello, shared: &Shared) -> Self {
-        let Opened { connection, peer, listener, inbound, outbound, lease, .. } = opened;
+        let Opened { connection, peer, listener, inbound, outbound, lease, released, .. } = opened;
         let (outbox, parcels) = mpsc::unbounded_channel();
         let queued_bytes = Arc::<AtomicU64>::default();
         let task = Task {
@@ -119,7 +120,7 @@ impl Link {
             outbox: Some(outbox),
             queued_bytes,
             max_queued_bytes: shared.max_queued_bytes,
-            task: tokio::spawn(task.run(inbound, outbound, parcels)).abort_handle(),
+            task: tokio::spawn(task.run(inbound, outbound, released, parcels)).abort_handle(),
         }
     }
 
@@ -167,7 +168,13 @@ struct Task {
 type Opening = oneshot::Receiver<Stream>;
 
 impl Task {
-    async fn run(self, inbound: Opening, outbound: Opening, parcels: mpsc::UnboundedReceiver<Parcel>) {
+    async fn run(
+        self,
+        inbound: Opening,
+        outbound: Opening,
+        released: oneshot::Receiver<Infallible>,
+        parcels: mpsc::UnboundedReceiver<Parcel>,
+    ) {
         let greeted = Notify::new();
         let reading = async {
             let Err(error) = self.read(inbound, &greeted).await;
@@ -183,11 +190,17 @@ impl Task {
             sleep(LINGER).await;
             error.into()
         };
-        let error = tokio::select! { biased; error = reading => error, error = writing => error };
+        let ending = async {
+            let Err(released) = released.await;
+            sleep(LINGER).await;
+            aborted(released).into()
+        };
+        let error =
+            tokio::select! { biased; error = reading => error, error = writing => error, error = ending => error };
         self.report(Report::Ended(error)).await;
     }
 
-    async fn read(&self, inbound: Opening, greeted: &Notify) -> Result<std::convert::Infallible, LinkError> {
+    async fn read(&self, inbound: Opening, greeted: &Notify) -> Result<Infallible, LinkError> {
         let mut heard_at = Instant::now();
         let on_progress = move || {
             if heard_at.elapsed() >= HEARD_EVERY {
@@ -196,7 +209,7 @@ impl Task {
             }
         };
         let opening = async {
-            let stream = inbound.await.map_err(never_opened)?;
+            let stream = inbound.await.map_err(aborted)?;
             let mut reader = Reader { stream, max_chunk_values: self.shared.max_chunk_values, on_progress };
             match reader.next().await? {
                 Frame::Signal(Signal::Hello(hello)) => Ok((reader, hello)),
@@ -213,7 +226,7 @@ impl Task {
     }
 
     async fn write(&self, outbound: Opening, mut parcels: mpsc::UnboundedReceiver<Parcel>) -> io::Result<()> {
-        let mut stream = outbound.await.map_err(never_opened)?;
+        let mut stream = outbound.await.map_err(aborted)?;
         let bytes = Frame::Signal(Signal::Hello(self.hello)).write(&mut stream).await?;
         self.shared.counters.count_sent(Traffic::Control, bytes);
         loop {
@@ -231,6 +244,6 @@ impl Task {
     }
 }
 
-fn never_opened(_: oneshot::Canceled) -> io::Error {
+fn aborted(_: oneshot::Canceled) -> io::Error {
     io::ErrorKind::ConnectionAborted.into()
 }

@@ -5,6 +5,7 @@ mod frame;
 mod housemates;
 mod link;
 mod members;
+mod muxer;
 mod reach;
 mod reachability;
 mod route;

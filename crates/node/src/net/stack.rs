@@ -1,16 +1,15 @@
-//! What is laid over the raw transport: Noise, admission, yamux, and the libp2p swarm.
+//! What is laid over the raw transport: Noise, admission, a multiplexer, and the libp2p swarm.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use libp2p::connection_limits::{self, ConnectionLimits};
-use libp2p::core::muxing::{StreamMuxer, StreamMuxerBox, StreamMuxerEvent, StreamMuxerExt};
+use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Swarm, Transport, yamux};
+use libp2p::{Swarm, Transport};
 
+use super::muxer::{self, Muxer};
 use super::routing::{self, Kademlia};
 use super::streams::Streams;
 use crate::admission::{Admission, Doorway};
@@ -42,9 +41,9 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admi
     let transport = raw
         .upgrade(Version::V1Lazy)
         .authenticate(Doorway::new(identity, admission.clone()))
-        .multiplex(yamux::Config::default())
+        .multiplex(muxer::config())
         .timeout(HANDSHAKE_TIMEOUT)
-        .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Abrupt(muxer))));
+        .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Muxer(muxer))));
     // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.
     let _ = rlimit::increase_nofile_limit(2 * u64::from(MAX_CONNECTIONS));
     let limits = ConnectionLimits::default()
@@ -62,29 +61,4 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admi
         .with_substream_upgrade_protocol_override(Version::V1Lazy)
         .with_idle_connection_timeout(Duration::from_secs(SPARE_CONNECTION_SECONDS.into()));
     Swarm::new(Transport::boxed(transport), behaviour, local, config)
-}
-
-/// A multiplexer that closes by dropping its socket. yamux would first flush, which never ends if the other side is
-/// frozen, and that is just when connections are closed.
-struct Abrupt<M>(M);
-
-impl<M: StreamMuxer + Unpin> StreamMuxer for Abrupt<M> {
-    type Substream = M::Substream;
-    type Error = M::Error;
-
-    fn poll_inbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<M::Substream, M::Error>> {
-        self.0.poll_inbound_unpin(cx)
-    }
-
-    fn poll_outbound(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<M::Substream, M::Error>> {
-        self.0.poll_outbound_unpin(cx)
-    }
-
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Result<StreamMuxerEvent, M::Error>> {
-        self.0.poll_unpin(cx)
-    }
-
-    fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Result<(), M::Error>> {
-        Poll::Ready(Ok(()))
-    }
 }

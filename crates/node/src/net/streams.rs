@@ -32,6 +32,8 @@ pub(super) struct Opened {
     pub inbound: oneshot::Receiver<Stream>,
     pub outbound: oneshot::Receiver<Stream>,
     pub lease: Lease,
+    /// Ends when the swarm has let go of the connection. Its streams are not told, and keep the socket open.
+    pub released: oneshot::Receiver<Infallible>,
 }
 
 /// Dropping this closes the connection.
@@ -63,6 +65,7 @@ impl Streams {
         let (inbound_sender, inbound) = oneshot::channel();
         let (outbound_sender, outbound) = oneshot::channel();
         let (held, lease_ended) = oneshot::channel();
+        let (open, released) = oneshot::channel();
         let kept = Arc::<AtomicBool>::default();
         let lease = Lease { kept: kept.clone(), _held: held };
         let (remote, listener) = (remote.clone(), listener.cloned());
@@ -74,6 +77,7 @@ impl Streams {
             inbound,
             outbound,
             lease,
+            released,
         }));
         Handler {
             inbound: Some(inbound_sender),
@@ -81,6 +85,7 @@ impl Streams {
             requested: false,
             kept,
             lease_ended: Some(lease_ended),
+            _open: open,
         }
     }
 }
@@ -130,6 +135,7 @@ pub(super) struct Handler {
     requested: bool,
     kept: Arc<AtomicBool>,
     lease_ended: Option<oneshot::Receiver<Infallible>>,
+    _open: oneshot::Sender<Infallible>,
 }
 
 type Upgrade = ReadyUpgrade<StreamProtocol>;

@@ -26,7 +26,7 @@ use crate::director::Partitions;
 use crate::report::PeerLoad;
 use crate::scenario::{Enrolled, Link};
 
-/// What a message costs beyond its own bytes: a frame's header, yamux's, and a Noise record's.
+/// What a message costs beyond its own bytes: a frame's header, at most 12 bytes for the multiplexer, and a Noise record's.
 const FRAME_BYTES: u64 = 9 + RECORD_BYTES;
 const RECORD_BYTES: u64 = 12 + 18;
 /// A long message needs another header and record after this many bytes.

@@ -4,7 +4,7 @@ use futures::{AsyncReadExt, AsyncWriteExt};
 use libp2p::core::muxing::StreamMuxerBox;
 use libp2p::core::transport::Boxed;
 use libp2p::core::upgrade::Version;
-use libp2p::{Transport, kad, noise, yamux};
+use libp2p::{Transport, kad, noise};
 use swarmstep_trust::Revocation;
 use swarmstep_trust::door::{Answer, Knock};
 
@@ -48,7 +48,7 @@ async fn a_stranger_gets_a_refusal_and_not_one_byte_more() {
         let dialling = errand::dial(&mut transport::tcp(), host.address);
         let (_, _, answer, mut stream) = errand::knock(dialling, &stranger, VERSION, knock).await.unwrap();
         // What a peer that had been let in would say next.
-        stream.write_all(b"\x13/multistream/1.0.0\n\x0d/yamux/1.0.0\n").await.unwrap();
+        stream.write_all(b"\x13/multistream/1.0.0\n\x0d/mplex/6.7.0\n").await.unwrap();
         stream.close().await.unwrap();
         let mut more = Vec::new();
         let _ = stream.read_to_end(&mut more).await;
@@ -95,9 +95,9 @@ async fn kademlia_answers_a_member_and_not_a_stranger_who_knows_its_name() {
     let (host, Settings { identity, admission, .. }) = (Host::with(member("ada")).await, member("ben"));
     let raw = || transport::tcp().upgrade(Version::V1Lazy);
     let stock = raw().authenticate(noise::Config::new(&identity.keypair()).unwrap());
-    assert_eq!(kademlia_answers(&host, &identity, stock.multiplex(yamux::Config::default()).boxed()).await, 0);
+    assert_eq!(kademlia_answers(&host, &identity, stock.multiplex(muxer::config()).boxed()).await, 0);
     let knocking = raw().authenticate(Doorway::new(&identity, admission));
-    assert_eq!(kademlia_answers(&host, &identity, knocking.multiplex(yamux::Config::default()).boxed()).await, 1);
+    assert_eq!(kademlia_answers(&host, &identity, knocking.multiplex(muxer::config()).boxed()).await, 1);
 }
 
 #[tokio::test]

@@ -239,7 +239,18 @@ async fn a_lookup_finds_the_closest_peer_among_strangers() {
     }
 }
 
-/// yamux pings every ten seconds, and stops reading while its answer to one cannot be written.
+/// Word from the receiver would wait in its router's queue, and in the sender's.
+#[tokio::test]
+async fn chunks_flow_without_a_word_from_their_receiver() {
+    let (a, mut b, relay) = relayed(public()).await;
+    relay.cut_replies();
+    (1..20).for_each(|number| a.send(b.without_address(), number, Some(full_chunk())));
+    for number in 1..20 {
+        b.expect(a.id, number).await;
+    }
+}
+
+/// A multiplexer that stopped reading while it could not write would stall here.
 #[tokio::test]
 async fn a_path_that_is_full_in_both_directions_keeps_moving() {
     let (mut a, mut b) = (Host::with(public()).await, Host::with(public()).await);

@@ -202,29 +202,35 @@ pub const FAST: Path = Path { delay: Duration::ZERO, bits_per_second: f64::INFIN
 
 pub struct Relay {
     pub address: SocketAddr,
-    cut: watch::Sender<()>,
+    /// Towards the target, and back.
+    cuts: [watch::Sender<()>; 2],
 }
 
 impl Relay {
     pub async fn to(target: SocketAddr, path: Path) -> Self {
         let listener = TcpListener::bind(any_port()).await.unwrap();
-        let (address, cut) = (listener.local_addr().unwrap(), watch::Sender::new(()));
-        let cuts = cut.clone();
+        let (address, cuts) = (listener.local_addr().unwrap(), [(); 2].map(watch::Sender::new));
+        let [there, back] = cuts.clone();
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
                 let Ok(far) = TcpSocket::new_v4().unwrap().connect(target).await else { continue };
                 near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
                 let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
-                tokio::spawn(carry(near_in, far_out, path, cuts.subscribe()));
-                tokio::spawn(carry(far_in, near_out, path, cuts.subscribe()));
+                tokio::spawn(carry(near_in, far_out, path, there.subscribe()));
+                tokio::spawn(carry(far_in, near_out, path, back.subscribe()));
             }
         });
-        Self { address, cut }
+        Self { address, cuts }
     }
 
     /// The connections that are open now fall silent for good, and neither end is told.
     pub fn cut(&self) {
-        self.cut.send_replace(());
+        self.cuts.iter().for_each(|cut| cut.send_replace(()));
+    }
+
+    /// The same for what the target sends, and only that.
+    pub fn cut_replies(&self) {
+        self.cuts[1].send_replace(());
     }
 }
 
