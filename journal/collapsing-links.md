@@ -18,8 +18,29 @@ Simulated, seeds 31 to 33, at 4153ff4 with the patch and 94d118c without:
 **Two losses in one close can still pass 8 s.** Of 24 runs at dc3dd08 (seeds 1 to 12, both stalenesses) one was 8.5 s above
 its median. Of 20 at 004ab3d (seeds 71 to 80) two were, by 13 s and 27 s. In each that we traced, the proposer and another
 owner of the second round froze in the same close. A freeze there costs 3 s of silence and 3 or 4 s to send the sums again,
-since a successor is told nothing of the draft that it may already hold. In the worst, the old proposer also woke and
-proposed. Handing deciders the draft's evidence would save the second part; it is not built.
+since a successor was told nothing of the draft that it might already hold. In the worst, the old proposer also woke and
+proposed.
+
+### Not losing the draft
+
+We traced the worst of 80 simulated runs (seeds 201 to 240, both stalenesses). Every long epoch lost its time between the
+draft and the proposal, in one of two ways.
+
+- The proposer froze while its successor held the whole draft, and the second round was summed again for nothing. Now the
+  next two in line get the draft's evidence, and one that holds the chunks proposes it as soon as the groups have reported
+  (`crates/lab/tests/succession.rs`).
+- A lost owner's chunks were summed again and gave *the same draft*. Nobody took that for news, so the new owner never
+  offered its chunks, and after 6 s was itself replaced. We had not guessed this one. Now a draft is announced each time it
+  is made, and deciders keep what they have of it in between.
+
+| 80 simulated runs | longest epoch above the median: mean | over 8 s | worst |
+| --- | --- | --- | --- |
+| 24efb8a | 3.6 s | 6 | 12.4 s |
+| a draft of 1e695a4 | 2.5 s | 2 | 9.6 s |
+
+The worst that is left has two kills and two freezes in one close. Each freeze costs 3 s of silence. We did not shorten that:
+a second-round owner is nearly always an owner in its group too, so both hosts would have to give it up sooner, and they
+would then take full links for dead.
 
 ## A slow owner is worse than a dead one
 
