@@ -77,10 +77,8 @@ impl Lab {
         report
     }
 
-    /// In a process group of its own, as a shell would start it.
     pub fn start(&self) -> Running {
-        let mut launcher = self.command().stdout(Stdio::piped()).process_group(0).spawn().unwrap();
-        Running { output: BufReader::new(launcher.stdout.take().unwrap()).lines(), launcher }
+        Running::start(&mut self.command())
     }
 
     pub fn report(&self) -> Report {
@@ -99,6 +97,12 @@ pub struct Running {
 }
 
 impl Running {
+    /// In a process group of its own, as a shell would start it.
+    pub fn start(command: &mut Command) -> Self {
+        let mut launcher = command.stdout(Stdio::piped()).process_group(0).spawn().unwrap();
+        Self { output: BufReader::new(launcher.stdout.take().unwrap()).lines(), launcher }
+    }
+
     pub fn wait_for_line(&mut self, text: &str) {
         assert!(self.output.any(|line| line.unwrap().contains(text)), "the run ended without saying `{text}`");
     }

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod endings;
+mod hosts;
 mod lab;
 mod refusals;
 mod simulator;
