@@ -66,6 +66,8 @@ pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsSt
     // The simulator's threads would only queue for one pool.
     if !matches!(command, Command::Lab(lab::Command::Fuzz(_) | lab::Command::Sim(_) | lab::Command::Sweep(_))) {
         allocator::share_one_pool();
+    } else if program.is_none() {
+        allocator::restart_for_simulating();
     }
     let result = match command {
         Command::Init(command) => command.execute(),

@@ -26,26 +26,35 @@ struct Page {
     tried: Option<Time>,
 }
 
-pub(crate) struct AddressBook(BTreeMap<SocketAddr, Page>);
+pub(crate) struct AddressBook {
+    pages: BTreeMap<SocketAddr, Page>,
+    /// Every address, by when it was last heard of.
+    by_age: BTreeSet<(Option<Time>, SocketAddr)>,
+}
 
 impl AddressBook {
     pub fn new(first: &[SocketAddr]) -> Self {
         let page = |&address| (address, Page { peer: None, seen: None, tried: None });
-        Self(first.iter().take(MAX_ADDRESSES * 2 / 3).map(page).collect())
+        let pages: BTreeMap<_, _> = first.iter().take(MAX_ADDRESSES * 2 / 3).map(page).collect();
+        Self { by_age: pages.keys().map(|&address| (None, address)).collect(), pages }
     }
 
     pub fn add(&mut self, now: Time, address: SocketAddr, peer: Option<PeerId>) {
-        let page = self.0.entry(address).or_insert(Page { peer, seen: Some(now), tried: None });
+        let page = self.pages.entry(address).or_insert(Page { peer, seen: Some(now), tried: None });
+        self.by_age.remove(&(page.seen, address));
         (page.peer, page.seen) = (peer.or(page.peer), page.seen.and(Some(now)));
-        if self.0.len() > MAX_ADDRESSES
-            && let Some((_, oldest)) = self.0.iter().filter_map(|(&address, page)| Some((page.seen?, address))).min()
+        self.by_age.insert((page.seen, address));
+        let least = (Some(Time::default()), SocketAddr::from(([0; 4], 0)));
+        if self.pages.len() > MAX_ADDRESSES
+            && let Some(&oldest) = self.by_age.range(least..).next()
         {
-            self.0.remove(&oldest);
+            self.by_age.remove(&oldest);
+            self.pages.remove(&oldest.1);
         }
     }
 
     pub fn add_if_new(&mut self, seen: Time, address: SocketAddr) {
-        if !self.0.contains_key(&address) {
+        if !self.pages.contains_key(&address) {
             self.add(seen, address, None);
         }
     }
@@ -55,18 +64,18 @@ impl AddressBook {
     }
 
     pub fn has_other_than(&self, own: Option<SocketAddr>) -> bool {
-        self.0.keys().any(|&address| Some(address) != own)
+        self.pages.keys().any(|&address| Some(address) != own)
     }
 
     /// Whether someone has answered at every address that this peer started with.
     pub fn have_all_answered(&self, own: Option<SocketAddr>) -> bool {
-        self.0.iter().all(|(&address, page)| page.seen.is_some() || page.peer.is_some() || Some(address) == own)
+        self.pages.iter().all(|(&address, page)| page.seen.is_some() || page.peer.is_some() || Some(address) == own)
     }
 
     /// Notes a try at this address, unless there was one in the last `gap`.
     pub fn may_try(&mut self, now: Time, address: SocketAddr, gap: Duration) -> bool {
         self.add_if_new(now, address);
-        let page = self.0.get_mut(&address).filter(|page| page.tried.is_none_or(|at| now - at >= gap));
+        let page = self.pages.get_mut(&address).filter(|page| page.tried.is_none_or(|at| now - at >= gap));
         page.map(|page| page.tried = Some(now)).is_some()
     }
 
@@ -76,7 +85,7 @@ impl AddressBook {
         let far = |page: &Page| page.peer.map_or(0, |peer| distance(peer, key));
         let rested =
             |page: &Page| page.tried.is_none_or(|at| now - at >= if page.seen.is_none() { RETRY / 4 } else { RETRY });
-        let mut due: Vec<_> = self.0.iter_mut().filter(|(_, page)| rested(page) && far(page) <= within).collect();
+        let mut due: Vec<_> = self.pages.iter_mut().filter(|(_, page)| rested(page) && far(page) <= within).collect();
         due.sort_by_key(|(_, page)| (page.tried.filter(|&at| now - at < 3 * RETRY), far(page)));
         due.into_iter().take(count).map(|(&address, page)| (page.tried = Some(now), address).1).collect()
     }
@@ -88,15 +97,13 @@ impl AddressBook {
         let mut due: Vec<_> =
             self.newest(MAX_ADDRESSES).filter(|address| !except.contains(address)).take(among).collect();
         due.shuffle(rng);
-        due.sort_by_key(|address| self.0[address].tried);
+        due.sort_by_key(|address| self.pages[address].tried);
         due.truncate(count);
         due
     }
 
     /// The addresses that were heard of last.
     pub fn newest(&self, count: usize) -> impl Iterator<Item = SocketAddr> {
-        let mut pages: Vec<_> = self.0.iter().map(|(&address, page)| (page.seen, address)).collect();
-        pages.sort_unstable();
-        pages.into_iter().rev().take(count).map(|(_, address)| address)
+        self.by_age.iter().rev().take(count).map(|&(_, address)| address)
     }
 }

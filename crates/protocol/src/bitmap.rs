@@ -1,15 +1,16 @@
 //! A set of chunk indexes, in the form in which it travels.
 
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
-/// One bit for each chunk.
+/// One bit for each chunk. A peer keeps one for each neighbour and reads them all the time, so small ones are inline.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Bitmap(Vec<u64>);
+pub struct Bitmap(SmallVec<[u64; 4]>);
 
 impl Bitmap {
     /// The empty set, with room for `len` chunks.
     pub fn new(len: usize) -> Self {
-        Self(vec![0; len.div_ceil(64)])
+        Self(smallvec![0; len.div_ceil(64)])
     }
 
     /// Whether it is a set of chunks out of `len`.
@@ -17,15 +18,22 @@ impl Bitmap {
         self.0.len() == len.div_ceil(64) && (len.is_multiple_of(64) || self.0[len / 64] >> (len % 64) == 0)
     }
 
-    /// Adds or removes a chunk.
-    pub fn set(&mut self, index: u32, present: bool) {
+    /// Adds or removes a chunk, and says whether it was there.
+    pub fn set(&mut self, index: u32, present: bool) -> bool {
         let word = &mut self.0[index as usize / 64];
+        let was_present = *word >> (index % 64) & 1 == 1;
         *word = *word & !(1 << (index % 64)) | u64::from(present) << (index % 64);
+        was_present
     }
 
     /// How many chunks are in it.
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// Whether it has any chunk that `other` lacks.
+    pub fn exceeds(&self, other: &Self) -> bool {
+        self.0.iter().zip(&other.0).any(|(ours, theirs)| ours & !theirs != 0)
     }
 
     /// The chunks that are in it and not in `other`.

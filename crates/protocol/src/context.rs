@@ -1,11 +1,12 @@
 //! What every part of a peer shares: the time, who has been heard from, and the way out to the driver.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 
 use crate::action::{Action, JobId, Work};
 use crate::charter::Charter;
@@ -56,7 +57,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<(Message, Option<Payload>)>,
     /// When this process last came out of a freeze. Silence before then was its own.
     thawed_at: Time,
-    signs: BTreeMap<PeerId, Signs>,
+    signs: FxHashMap<PeerId, Signs>,
     swept_at: Time,
     refused_at: Option<Time>,
     jobs: u64,
@@ -74,7 +75,7 @@ impl Context {
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
             thawed_at: now,
-            signs: BTreeMap::new(),
+            signs: FxHashMap::default(),
             swept_at: now,
             refused_at: None,
             jobs: 0,
@@ -96,7 +97,8 @@ impl Context {
         }
         self.swept_at = self.now;
         let owes = |signs: &Signs| signs.asked.is_some_and(|asked| self.since(asked) > HANG_UP);
-        let mute: Vec<PeerId> = self.signs.iter().filter(|(_, signs)| owes(signs)).map(|(&peer, _)| peer).collect();
+        let mut mute: Vec<PeerId> = self.signs.iter().filter(|(_, signs)| owes(signs)).map(|(&peer, _)| peer).collect();
+        mute.sort_unstable();
         self.actions.extend(mute.iter().copied().map(Action::Hangup));
         let now = self.now;
         self.signs.retain(|_, signs| signs.asked.is_some() || now - signs.lost.unwrap_or(signs.heard) < FORGET);

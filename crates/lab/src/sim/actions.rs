@@ -95,6 +95,7 @@ impl World<'_> {
         self.newest_epoch = self.newest_epoch.max(seal.epoch.0);
         if self.options.talks {
             self.tell_of(machine, seal);
+            self.told_at = std::time::Instant::now();
         }
         self.audit.sealed(seal)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustc_hash::FxHashMap;
@@ -27,6 +27,8 @@ const ROUNDS_EVERY: Duration = Duration::from_secs(1);
 /// How long a calm goes on after the promise to have caught up has come due.
 const OVERTIME_S: f64 = 10.0;
 const AN_INSTANT: Duration = Duration::from_nanos(1);
+/// How long a run that talks stays silent at most, in real time.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 const LEAVING_MAX: Duration = Duration::from_secs(30);
 
 pub struct World<'a> {
@@ -53,6 +55,8 @@ pub struct World<'a> {
     /// The machine whose code ran last, and so is to blame for a halt.
     pub running: usize,
     pub newest_epoch: u64,
+    /// When it last said how far it has got, in real time.
+    pub told_at: Instant,
 }
 
 impl<'a> World<'a> {
@@ -84,6 +88,7 @@ impl<'a> World<'a> {
             rounds_at: Duration::ZERO,
             running: 0,
             newest_epoch: 0,
+            told_at: Instant::now(),
             machines,
             net,
             merger,
@@ -279,6 +284,11 @@ impl<'a> World<'a> {
     /// What is looked after once a second.
     fn do_rounds(&mut self) -> Result<(), Cause> {
         self.rounds_at += ROUNDS_EVERY;
+        if self.options.talks && self.told_at.elapsed() > SILENCE_MAX {
+            self.told_at = Instant::now();
+            let online = self.machines.iter().filter(|machine| machine.is_awake()).count();
+            eprintln!("{:9.4} in epoch {}, {online} online", self.now.as_secs_f64(), self.newest_epoch + 1);
+        }
         self.read_links();
         self.trickster.clock_s = self.director.first_close().map(|zero| self.now.saturating_sub(zero).as_secs_f64());
         for index in 0..self.machines.len() {

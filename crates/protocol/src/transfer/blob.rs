@@ -62,10 +62,15 @@ pub(super) struct Blob {
     have: Bitmap,
     /// What is here or on order.
     covered: Bitmap,
+    /// How many chunks are here, and how many more are on order.
+    count: usize,
+    ordered: usize,
     pub whole: Option<Arc<[Payload]>>,
     /// How many neighbours have each chunk.
     copies: Vec<u32>,
     neighbours: BTreeMap<PeerId, Neighbour>,
+    /// Whether no neighbour is owed any news, now or later.
+    all_told: bool,
     pub catching_up: bool,
     pub restraint: Restraint,
     pub progress_at: Time,
@@ -90,9 +95,12 @@ impl Blob {
             chunks: vec![None; len],
             have: Bitmap::new(len),
             covered: Bitmap::new(len),
+            count: 0,
+            ordered: 0,
             whole: None,
             copies: vec![0; len],
             neighbours: BTreeMap::new(),
+            all_told: false,
             catching_up: false,
             restraint: Restraint::new(now),
             progress_at: now,
@@ -110,16 +118,16 @@ impl Blob {
     }
 
     pub fn is_partial(&self) -> bool {
-        self.whole.is_none() && self.have.count() > 0
+        self.whole.is_none() && self.count > 0
     }
 
     /// How many chunks are here, and how many there are.
     pub fn progress(&self) -> (usize, usize) {
-        (self.have.count(), self.chunks.len())
+        (self.count, self.chunks.len())
     }
 
     pub fn on_order(&self) -> usize {
-        self.covered.count() - self.have.count()
+        self.ordered
     }
 
     /// Keeps a chunk if it is the one that the manifest names.
@@ -130,12 +138,13 @@ impl Blob {
         if self.chunks[index as usize].is_none() {
             self.chunks[index as usize] = Some(payload.clone());
             self.have.set(index, true);
-            self.covered.set(index, true);
+            self.ordered -= usize::from(self.covered.set(index, true));
+            (self.count, self.all_told) = (self.count + 1, false);
             self.progress_at = now;
-            if 2 * self.have.count() <= self.chunks.len() {
+            if 2 * self.count <= self.chunks.len() {
                 self.half_at = now;
             }
-            if self.have.count() == self.chunks.len() {
+            if self.count == self.chunks.len() {
                 self.whole = self.chunks.iter().cloned().collect();
             }
         }
@@ -143,6 +152,7 @@ impl Blob {
     }
 
     pub fn introduce(&mut self, cx: &Context, contact: Contact) {
+        self.all_told = false;
         if contact.id != cx.me.id && self.neighbours.len() < MAX_NEIGHBOURS {
             self.neighbours.entry(contact.id).or_insert_with(|| Neighbour {
                 contact,
@@ -225,7 +235,7 @@ impl Blob {
     /// Whether any neighbour of this kind has a chunk that is missing here.
     fn has_source(&self, kind: impl Fn(&Neighbour) -> bool) -> bool {
         let mut offers = self.neighbours.values().filter(|other| kind(other)).filter_map(|other| other.has.as_ref());
-        offers.any(|has| has.without(&self.have).next().is_some())
+        offers.any(|has| has.exceeds(&self.have))
     }
 
     /// Whether spent donors are to be passed over for now.
@@ -234,7 +244,7 @@ impl Blob {
             return false;
         }
         let starved = !self.has_source(|other| !other.spent && other.shunned_until <= cx.now);
-        !self.restraint.insists(cx, starved, self.have.count() as f64 / self.chunks.len() as f64)
+        !self.restraint.insists(cx, starved, self.count as f64 / self.chunks.len() as f64)
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -248,7 +258,13 @@ impl Blob {
     fn cancel(&mut self, peer: PeerId, which: impl Fn(u32, Time) -> bool) -> bool {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
         let cancelled = neighbour.orders.extract_if(.., |&mut (index, at)| which(index, at));
-        cancelled.inspect(|&(index, _)| self.covered.set(index, self.chunks[index as usize].is_some())).count() > 0
+        let mut any = false;
+        for (index, _) in cancelled {
+            let is_missing = self.chunks[index as usize].is_none();
+            self.ordered -= usize::from(is_missing && self.covered.set(index, false));
+            any = true;
+        }
+        any
     }
 
     /// Takes back overdue orders, and drops neighbours that never answered.
@@ -256,7 +272,11 @@ impl Blob {
         if self.whole.is_some() {
             return;
         }
-        for peer in self.neighbours.keys().copied().collect::<Vec<_>>() {
+        let is_doubtful = |neighbour: &Neighbour| {
+            neighbour.has.is_none() || neighbour.orders.iter().any(|&(_, at)| cx.since(at) > ORDER_TIMEOUT)
+        };
+        let doubtful = self.neighbours.iter().filter(|(_, neighbour)| is_doubtful(neighbour));
+        for peer in doubtful.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             let timeout = if cx.silence_of(peer) > ORDER_TIMEOUT { ORDER_TIMEOUT } else { 4 * ORDER_TIMEOUT };
             let overdue = self.cancel(peer, |_, at| cx.since(at) > timeout);
             let Some(neighbour) = self.neighbours.get_mut(&peer) else { continue };
@@ -282,7 +302,7 @@ impl Blob {
                     neighbour.orders.len() < neighbour.allowance.max(least_allowance) && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
                     && !(spares_spent && neighbour.spent)
-                    && neighbour.has.iter().any(|has| has.without(covered).next().is_some())
+                    && neighbour.has.iter().any(|has| has.exceeds(covered))
             });
             let best = open.max_by_key(|neighbour| neighbour.uplink.0 as usize / (neighbour.orders.len() + 1));
             let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
@@ -296,6 +316,7 @@ impl Blob {
             let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
             requests.entry((contact.id, urgency)).or_default().push(index);
             self.covered.set(index, true);
+            self.ordered += 1;
         }
         let ordered = requests.values().map(Vec::len).sum();
         for ((peer, urgency), chunks) in requests {
@@ -316,7 +337,10 @@ impl Blob {
 
     /// Tells each neighbour what we have, if it is new to us or could use what we have gained.
     pub fn tell(&mut self, cx: &mut Context, uplink: BytesPerSecond) {
-        let count = self.have.count();
+        if std::mem::replace(&mut self.all_told, true) {
+            return;
+        }
+        let count = self.count;
         let fastest = self.neighbours.values().map(|neighbour| neighbour.uplink).max().unwrap_or_default();
         // Whoever can serve little has little to announce.
         let gap = if uplink.0 >= fastest.0 / 3 && !self.catching_up { ms(80) } else { ms(300) };
@@ -325,9 +349,10 @@ impl Blob {
             let at = match (neighbour.told, &neighbour.has) {
                 (None, _) => cx.now,
                 (Some((at, _)), None) if self.whole.is_none() => at + RETELL,
-                (Some((at, told)), Some(has)) if told < count && self.have.without(has).next().is_some() => at + gap,
+                (Some((at, told)), Some(has)) if told < count && self.have.exceeds(has) => at + gap,
                 _ => continue,
             };
+            self.all_told = false;
             if at > cx.now {
                 cx.wake_by(at);
                 continue;

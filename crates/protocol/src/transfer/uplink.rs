@@ -167,6 +167,9 @@ impl Uplink {
 
     /// Whether another chunk may be sent.
     pub fn has_room(&self, cx: &Context) -> bool {
+        if self.flights.is_empty() {
+            return true;
+        }
         let stalled_before = self.stalled_before(cx);
         let moving = self.flights.values().filter(|flights| flights[0].sent >= stalled_before);
         moving.map(VecDeque::len).sum::<usize>() as u64 * cx.charter.chunk_bytes() < self.window(cx)

@@ -215,11 +215,10 @@ impl Network {
         }
         // A key lives one life at a time, and a peer that dials afresh has given up what it had. No word of either
         // may have got here.
-        let is_stale = |end: &End| match end.stage {
-            Stage::Open(id) => id.key == from.key && (id != from || self.ends[end.other].stage == Stage::Closed),
-            _ => false,
-        };
-        if let Some(stale) = self.find_end(machine, is_stale) {
+        let sockets = self.hosts[machine].sockets.as_mut().expect("only a process shakes hands");
+        let life = sockets.lives.insert(from.key, from).unwrap_or(from);
+        let is_stale = |end: &&StreamId| life != from || self.ends[self.ends[**end].other].stage == Stage::Closed;
+        if let Some(&stale) = sockets.open.get(&life).into_iter().flatten().find(is_stale) {
             self.close(now, stale);
         }
         let announced = self.hosts[self.ends[other].machine].sockets.as_ref().and_then(|sockets| sockets.announced);

@@ -33,6 +33,8 @@ pub struct Sockets {
     pub ends: BTreeSet<StreamId>,
     /// Those that are open, oldest first. Messages go by the oldest.
     pub open: rustc_hash::FxHashMap<PeerId, Vec<StreamId>>,
+    /// The last life of each key to which one was opened.
+    pub lives: rustc_hash::FxHashMap<PeerKey, PeerId>,
     pub dials: BTreeMap<SocketAddr, Dial>,
     /// Letters that wait for the dial of an address.
     pub unsent: BTreeMap<PeerId, (SocketAddr, Vec<Letter>)>,
@@ -48,6 +50,7 @@ impl Sockets {
             id,
             ends: BTreeSet::new(),
             open: rustc_hash::FxHashMap::default(),
+            lives: rustc_hash::FxHashMap::default(),
             dials: BTreeMap::new(),
             unsent: BTreeMap::new(),
             in_touch: false,
