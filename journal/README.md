@@ -11,6 +11,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
 | [transport](transport.md) | libp2p, and what it costs |
 | [link-emulation](link-emulation.md) | home links without root |
+| [many-hosts](many-hosts.md) | one scenario on many machines that cannot talk, and what that changes |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
