@@ -1,8 +1,8 @@
 //! Carries out the protocol's actions in the simulated world.
 
-use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Manifest, Message, Note, Seal, Traffic};
+use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Message, Note, Seal, Traffic};
 
-use super::audit::{self, Breach};
+use super::audit::Breach;
 use super::halt::Cause;
 use super::net::Letter;
 use super::shift::{Errand, Shift};
@@ -18,8 +18,8 @@ impl Shift<'_> {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),
             Action::Send { to, message, payload } => self.send(to, Letter { message, payload })?,
             Action::Compute { epoch, first_sample, state } => {
-                audit::whole_state(charter, &state)?;
-                process.trainer.begin(process.work_time(now), epoch, first_sample, Manifest::of(&state).root())?;
+                let root = process.root_of(charter, state)?;
+                process.trainer.begin(process.work_time(now), epoch, first_sample, root)?;
             }
             Action::Accumulate(pile) => process.trainer.accumulate(pile)?,
             Action::Discard(pile) => process.trainer.discard(pile),

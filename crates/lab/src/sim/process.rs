@@ -1,10 +1,11 @@
 //! One life of a peer: the protocol, with the trainer and the background work that it has asked for.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
-use swarmstep_protocol::{Charter, Event, JobId, Payload, Peer, PeerId, Time, Work};
+use swarmstep_protocol::{Charter, Event, JobId, Manifest, Payload, Peer, PeerId, Time, Work};
 use swarmstep_tensor::Hash;
 
 use super::agenda::Agenda;
@@ -42,6 +43,8 @@ pub struct Process {
     pub ticked_at: Duration,
     /// How many ticks in a row have left the next one overdue.
     pub overdue_ticks: u32,
+    /// The state of its last batch, and its root.
+    trained_on: Option<(Arc<[Payload]>, Hash)>,
     /// The origin of the protocol's time, so that no two peers' clocks agree.
     started_at: Duration,
     frozen_at: Option<Duration>,
@@ -63,6 +66,7 @@ impl Process {
             backlog: VecDeque::new(),
             ticked_at: now,
             overdue_ticks: 0,
+trained_on: None,
             started_at: now,
             frozen_at: None,
             frozen_for: Duration::ZERO,
@@ -104,6 +108,17 @@ impl Process {
         let others =
             self.trainer.due().into_iter().chain(self.disk_work.iter().filter_map(|queue| Some(queue.front()?.0)));
         others.fold(self.results.next_at(), Duration::min).saturating_add(self.frozen_for)
+    }
+
+    /// The root of the state that a batch is begun on. Many batches share one, which is audited and hashed once.
+    pub fn root_of(&mut self, charter: &Charter, state: Arc<[Payload]>) -> Result<Hash, Breach> {
+        if let Some((_, root)) = self.trained_on.as_ref().filter(|(last, _)| Arc::ptr_eq(last, &state)) {
+            return Ok(*root);
+        }
+        audit::whole_state(charter, &state)?;
+        let root = Manifest::of(&state).root();
+        self.trained_on = Some((state, root));
+        Ok(root)
     }
 
     /// Begins a job. One that would do something forbidden to its data is not begun.
