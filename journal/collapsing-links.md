@@ -66,6 +66,16 @@ So a peer that its group has relieved now hands its keys on, hangs up on what it
 That turns a slow failure into a crash, which the round handles well, while the peer keeps its seat
 (`crates/lab/tests/slow_links.rs`). It does this only on its group's word, because to itself a partition looks the same.
 
+It kept its seat less often than we thought. That test failed when the simulator [changed](simulator-speed.md), and on 15
+seeds its three cases had lost a seat in 7 of 45 runs before the change, and in 7 after. In the run that we traced, the peer
+had hung up on its group's host too, just before a seal. Now it spares that one connection.
+
+| simulated | hanging up on all (53bb4cb) | sparing the host |
+| --- | --- | --- |
+| runs of those 45 in which a seat was lost | 10 | 0 |
+| collapsing-links, seeds 1 to 12: epochs an hour, mean and least; longest epoch | 157, 126; 91 s | 162, 154; 41 s |
+| evening-rush, seeds 1 to 6: the same | 129, 117; 73 s | 134, 117; 76 s |
+
 A proposer with a slow downlink no longer holds up the seal either: it takes the word of a majority of the deciders for the
 state that the update leads to. They vote only on their own result, as before.
 

@@ -6,9 +6,13 @@ use swarmstep_lab::sim::{self, Options, Played};
 
 /// Two groups whose every uplink is full for much of each epoch, and then `event`.
 fn play(event: &str) -> Played {
+    play_seed(1, event)
+}
+
+fn play_seed(seed: u64, event: &str) -> Played {
     let text = format!(
         r#"
-        seed = 1
+        seed = {seed}
         duration_s = 120
         run = {{ target_samples = 2048, padding_mb = 20, checkpoint_every = 10, staleness = 1 }}
         class = [
@@ -49,6 +53,12 @@ fn a_peer_whose_link_slows_tenfold_in_mid_round_is_not_taken_for_dead() {
             r#"{{ at_s = 30, do = "throttle", count = 1, class = "{class}", pick = "{pick}", during = "averaging", up_mbit = {up_mbit}, down_mbit = {down_mbit} }}"#
         )));
     }
+}
+
+#[test]
+fn a_peer_that_drops_its_queues_just_before_a_seal_keeps_its_seat() {
+    let event = r#"{ at_s = 30, do = "throttle", count = 1, class = "strong", pick = "decider", during = "averaging", up_mbit = 20, down_mbit = 40 }"#;
+    (2..=5).for_each(|seed| assert_nobody_lost_a_seat(&play_seed(seed, event)));
 }
 
 #[test]

@@ -66,7 +66,7 @@ impl Process {
             backlog: VecDeque::new(),
             ticked_at: now,
             overdue_ticks: 0,
-trained_on: None,
+            trained_on: None,
             started_at: now,
             frozen_at: None,
             frozen_for: Duration::ZERO,

@@ -130,7 +130,9 @@ impl Peer {
         }
         // Only on its group's word, since a peer that is merely cut off from some looks the same to itself.
         let relieved = self.round.as_ref().is_some_and(Round::is_relieved);
-        let clogged = if relieved { self.uplink.unclog(&self.cx) } else { Vec::new() };
+        let mut clogged = if relieved { self.uplink.unclog(&self.cx) } else { Vec::new() };
+        // Its group's host would take a closed connection for its death, and leave it out of a roster made just then.
+        clogged.retain(|&peer| self.round.as_ref().is_none_or(|round| round.host() != peer));
         for peer in clogged.into_iter().chain(self.uplink.overdue(&self.cx)) {
             self.cx.act(Action::Hangup(peer));
             self.on_lost(peer);

@@ -38,7 +38,7 @@ use self::swarm_host::{Draft, SwarmHost};
 use self::verdict::Ending;
 use crate::branch::Checkpoint;
 use crate::context::Context;
-use crate::ids::{Contact, Seat};
+use crate::ids::{Contact, PeerId, Seat};
 use crate::message::Turnout;
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
@@ -178,6 +178,11 @@ impl Round {
         } else {
             self.swarm_host = None;
         }
+    }
+
+    /// With whom this peer checks in.
+    pub fn host(&self) -> PeerId {
+        self.member.follower.host(&self.plan).id
     }
 
     /// Whether it has been found too slow to own chunks, in either round.
