@@ -47,7 +47,8 @@ const LOOKUP_GAP: Duration = ms(8000);
 const GREETINGS: usize = 4;
 const REMEMBER_EVERY: Duration = ms(20_000);
 const REMEMBERED: usize = 96;
-const HINTS: usize = 3;
+/// How many addresses a hail suggests.
+pub(crate) const HINTS: usize = 3;
 
 /// A peer that has no working round either.
 struct Caller {

@@ -8,8 +8,8 @@ use swarmstep_tensor::Hash;
 use crate::bounded;
 use crate::branch::Rank;
 use crate::chain::MAX_SENT;
-use crate::ids::RoundId;
-use crate::roster::{Card, Roster};
+use crate::ids::{PeerId, RoundId};
+use crate::roster::{Card, MAX_ROSTER, Roster};
 use crate::seal::PackedSeal;
 use crate::time::Millis;
 
@@ -79,6 +79,9 @@ pub struct Papers {
     pub round: Option<(Convened, Millis)>,
     /// For a peer that asked: where others have listened, who may not be in this round.
     pub addresses: Vec<SocketAddr>,
+    /// Those to whom the receiver should pass these papers on.
+    #[serde(deserialize_with = "bounded::list::<MAX_ROSTER, _, _, _>")]
+    pub pass_to: Vec<PeerId>,
 }
 
 /// Where a round's roster comes from.

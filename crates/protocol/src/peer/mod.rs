@@ -2,6 +2,7 @@
 
 mod inbox;
 mod papers;
+mod relay;
 mod snapshot;
 
 use std::collections::VecDeque;

@@ -9,7 +9,8 @@ use swarmstep_tensor::Hash;
 use super::Peer;
 use crate::branch::Rank;
 
-use crate::ids::{BytesPerSecond, Contact, PeerId, RoundId};
+use crate::ids::{BytesPerSecond, Contact, PeerId, RoundId, Seat};
+use crate::lobby::HINTS;
 use crate::message::{Convened, Hail, Message, Papers, Standing, Turnout};
 use crate::note::{Note, Refusal};
 use crate::plan::Plan;
@@ -123,7 +124,7 @@ impl Peer {
             };
             (convened, (self.cx.now - round.alive_at()).into())
         });
-        Papers { seals, tip: self.replica.tip().hash(), round, addresses: Vec::new() }
+        Papers { seals, tip: self.replica.tip().hash(), round, addresses: Vec::new(), pass_to: Vec::new() }
     }
 
     pub(super) fn on_ask_papers(&mut self, from: PeerId, theirs: Rank) {
@@ -136,18 +137,20 @@ impl Peer {
         self.cx.send(from.into(), papers);
     }
 
-    pub(super) fn on_papers(&mut self, from: PeerId, papers: Papers) {
+    pub(super) fn on_papers(&mut self, from: PeerId, mut papers: Papers) {
         let before = self.replica.tip().rank();
         let asked = self.desk.asked.take_if(|(_, whom)| *whom == from).is_some();
         if asked {
             self.lobby.inherit(&papers.addresses);
         }
-        let moved = match self.learn(papers.seals, papers.tip) {
+        let mut pass_to = std::mem::take(&mut papers.pass_to);
+        pass_to.retain(|&receiver| receiver != self.cx.me.id);
+        let moved = match self.learn(papers.seals.clone(), papers.tip) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
         };
         let tip = self.replica.tip().clone();
-        let plan = match papers.round.filter(|_| papers.tip == tip.hash()) {
+        let plan = match papers.round.clone().filter(|_| papers.tip == tip.hash()) {
             Some((Convened::Inherited, age)) if tip.epoch.0 > 0 => Some((tip.plan().clone(), age.get())),
             Some((Convened::Mustered { term, roster }, age)) if term > 0 && roster.is_well_formed() => {
                 Some((Arc::new(Plan::new(tip.hash(), term, roster)), age.get()))
@@ -165,6 +168,9 @@ impl Peer {
         let plan = plan.filter(welcome);
         if moved || plan.is_some() {
             self.move_on(from, before, plan);
+        }
+        if papers.tip == self.replica.tip().hash() {
+            self.hand_out(papers, pass_to);
         }
         if moved && asked {
             self.lobby.spread_news(&mut self.cx, tip.plan());
@@ -226,9 +232,9 @@ impl Peer {
             }
         }
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
-        for follower in left.iter().flat_map(Round::followers).filter(|follower| told.insert(follower.id)) {
-            self.cx.send(follower, Message::Papers(self.papers(before)));
-        }
+        let followers =
+            left.iter().flat_map(Round::followers).map(|follower| follower.id).filter(|&id| told.insert(id));
+        self.hand_out(self.papers(before), followers.collect());
         self.cx.wake_soon();
     }
 
@@ -246,6 +252,7 @@ impl Peer {
                         tip,
                         round: Some((Convened::Inherited, Millis::default())),
                         addresses: Vec::new(),
+                        pass_to: Vec::new(),
                     },
                 );
             }
@@ -262,15 +269,15 @@ impl Peer {
         if replaces {
             return;
         }
-        // Hosts get the roster from here, and everyone else from here or from a host, whoever has room.
-        let hosts: BTreeSet<_> = plan.groups.iter().map(|group| group.hosts[0]).chain(plan.deciders.clone()).collect();
-        let others = plan.groups.iter().flat_map(|group| &group.seats).filter(|seat| !hosts.contains(seat));
-        for (contact, host) in hosts.iter().chain(others).map(|seat| (plan.contact(*seat), hosts.contains(seat))) {
-            match host {
-                _ if contact.id == self.cx.me.id => {}
-                true => self.cx.send(contact, Message::Papers(self.papers(tip))),
-                false => self.on_ask_papers(contact.id, tip),
-            }
+        // Hosts are sent the roster, and everyone else gets it from here or from a host, whoever has room.
+        let in_line = plan.groups.iter().flat_map(|group| group.hosts.iter().take(HINTS));
+        let mut told = BTreeSet::from([self.cx.me.id]);
+        let mut untold = |seat: &Seat| Some(plan.contact(*seat).id).filter(|&id| told.insert(id));
+        let first_in_line = plan.groups.iter().map(|group| &group.hosts[0]);
+        let hosts = plan.deciders.iter().chain(first_in_line).chain(in_line).filter_map(&mut untold).collect();
+        self.hand_out(self.papers(tip), hosts);
+        for other in plan.groups.iter().flat_map(|group| &group.seats).filter_map(untold) {
+            self.on_ask_papers(other, tip);
         }
     }
 

@@ -13,7 +13,12 @@ const UPLINK_PER_REQUEST: u32 = 25_000;
 
 /// The time between two reports of each of `followers`, if they are to keep within their host's means.
 pub(super) fn gap(followers: usize, host_uplink: BytesPerSecond) -> Duration {
-    Duration::from_secs(followers as u64) / HOST_REQUESTS_PER_S.max(host_uplink.0 / UPLINK_PER_REQUEST)
+    Duration::from_secs(followers as u64) / requests_per_s(host_uplink)
+}
+
+/// How many requests a second a host with this uplink can take.
+pub(super) fn requests_per_s(uplink: BytesPerSecond) -> u32 {
+    HOST_REQUESTS_PER_S.max(uplink.0 / UPLINK_PER_REQUEST)
 }
 
 /// A report with two kinds of news: what the round is waiting for, which goes at once, and progress, which is gathered.

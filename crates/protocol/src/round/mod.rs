@@ -17,6 +17,7 @@ mod owner;
 mod paxos;
 mod reducer;
 mod register;
+mod reserve;
 mod spread;
 mod swarm_host;
 mod traffic;
@@ -191,11 +192,14 @@ impl Round {
     }
 
     /// A peer that is too slow to own chunks gives up its keys too, once, since its orders would queue behind its data.
+    /// So does a swarm key's host that is too slow for its crowd.
     fn step_down(&mut self, cx: &mut Context) {
-        if !self.is_relieved() || std::mem::replace(&mut self.stepped_down, true) {
+        let outclassed = self.swarm_host.as_ref().is_some_and(|host| host.is_outclassed(cx, &self.plan));
+        let relieved = self.is_relieved();
+        if !relieved && !outclassed || std::mem::replace(&mut self.stepped_down, true) {
             return;
         }
-        if let Some(host) = self.group_host.take() {
+        if let Some(host) = self.group_host.take_if(|_| relieved) {
             self.member.follower.resign(cx, &self.plan, host.followers());
             self.member.pulse = Cadence::default();
         }

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use super::cadence;
 use super::follower::{Follower, HEARTBEAT};
 use super::group_host::MAX_ENTRIES;
 use super::reducer::Reducer;
 use super::register::Register;
+use super::reserve::Reserve;
 use crate::context::{Context, Pulse, SILENCE};
 use crate::contribution::SampleSet;
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
@@ -39,6 +41,7 @@ const RECEIPTS_PER_GROUP: usize = 3;
 const HEIRS: usize = 2;
 
 struct Entry {
+    seat: Seat,
     card: Card,
     may_own: bool,
     at: Time,
@@ -75,6 +78,7 @@ pub(super) struct SwarmHost {
     /// Checked receipts, oldest first, each with its proposer and its id. They outlive their proposers.
     receipts: Vec<(PeerId, Hash, Receipt)>,
     reducer: Reducer,
+    reserve: Reserve,
     /// The receipts in the named set.
     named: Vec<Receipt>,
     pub draft: Option<Draft>,
@@ -104,6 +108,7 @@ impl SwarmHost {
             register: Register::default(),
             receipts: Vec::new(),
             reducer: Reducer::new(cx, seat, layout),
+            reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             named: Vec::new(),
             draft: None,
             drafted_at: cx.now,
@@ -139,6 +144,7 @@ impl SwarmHost {
             self.file(cx, terms, from, receipt);
         }
         let entry = self.entries.entry(from).or_insert_with(|| Entry {
+            seat,
             card: card.clone(),
             may_own,
             at: cx.now,
@@ -189,7 +195,7 @@ impl SwarmHost {
             self.exclude_overlaps();
             self.reduce(cx);
         }
-        let pledged = self.draft.is_some() || self.is_proposing() || self.ask_for_sums(cx.charter.target);
+        let pledged = self.draft.is_some() || self.is_proposing() || self.ask_for_sums(cx);
         self.outlook = match (&self.draft, pledged) {
             (Some(_), _) => Outlook::Drafted,
             (None, true) => Outlook::Closing,
@@ -306,9 +312,9 @@ impl SwarmHost {
     }
 
     /// Tells the groups to sum what they have, as soon as that is enough. True if what they will sum is enough.
-    fn ask_for_sums(&mut self, target: Samples) -> bool {
+    fn ask_for_sums(&mut self, cx: &Context) -> bool {
         let complete: Samples = self.counts().map(|counts| counts.complete).sum();
-        if complete < target {
+        if !self.reserve.is_ripe(cx.now, complete) {
             return false;
         }
         let groups =
@@ -321,7 +327,7 @@ impl SwarmHost {
         groups.sort_by_key(|(counts, ask)| std::cmp::Reverse(gain(counts, ask)));
         let first_time = pledged == Samples(0);
         for (counts, ask) in groups {
-            if first_time || pledged < target {
+            if first_time || pledged < cx.charter.target {
                 pledged += gain(counts, ask);
                 ask.samples = counts.complete;
             }
@@ -337,7 +343,7 @@ impl SwarmHost {
             first.extend(group.first.steps());
             extra.extend(group.extra.steps());
         }
-        let outlook = Outlook::forecast(cx.charter.target, plan.roster.0.len(), first, extra);
+        let outlook = Outlook::forecast(cx.charter.target, self.reserve.aim, plan.roster.0.len(), first, extra);
         match outlook.within() {
             Some(within) => self.horizon = (within + within / 2 + ms(6000), cx.now),
             None if cx.now - self.horizon.1 >= HEARTBEAT => {
@@ -365,8 +371,11 @@ impl SwarmHost {
         let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len() + 1);
         let line = line.take(plan.deciders.len() - 1).map(|&seat| plan.contact(seat).id);
         let heirs: Vec<PeerId> = line.filter(|heir| self.entries.contains_key(heir)).take(HEIRS).collect();
+        let (orders, owners) = (self.reducer.orders(), self.reducer.orders().layout.owners());
+        // The set names every group, and is of use only to owners.
+        let bare = Orders { layout: orders.layout.clone(), set: None };
         for (&peer, entry) in &mut self.entries {
-            let orders = self.reducer.orders();
+            let orders = if owners.contains(&entry.seat) { orders } else { &bare };
             let news = entry.group.is_some() && outlook.is_news(entry.told.1.aged(cx.now - entry.told.0));
             if entry.pulse.is_due(cx, HEARTBEAT, (orders.clone(), entry.ask.clone(), heads.is_some()), news) {
                 entry.told = (cx.now, outlook);
@@ -395,6 +404,19 @@ impl SwarmHost {
         let waited = cx.since(self.open_at);
         waited < SILENCE && self.counts().any(|counts| counts.lagging.1)
             || waited < STRAGGLER_PATIENCE && many && uplink.is_busy(cx)
+    }
+
+    /// Whether it has more followers than its uplink can lead, while one who stands behind it in line has a far better.
+    /// That happens in a run's first round, whose roles were dealt before any uplink was measured.
+    pub fn is_outclassed(&self, cx: &Context, plan: &Plan) -> bool {
+        let uplink = |seat: &Seat| Some(self.entries.get(&plan.contact(*seat).id)?.card.uplink.0);
+        let Some(own) = uplink(&self.seat).filter(|&own| own > 0) else { return false };
+        let behind = plan.deciders.iter().skip_while(|&&seat| seat != self.seat).filter_map(uplink);
+        // Earlier, uplinks are still being measured. Later, a new host would have to gather everything again.
+        let timely = self.age(cx) > 2 * SILENCE && !self.reducer.fixed;
+        timely
+            && self.entries.len() > cadence::requests_per_s(BytesPerSecond(own)) as usize
+            && behind.max() > Some(own.saturating_mul(3))
     }
 
     /// The highest mark that anyone present has.
