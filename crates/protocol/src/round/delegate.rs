@@ -9,6 +9,7 @@ use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
 use super::member::Status;
 use super::owner::Owner;
+use super::spread::WARM_UP;
 use super::swarm_host::FIRST_HORIZON;
 use crate::context::{Context, Pulse};
 use crate::ids::Seat;
@@ -66,6 +67,12 @@ impl Delegate {
 
     pub fn outlook(&self, now: Time) -> Outlook {
         self.outlook.1.aged(now - self.outlook.0)
+    }
+
+    /// The last host's layout, unless the close is so far off that nothing has been sent by it.
+    pub fn layout_in_use(&self, now: Time) -> Option<&Layout> {
+        let distant = self.outlook(now).within().is_some_and(|within| within > WARM_UP);
+        self.layout.as_ref().filter(|_| !distant || self.owner.has_parts())
     }
 
     pub fn set_outlook(&mut self, now: Time, outlook: Outlook) {

@@ -15,7 +15,7 @@ use crate::time::ms;
 use crate::transfer::{Claim, Exchange};
 
 /// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
-const WARM_UP: Duration = ms(4000);
+pub(super) const WARM_UP: Duration = ms(4000);
 
 impl Round {
     /// What will wait for this peer to have the update.

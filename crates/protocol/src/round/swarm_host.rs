@@ -413,7 +413,7 @@ impl SwarmHost {
         let Some(own) = uplink(&self.seat).filter(|&own| own > 0) else { return false };
         let behind = plan.deciders.iter().skip_while(|&&seat| seat != self.seat).filter_map(uplink);
         // Earlier, uplinks are still being measured. Later, a new host would have to gather everything again.
-        let timely = self.age(cx) > 2 * SILENCE && !self.reducer.fixed;
+        let timely = self.age(cx) > 2 * SILENCE && self.stage().is_none();
         timely
             && self.entries.len() > cadence::requests_per_s(BytesPerSecond(own)) as usize
             && behind.max() > Some(own.saturating_mul(3))
