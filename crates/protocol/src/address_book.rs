@@ -13,7 +13,7 @@ use crate::ids::{Contact, PeerId};
 use crate::plan::distance;
 use crate::time::{Time, ms};
 
-const MAX_ADDRESSES: usize = 384;
+pub(crate) const MAX_ADDRESSES: usize = 384;
 const RECENT: usize = 16;
 /// An address is tried again after this long, and one from the invitation after a quarter of it.
 const RETRY: Duration = ms(4000);

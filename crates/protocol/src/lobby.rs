@@ -14,7 +14,7 @@ use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
 use crate::action::Action;
-use crate::address_book::AddressBook;
+use crate::address_book::{AddressBook, MAX_ADDRESSES};
 use crate::branch::Rank;
 use crate::context::{Context, Pulse, SILENCE};
 use crate::ids::{Contact, PeerId};
@@ -236,12 +236,11 @@ impl Lobby {
 
     /// Keeps the addresses of those who were in the last round and are not in this one.
     pub fn on_new_round(&mut self, cx: &mut Context, before: Option<&Plan>, plan: &Plan) {
-        let gone =
-            before.iter().flat_map(|before| before.dialable()).filter(|card| plan.seat_of(card.contact.id).is_none());
-        gone.for_each(|card| self.book.add_contact(cx.now, card.contact));
+        let gone = before.iter().flat_map(|before| before.leavers(plan)).take(MAX_ADDRESSES);
+        gone.for_each(|contact| self.book.add_contact(cx.now, contact));
         // Where there are few addresses, each may be the only way back, so a new one is written down at once.
-        let (known, now) = (rostered(before), rostered(Some(plan)));
-        if (known.is_empty() || now.len() <= REMEMBERED) && !now.is_subset(&known)
+        let (known, now) = (rostered(before), &plan.addresses);
+        if (known.is_empty() || now.len() <= REMEMBERED) && !now.is_subset(known)
             || self.remembered.is_none_or(|at| cx.now - at > REMEMBER_EVERY)
         {
             self.remembered = Some(cx.now);
@@ -254,7 +253,7 @@ impl Lobby {
 
     /// Tells a few of the peers that are not in the round, who may be on a worse branch, that there is news.
     pub fn spread_news(&mut self, cx: &mut Context, plan: &Plan) {
-        let strangers = self.book.next_to_probe(&mut cx.rng, &rostered(Some(plan)), HINTS);
+        let strangers = self.book.next_to_probe(&mut cx.rng, &plan.addresses, HINTS);
         self.greet(cx, &strangers);
     }
 
@@ -273,7 +272,7 @@ impl Lobby {
         self.probe_at = cx.now + gap.mul_f64(cx.rng.random_range(0.5..1.5));
         let strangers = self.book.next_to_probe(
             &mut cx.rng,
-            &rostered(Some(plan)),
+            &plan.addresses,
             if plan.roster.0.len() < 8 { GREETINGS } else { 1 },
         );
         self.greet(cx, &strangers);
@@ -365,6 +364,7 @@ impl Lobby {
     }
 }
 
-fn rostered(plan: Option<&Plan>) -> BTreeSet<SocketAddr> {
-    plan.iter().flat_map(|plan| plan.dialable()).filter_map(|card| card.contact.address).collect()
+fn rostered(plan: Option<&Plan>) -> &BTreeSet<SocketAddr> {
+    const NOBODY: &BTreeSet<SocketAddr> = &BTreeSet::new();
+    plan.map_or(NOBODY, |plan| &plan.addresses)
 }

@@ -1,5 +1,8 @@
 //! A round's plan: the keys, their hosts and the deciders, which every peer works out alike from a roster.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
@@ -48,6 +51,10 @@ pub struct Plan {
     pub deciders: Vec<Seat>,
     /// Those who own chunks in the second round.
     pub swarm_owners: Vec<Seat>,
+    /// Those who can be dialled.
+    pub servers: Vec<Seat>,
+    /// Where they listen.
+    pub addresses: BTreeSet<SocketAddr>,
 }
 
 impl Plan {
@@ -79,7 +86,10 @@ impl Plan {
         }
         let owners = (2 * groups.len()).max(MIN_SWARM_OWNERS);
         let swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
-        Self { id, term, roster, groups, deciders, swarm_owners }
+        let address = |seat: &Seat| roster.0[seat.0 as usize].card.contact.address;
+        let addresses = everyone.iter().filter_map(address).collect();
+        let servers = everyone.into_iter().filter(|seat| address(seat).is_some()).collect();
+        Self { id, term, roster, groups, deciders, swarm_owners, servers, addresses }
     }
 
     /// A peer's seat, if it is in the roster.
@@ -125,7 +135,17 @@ impl Plan {
 
     /// Everyone in the roster who can be dialled.
     pub fn dialable(&self) -> impl Iterator<Item = &Card> {
-        self.roster.0.iter().map(|member| &member.card).filter(|card| card.contact.address.is_some())
+        self.servers.iter().map(|&seat| self.card(seat))
+    }
+
+    /// Those of them who are not in `next`.
+    pub fn leavers<'a>(&'a self, next: &'a Self) -> impl Iterator<Item = Contact> {
+        // Both rosters are in the order of their ids.
+        let mut staying = next.roster.0.iter().map(|member| &member.card.contact.id).peekable();
+        self.dialable().map(|card| card.contact).filter(move |contact| {
+            while staying.next_if(|id| **id < contact.id).is_some() {}
+            staying.peek() != Some(&&contact.id)
+        })
     }
 }
 

@@ -1,6 +1,7 @@
 //! The messages by which peers find the swarm, and its newest seal and round.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
@@ -9,6 +10,7 @@ use crate::bounded;
 use crate::branch::Rank;
 use crate::chain::MAX_SENT;
 use crate::ids::{PeerId, RoundId};
+use crate::plan::Plan;
 use crate::roster::{Card, MAX_ROSTER, Roster};
 use crate::seal::PackedSeal;
 use crate::time::Millis;
@@ -95,6 +97,9 @@ pub enum Convened {
         term: u32,
         /// Who they are.
         roster: Roster,
+        /// What follows from that, until it is encoded. Simulated peers so share one plan, and do not each work it out.
+        #[serde(skip)]
+        plan: Option<Arc<Plan>>,
     },
 }
 

@@ -308,7 +308,6 @@ fn pick_donor(cx: &mut Context, tip: &Seal, plan: &Plan) -> Option<Contact> {
     if let Some(seat) = decider.filter(|_| cx.rng.random_ratio(1, 4)) {
         return Some(plan.contact(seat));
     }
-    let dialable: Vec<&Card> = plan.dialable().collect();
-    let mut draw = || dialable.choose(&mut cx.rng);
+    let mut draw = || plan.servers.choose(&mut cx.rng).map(|&seat| plan.card(seat));
     [draw()?, draw()?].into_iter().max_by_key(|card| card.uplink).map(|card| card.contact)
 }

@@ -120,7 +120,7 @@ impl Peer {
         let round = self.round.as_ref().filter(|_| self.turnout().is_some()).map(|round| {
             let convened = match round.plan.term {
                 0 => Convened::Inherited,
-                term => Convened::Mustered { term, roster: round.plan.roster.clone() },
+                term => Convened::Mustered { term, roster: round.plan.roster.clone(), plan: Some(round.plan.clone()) },
             };
             (convened, (self.cx.now - round.alive_at()).into())
         });
@@ -152,7 +152,8 @@ impl Peer {
         let tip = self.replica.tip().clone();
         let plan = match papers.round.clone().filter(|_| papers.tip == tip.hash()) {
             Some((Convened::Inherited, age)) if tip.epoch.0 > 0 => Some((tip.plan().clone(), age.get())),
-            Some((Convened::Mustered { term, roster }, age)) if term > 0 && roster.is_well_formed() => {
+            Some((Convened::Mustered { plan: Some(plan), .. }, age)) => Some((plan, age.get())),
+            Some((Convened::Mustered { term, roster, .. }, age)) if term > 0 && roster.is_well_formed() => {
                 Some((Arc::new(Plan::new(tip.hash(), term, roster)), age.get()))
             }
             Some(_) => return self.cx.refuse(Some(from), Refusal::Malformed),
@@ -169,7 +170,7 @@ impl Peer {
         if moved || plan.is_some() {
             self.move_on(from, before, plan);
         }
-        if papers.tip == self.replica.tip().hash() {
+        if !pass_to.is_empty() && papers.tip == self.replica.tip().hash() {
             self.hand_out(papers, pass_to);
         }
         if moved && asked {
@@ -234,7 +235,10 @@ impl Peer {
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
         let followers =
             left.iter().flat_map(Round::followers).map(|follower| follower.id).filter(|&id| told.insert(id));
-        self.hand_out(self.papers(before), followers.collect());
+        let followers: Vec<PeerId> = followers.collect();
+        if !followers.is_empty() {
+            self.hand_out(self.papers(before), followers);
+        }
         self.cx.wake_soon();
     }
 

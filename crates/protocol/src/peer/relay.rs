@@ -19,9 +19,6 @@ const LEAST_COPIES: usize = 3;
 impl Peer {
     /// Sees to it that each of `receivers` gets these papers.
     pub(super) fn hand_out(&mut self, papers: Papers, receivers: Vec<PeerId>) {
-        if receivers.is_empty() {
-            return;
-        }
         let bytes = self.uplink.speed().bytes_in(HOP).max(LEAST_BYTES);
         let copies = ((bytes / encoded_len(&papers) as u64) as usize).max(LEAST_COPIES);
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);

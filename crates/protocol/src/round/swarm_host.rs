@@ -102,7 +102,7 @@ impl SwarmHost {
         Self {
             seat,
             since: cx.now,
-            servers: plan.dialable().count(),
+            servers: plan.servers.len(),
             entries: BTreeMap::new(),
             accounted: failed.iter().copied().collect(),
             register: Register::default(),

@@ -11,6 +11,7 @@ use crate::plan::Plan;
 use crate::roster::{Card, Roster};
 use crate::seal::{Body, Seal, Update};
 use crate::time::ms;
+use crate::turns::Turns;
 
 /// A round this young has computed little, and so loses little by being given up.
 const YOUNG: Duration = ms(3000);
@@ -47,7 +48,9 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     let cheap = host.age(cx) > YOUNG && (host.offered() == Samples(0) || further(DISTANT + 16 * upload));
     // Survivors of a cut who come just too late for its muster may bring what they had computed before it.
     let splintered = crowd && plan.term > 0 && host.age(cx) > YOUNG && further(DISTANT);
-    guests > 0 && ((crowd || missed) && cheap || splintered || cx.since(host.forecast_at) > HOPELESS / 2)
+    // A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.
+    let gathered = heads >= plan.roster.0.len() || host.age(cx) > YOUNG + Turns::time_for(plan.roster.0.len());
+    guests > 0 && gathered && ((crowd || missed) && cheap || splintered || cx.since(host.forecast_at) > HOPELESS / 2)
 }
 
 /// Whether enough of the roster have found this host for it to begin the round again. With fewer, most who are left
