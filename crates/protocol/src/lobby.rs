@@ -270,11 +270,8 @@ impl Lobby {
         // A large swarm has many eyes, so each need look less often.
         let gap = ms(plan.roster.0.len() as u64 * 50).clamp(ms(2000), ms(30_000));
         self.probe_at = cx.now + gap.mul_f64(cx.rng.random_range(0.5..1.5));
-        let strangers = self.book.next_to_probe(
-            &mut cx.rng,
-            &plan.addresses,
-            if plan.roster.0.len() < 8 { GREETINGS } else { 1 },
-        );
+        let strangers =
+            self.book.next_to_probe(&mut cx.rng, &plan.addresses, if plan.roster.0.len() < 8 { GREETINGS } else { 1 });
         self.greet(cx, &strangers);
         if cx.now - self.looked_up > 3 * LOOKUP_GAP && plan.decider_ids().first() == Some(&cx.me.id) {
             self.look_up(cx);

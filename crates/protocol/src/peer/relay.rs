@@ -12,6 +12,8 @@ use crate::time::ms;
 
 /// A peer sends as many copies as its uplink carries in this long, which is about what another hop would take.
 const HOP: Duration = ms(250);
+/// A relay may have no connection to a peer that cannot be dialled, which then takes about this long to find out.
+const DETOUR: Duration = ms(2000);
 /// Any peer sends this much, measured or not, and this many copies.
 const LEAST_BYTES: u64 = 1 << 20;
 const LEAST_COPIES: usize = 3;
@@ -19,18 +21,20 @@ const LEAST_COPIES: usize = 3;
 impl Peer {
     /// Sees to it that each of `receivers` gets these papers.
     pub(super) fn hand_out(&mut self, papers: Papers, receivers: Vec<PeerId>) {
-        let bytes = self.uplink.speed().bytes_in(HOP).max(LEAST_BYTES);
-        let copies = ((bytes / encoded_len(&papers) as u64) as usize).max(LEAST_COPIES);
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
         let listed = |receiver| match plan.seat_of(receiver).map(|seat| plan.card(seat)) {
             Some(card) => (card.contact, card.uplink),
             None => (receiver.into(), BytesPerSecond(0)),
         };
-        let branches = match receivers.len() <= copies {
-            true => receivers.into_iter().map(|receiver| (listed(receiver).0, Vec::new())).collect(),
-            false => branches(receivers.into_iter().map(listed).collect(), copies),
-        };
-        for (receiver, pass_to) in branches {
+        let (speed, bytes) = (self.uplink.speed(), encoded_len(&papers) as u64);
+        let copies_in = |time| ((speed.bytes_in(time).max(LEAST_BYTES) / bytes) as usize).max(LEAST_COPIES);
+        let mut relayed: Vec<_> = receivers.into_iter().map(listed).collect();
+        let undialable = relayed.iter().filter(|(contact, _)| contact.address.is_none()).count();
+        let (all_direct, undialable_direct) = (relayed.len() <= copies_in(HOP), undialable <= copies_in(DETOUR));
+        let direct =
+            relayed.extract_if(.., |(contact, _)| all_direct || undialable_direct && contact.address.is_none());
+        let direct: Vec<_> = direct.map(|(contact, _)| (contact, Vec::new())).collect();
+        for (receiver, pass_to) in branches(relayed, copies_in(HOP)).into_iter().chain(direct) {
             self.cx.send(receiver, Message::Papers(Papers { pass_to, ..papers.clone() }));
         }
     }
