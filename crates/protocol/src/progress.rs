@@ -107,16 +107,14 @@ pub enum Outlook {
 }
 
 impl Outlook {
-    /// The forecast from the arrivals of first contributions, and of the top-ups that could be asked for. It is for
-    /// `aim` or more, unless that would take much longer than `target`.
+    /// The forecast from the arrivals of first contributions, and of the top-ups that could be asked for.
     pub fn forecast(
         target: Samples,
-        aim: Samples,
         heads: usize,
         mut first: Vec<(Duration, Samples)>,
         extra: Vec<(Duration, Samples)>,
     ) -> Self {
-        let goal = aim + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
+        let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
         let plain = due(&mut first, target, goal);
         let topped_up = if extra.is_empty() { None } else { due(&mut [first, extra].concat(), target, goal) };
         match (plain, topped_up) {

@@ -21,6 +21,27 @@ pub(super) fn requests_per_s(uplink: BytesPerSecond) -> u32 {
     HOST_REQUESTS_PER_S.max(uplink.0 / UPLINK_PER_REQUEST)
 }
 
+/// Keeps a host from going through hundreds of reports each time that one comes in.
+#[derive(Default)]
+pub(super) struct Stocktaking {
+    next_at: Time,
+}
+
+impl Stocktaking {
+    /// So many followers cost too little to matter. Each further one puts off the next pass by `GAP_PER_FOLLOWER`.
+    const FEW: usize = 100;
+    const GAP_PER_FOLLOWER: Duration = Duration::from_micros(100);
+
+    pub fn is_due(&mut self, cx: &mut Context, followers: usize) -> bool {
+        if cx.now < self.next_at {
+            cx.wake_by(self.next_at);
+            return false;
+        }
+        self.next_at = cx.now + Self::GAP_PER_FOLLOWER * followers.saturating_sub(Self::FEW) as u32;
+        true
+    }
+}
+
 /// A report with two kinds of news: what the round is waiting for, which goes at once, and progress, which is gathered.
 pub(super) struct Cadence<U, P> {
     urgent: Pulse<U>,

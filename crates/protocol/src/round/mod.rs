@@ -15,6 +15,7 @@ mod member;
 mod models;
 mod owner;
 mod paxos;
+mod receipts;
 mod reducer;
 mod register;
 mod reserve;
@@ -237,7 +238,7 @@ impl Round {
         }
         if let Some(delegate) = &mut self.delegate {
             delegate.advance(cx, plan, status, self.group_host.as_ref());
-            if let Some(host) = &mut self.swarm_host {
+            if let Some(host) = self.swarm_host.as_mut().and_then(|host| host.is_due(cx).then_some(host)) {
                 if let Some(draft) = self.bequest.as_ref().filter(|draft| exchange.whole(draft.contents.0).is_some()) {
                     host.inherit(cx, plan, draft);
                 }

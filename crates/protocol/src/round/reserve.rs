@@ -1,6 +1,7 @@
 //! Samples beyond the target, so that a swarm of many groups need not wait for its slowest.
 //!
-//! With hundreds of groups, one loses an owner or its host in nearly every close, and takes seconds to mend.
+//! With hundreds of groups, one loses an owner or its host in nearly every close, and takes seconds to mend. The forecast
+//! does not plan for the reserve: it errs late, so those samples are a moment behind the target anyway.
 
 use std::time::Duration;
 
@@ -10,11 +11,11 @@ use crate::time::{Time, ms};
 /// One group in so many may be left behind. A swarm with fewer seldom loses one, and keeps no reserve.
 const GROUPS_PER_SPARE: usize = 64;
 /// Once the target is there, the reserve is waited for no longer than this.
-const PATIENCE: Duration = ms(700);
+const PATIENCE: Duration = ms(400);
 
 pub(super) struct Reserve {
     /// The target and the reserve together.
-    pub aim: Samples,
+    aim: Samples,
     target: Samples,
     /// Since when the target has been there.
     enough_at: Option<Time>,
@@ -54,7 +55,7 @@ mod tests {
             let mut reserve = Reserve::new(Samples(32_000), 320);
             steps.iter().map(|&(at, complete)| reserve.is_ripe(Time(ms(at)), Samples(complete))).collect::<Vec<_>>()
         };
-        assert_eq!(ripe(&[(5000, 32_000), (5600, 32_499), (5700, 32_499)]), [false, false, true]);
+        assert_eq!(ripe(&[(5000, 32_000), (5300, 32_499), (5400, 32_499)]), [false, false, true]);
         assert_eq!(ripe(&[(5000, 32_500), (5100, 32_000), (5200, 31_999)]), [true, true, false]);
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-use super::cadence;
+use super::cadence::{self, Stocktaking};
 use super::follower::{Follower, HEARTBEAT};
 use super::group_host::MAX_ENTRIES;
+use super::receipts::Receipts;
 use super::reducer::Reducer;
 use super::register::Register;
 use super::reserve::Reserve;
@@ -35,8 +36,6 @@ const CLOSING_PATIENCE: Duration = ms(25_000);
 /// A seal may wait, for this long at most, while there is a straggler for every so many peers that could serve it.
 const SERVERS_PER_STRAGGLER: usize = 16;
 const STRAGGLER_PATIENCE: Duration = ms(45_000);
-/// How many of one proposer's receipts are remembered.
-const RECEIPTS_PER_GROUP: usize = 3;
 /// How many of those next in line are given a draft's evidence.
 const HEIRS: usize = 2;
 
@@ -75,8 +74,7 @@ pub(super) struct SwarmHost {
     entries: BTreeMap<PeerId, Entry>,
     accounted: BTreeSet<Seat>,
     pub register: Register,
-    /// Checked receipts, oldest first, each with its proposer and its id. They outlive their proposers.
-    receipts: Vec<(PeerId, Hash, Receipt)>,
+    receipts: Receipts,
     reducer: Reducer,
     reserve: Reserve,
     /// The receipts in the named set.
@@ -95,6 +93,7 @@ pub(super) struct SwarmHost {
     /// When a majority of the deciders, and some group, were last present.
     quorate_at: Time,
     horizon: (Duration, Time),
+    stocktaking: Stocktaking,
 }
 
 impl SwarmHost {
@@ -106,7 +105,7 @@ impl SwarmHost {
             entries: BTreeMap::new(),
             accounted: failed.iter().copied().collect(),
             register: Register::default(),
-            receipts: Vec::new(),
+            receipts: Receipts::default(),
             reducer: Reducer::new(cx, seat, layout),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             named: Vec::new(),
@@ -119,6 +118,7 @@ impl SwarmHost {
             distant_at: cx.now,
             quorate_at: cx.now,
             horizon: (FIRST_HORIZON, cx.now),
+            stocktaking: Stocktaking::default(),
         }
     }
 
@@ -141,7 +141,7 @@ impl SwarmHost {
             self.register.enter(cx.now, from, roll);
         }
         if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
-            self.file(cx, terms, from, receipt);
+            self.receipts.file(cx, terms, from, receipt);
         }
         let entry = self.entries.entry(from).or_insert_with(|| Entry {
             seat,
@@ -158,21 +158,6 @@ impl SwarmHost {
         (entry.card, entry.may_own, entry.at, entry.group) = (card, may_own, cx.now, group);
     }
 
-    fn file(&mut self, cx: &mut Context, terms: Terms, from: PeerId, receipt: Receipt) {
-        let id = receipt.id();
-        if self.receipts.iter().any(|(_, known, _)| *known == id) {
-            return;
-        }
-        if let Err(error) = receipt.check(terms) {
-            return cx.refuse(Some(from), error);
-        }
-        let theirs: Vec<usize> = (0..self.receipts.len()).filter(|&at| self.receipts[at].0 == from).collect();
-        if theirs.len() >= RECEIPTS_PER_GROUP {
-            self.receipts.remove(theirs[0]);
-        }
-        self.receipts.push((from, id, receipt));
-    }
-
     /// Goes on with the last proposer's draft, which this peer holds whole, once it knows who is there for the roster.
     pub fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
         let missing = plan.roster.0.len().saturating_sub(self.register.heads());
@@ -180,6 +165,11 @@ impl SwarmHost {
         if mustered && self.draft.is_none() {
             self.draft = Some(draft.clone());
         }
+    }
+
+    /// Whether it is time to [`advance`](Self::advance) and to [`brief`](Self::brief).
+    pub fn is_due(&mut self, cx: &mut Context) -> bool {
+        self.stocktaking.is_due(cx, self.entries.len())
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
@@ -254,29 +244,17 @@ impl SwarmHost {
         plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect()
     }
 
-    fn receipt(&self, id: Hash) -> Option<&Receipt> {
-        self.receipts.iter().find(|(_, known, _)| *known == id).map(|(.., receipt)| receipt)
-    }
-
     /// A contribution that was offered again may be in two groups' receipts. The later group is told to leave it out.
     fn exclude_overlaps(&mut self) {
-        let current = |entry: &Entry| entry.group.as_ref()?.counts.receipt.filter(|&id| self.receipt(id).is_some());
+        let current =
+            |entry: &Entry| entry.group.as_ref()?.counts.receipt.filter(|&id| self.receipts.get(id).is_some());
         let current: Vec<(PeerId, Option<Hash>)> =
             self.entries.iter().map(|(&peer, entry)| (peer, current(entry))).collect();
-        let (mut samples, mut first_with, mut overlaps) = (SampleSet::default(), BTreeMap::new(), Vec::new());
-        for (peer, receipt) in current.iter().filter_map(|&(peer, id)| Some((peer, self.receipt(id?)?))) {
-            for contribution in &receipt.contributions {
-                let start = contribution.spans[0].samples.start;
-                match samples.insert(contribution) {
-                    Ok(()) => _ = first_with.insert(start, peer),
-                    Err(_) => overlaps.push((peer, contribution.id(), first_with.get(&start).copied().unwrap_or(peer))),
-                }
-            }
-        }
+        let overlaps = self.receipts.overlaps(&current);
         for (entry, &(peer, receipt)) in self.entries.values_mut().zip(&current) {
             let standing = entry.ask.exclude.iter().copied().zip(entry.excluded_for.iter().copied());
             let standing = standing.filter(|(_, other)| current.iter().any(|(present, _)| present == other));
-            let new = overlaps.iter().filter(|overlap| overlap.0 == peer).map(|&(_, id, other)| (id, other));
+            let new = overlaps.iter().filter(|new| new.proposer == peer).map(|new| (new.contribution, new.other));
             (entry.ask.exclude, entry.excluded_for) =
                 standing.chain(new).collect::<BTreeMap<_, _>>().into_iter().unzip();
             entry.ask.receipt = receipt;
@@ -287,13 +265,14 @@ impl SwarmHost {
     fn reduce(&mut self, cx: &Context) {
         if self.reducer.orders().set.is_none() {
             self.draft = None;
-            let mut complete: Vec<_> =
-                self.receipts.iter().filter(|(_, id, _)| self.reducer.is_complete(*id)).collect();
-            let is_current = |id: Hash| self.entries.values().any(|entry| entry.ask.receipt == Some(id));
-            complete.sort_by_key(|(_, id, receipt)| (!is_current(*id), std::cmp::Reverse(receipt.contributions.len())));
+            let mut complete: Vec<_> = self.receipts.iter().filter(|(id, _)| self.reducer.is_complete(*id)).collect();
+            let current: BTreeSet<Hash> = self.entries.values().filter_map(|entry| entry.ask.receipt).collect();
+            complete
+                .sort_by_key(|(id, receipt)| (!current.contains(id), std::cmp::Reverse(receipt.contributions.len())));
             let mut samples = SampleSet::default();
-            let disjoint = complete.into_iter().filter(|(.., receipt)| samples.insert_all(&receipt.contributions));
-            let disjoint: Vec<&Receipt> = disjoint.map(|(.., receipt)| receipt).collect();
+            let complete = complete.into_iter().map(|(_, receipt)| receipt);
+            let disjoint: Vec<&Receipt> =
+                complete.filter(|receipt| samples.insert_all(&receipt.contributions)).collect();
             if samples.count() < cx.charter.target {
                 return;
             }
@@ -343,7 +322,7 @@ impl SwarmHost {
             first.extend(group.first.steps());
             extra.extend(group.extra.steps());
         }
-        let outlook = Outlook::forecast(cx.charter.target, self.reserve.aim, plan.roster.0.len(), first, extra);
+        let outlook = Outlook::forecast(cx.charter.target, plan.roster.0.len(), first, extra);
         match outlook.within() {
             Some(within) => self.horizon = (within + within / 2 + ms(6000), cx.now),
             None if cx.now - self.horizon.1 >= HEARTBEAT => {

@@ -14,7 +14,7 @@ fn arrivals(list: &[(u64, u64)]) -> Vec<(Duration, Samples)> {
 }
 
 fn forecast(first: &[(u64, u64)], extra: &[(u64, u64)]) -> Outlook {
-    Outlook::forecast(Samples(100), Samples(100), 10, arrivals(first), arrivals(extra))
+    Outlook::forecast(Samples(100), 10, arrivals(first), arrivals(extra))
 }
 
 fn due(within_ms: u64, top_up: bool) -> Outlook {
@@ -77,7 +77,7 @@ proptest! {
         let [times @ .., age, horizon] = times.map(|time| ms((time >> (time % 32)).into()));
         let curve = Curve::of(pace(samples, batch, times).arrivals(age, horizon).collect());
         prop_assert!(curve.is_well_formed());
-        let outlook = Outlook::forecast(Samples(target), Samples(target), 10, curve.steps().collect(), Vec::new());
+        let outlook = Outlook::forecast(Samples(target), 10, curve.steps().collect(), Vec::new());
         prop_assert!(outlook.within().is_none_or(|within| within <= horizon));
     }
 }
