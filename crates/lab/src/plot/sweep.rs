@@ -14,7 +14,7 @@ const PANELS: [(&str, Figure, f64); 6] = [
     ("A peer's bytes, MB an epoch", |report| Some(report.load?.mb_per_epoch), 1.0),
     ("Its control traffic, MB an epoch", |report| Some(report.load?.control_mb_per_epoch), 1.0),
     ("Its control traffic, % of its bytes", |report| Some(report.load?.control_share), 100.0),
-    ("Its connections, the most at once", |report| Some(report.load?.connections), 1.0),
+    ("Its connections at once, in the run's second half", |report| Some(report.load?.late_connections), 1.0),
     ("Its DHT requests, in its busiest second", |report| Some(report.dht_requests_per_s), 1.0),
 ];
 

@@ -15,6 +15,8 @@ pub struct Load {
     pub control_share: Spread,
     /// The most that a peer had open at once.
     pub connections: Spread,
+    /// The same in the second half of the run, when those of the launch have had time to close.
+    pub late_connections: Spread,
 }
 
 impl Load {
@@ -26,6 +28,7 @@ impl Load {
             control_mb_per_epoch: spread(|load, epochs| load.control_bytes() as f64 / 1e6 / epochs),
             control_share: spread(|load, _| load.control_bytes() as f64 / load.bytes.max(1) as f64),
             connections: spread(|load, _| load.connections as f64),
+            late_connections: spread(|load, _| load.late_connections as f64),
         })
     }
 }

@@ -37,6 +37,8 @@ pub struct PeerLoad {
     pub tensor_bytes: u64,
     /// The most connections that it had at once.
     pub connections: usize,
+    /// The same in the second half of the run, counted once a second.
+    pub late_connections: usize,
 }
 
 impl PeerLoad {

@@ -163,7 +163,12 @@ fn measurements_are_spread_over_the_peers_that_were_online() {
         dht_requests_per_s: n,
         peak_rss_bytes: Some(n * 100_000_000),
         cpu_s: Some(6.0 * n as f64),
-        load: Some(PeerLoad { bytes: n * 100_000_000, tensor_bytes: 98_000_000 * n.min(1), connections: n as usize }),
+        load: Some(PeerLoad {
+            bytes: n * 100_000_000,
+            tensor_bytes: 98_000_000 * n.min(1),
+            connections: n as usize,
+            late_connections: 0,
+        }),
     };
     let measurements = Measurements { peers: vec![peer(1), peer(2), peer(0), peer(3)], machine: None };
     let report = Report::new(&scenario(36.0), &steady(4).record(), &outcome(), &measurements);

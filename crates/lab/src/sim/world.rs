@@ -291,6 +291,9 @@ impl<'a> World<'a> {
         }
         self.read_links();
         self.trickster.clock_s = self.director.first_close().map(|zero| self.now.saturating_sub(zero).as_secs_f64());
+        if self.trickster.clock_s.is_some_and(|clock_s| 2.0 * clock_s >= self.scenario.duration_s) {
+            self.net.count_late_connections();
+        }
         for index in 0..self.machines.len() {
             let machine = &mut self.machines[index];
             if machine.leaving_since.is_some_and(|since| self.now > since + LEAVING_MAX) {

@@ -114,6 +114,14 @@ impl Network {
         std::mem::replace(&mut self.wire.ports[machine].load, PeerLoad { connections, ..PeerLoad::default() })
     }
 
+    /// Counts the connections that are open now toward each machine's `late_connections`.
+    pub fn count_late_connections(&mut self) {
+        for (host, port) in self.hosts.iter().zip(&mut self.wire.ports) {
+            let open = host.sockets.as_ref().map_or(0, |sockets| sockets.open.len());
+            port.load.late_connections = port.load.late_connections.max(open);
+        }
+    }
+
     /// A process starts on a machine that has none.
     pub fn attach(&mut self, now: Duration, machine: usize, id: PeerId) {
         self.hosts[machine].sockets = Some(Sockets::new(id));
