@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_lab::hosts::{Plan, Terms};
-use swarmstep_lab::launch::{self, Finished, Setting, Share};
+use swarmstep_lab::launch::{self, Finished, KernelLinks, Setting, Share};
 
 use super::source::Source;
 use crate::Failure;
@@ -28,6 +28,12 @@ pub struct Run {
     /// Put each peer behind the kernel's own NAT and queues, in network namespaces, and emulate nothing. Needs root
     #[arg(long)]
     kernel_links: bool,
+    /// On the kernel's links, lose so many of each peer's packets at random
+    #[arg(long, value_name = "P", default_value_t = 0.0, requires = "kernel_links")]
+    loss_percent: f64,
+    /// On the kernel's links, let peers choose BBR, as root may. Most volunteers have only Cubic
+    #[arg(long, requires = "kernel_links")]
+    allow_bbr: bool,
     #[command(flatten)]
     many: ManyHosts,
 }
@@ -63,7 +69,9 @@ impl Run {
         if let Some((place, start_at_s)) = self.many.place.zip(self.many.start_at) {
             return self.play_share(&program, place, start_at_s);
         }
-        let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links: self.kernel_links };
+        let links = KernelLinks { loss_percent: self.loss_percent, allow_bbr: self.allow_bbr };
+        let kernel_links = self.kernel_links.then_some(links);
+        let setting = Setting { program: &program, out: &self.out, port: self.port, kernel_links };
         let finished = launch::run(&self.source.load()?, setting)?;
         // The exit code is the run's verdict, whether or not anybody still reads the output.
         let _ = self.summarise(&finished);

@@ -7,6 +7,15 @@ use super::error::LaunchError;
 use crate::netns::{Host, Internet, Nat, Router};
 use crate::scenario::{Deed, Scenario};
 
+/// What the kernel's links are like, beyond the scenario's rates and latencies.
+#[derive(Clone, Copy, Debug)]
+pub struct KernelLinks {
+    /// How many of each peer's packets are lost at random.
+    pub loss_percent: f64,
+    /// Whether peers may use BBR in place of Cubic.
+    pub allow_bbr: bool,
+}
+
 /// By the peers' indices.
 pub(super) struct Homes {
     homes: Vec<(Router, Arc<Host>)>,
@@ -15,7 +24,7 @@ pub(super) struct Homes {
 
 impl Homes {
     /// Refuses a scenario that changes the network as it goes.
-    pub(super) fn build(scenario: &Scenario, port: u16) -> Result<Self, LaunchError> {
+    pub(super) fn build(scenario: &Scenario, port: u16, links: KernelLinks) -> Result<Self, LaunchError> {
         let mut deeds = scenario.events.iter().map(|event| event.deed);
         if let Some(deed) = deeds.find(|deed| matches!(deed, Deed::Partition | Deed::Readdress | Deed::Throttle)) {
             return Err(LaunchError::NeedsEmulation(deed));
@@ -26,6 +35,12 @@ impl Homes {
             let host = router.host()?;
             if peer.reachable {
                 router.forward(port, &host)?;
+            }
+            if links.loss_percent > 0.0 {
+                router.lose(links.loss_percent, &host)?;
+            }
+            if links.allow_bbr {
+                host.unlock_congestion_control()?;
             }
             homes.push((router, Arc::new(host)));
         }

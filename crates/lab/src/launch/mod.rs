@@ -25,6 +25,7 @@ pub use capacity::Shortage;
 use clock::Clock;
 pub use error::LaunchError;
 use homes::Homes;
+pub use homes::KernelLinks;
 pub use peer::{PeerError, peer};
 use port::Port;
 pub use port::PortError;
@@ -50,8 +51,8 @@ pub struct Setting<'a> {
     pub out: &'a Path,
     /// The port for the peers to listen on, or any free one.
     pub port: Option<u16>,
-    /// Whether the links are the kernel's, in network namespaces, and not emulated.
-    pub kernel_links: bool,
+    /// If given, the links are the kernel's, in network namespaces, and not emulated.
+    pub kernel_links: Option<KernelLinks>,
 }
 
 /// A run that was played to its end, well or badly.
@@ -74,7 +75,7 @@ pub fn run(
 ) -> Result<Finished, LaunchError> {
     capacity::check(scenario, out, 1)?;
     let port = Port::reserve(port)?;
-    let homes = kernel_links.then(|| Homes::build(scenario, port.number)).transpose()?.map(Rc::new);
+    let homes = kernel_links.map(|links| Homes::build(scenario, port.number, links)).transpose()?.map(Rc::new);
     let folder = Folder::claim(out, &scenario.to_toml())?;
     folder.make_room_for_peers()?;
     let enrolled = scenario.enrol();

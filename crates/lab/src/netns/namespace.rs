@@ -28,6 +28,11 @@ impl Host {
         table.lines().find_map(|line| line.trim().strip_prefix("wan:"))?.split_whitespace().nth(8)?.parse().ok()
     }
 
+    /// Lets its programs choose TCP's congestion control. Those that do not still get Cubic.
+    pub fn unlock_congestion_control(&self) -> io::Result<()> {
+        self.run(&format!("ip route replace default via {} congctl cubic", gateway_of(self.ip))).map(drop)
+    }
+
     /// Runs a shell script on this machine, and gives what it printed.
     pub fn run(&self, script: &str) -> io::Result<String> {
         self.namespace.run(script)
@@ -64,11 +69,12 @@ impl Namespace {
     pub(super) fn plug(&self, port: &str, ip: Ipv4Addr) -> io::Result<Host> {
         let namespace = Self::hold(self.command("unshare"))?;
         self.run(&format!("ip link add {port} up type veth peer name wan netns {}", namespace.pid()))?;
-        // Cubic is what Windows, macOS and most of Linux use, whatever this machine's default is.
+        // Cubic is what Windows, macOS and most of Linux use, whatever this machine's default is. Few users may choose
+        // another, so programs here may not either, though they run as root.
         namespace.run(&format!(
             "ip address add {ip}/24 dev wan
              ip link set wan up
-             ip route add default via {} congctl cubic",
+             ip route add default via {} congctl lock cubic",
             gateway_of(ip)
         ))?;
         Ok(Host { ip, namespace })

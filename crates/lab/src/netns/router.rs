@@ -86,6 +86,14 @@ impl Router {
         Ok(())
     }
 
+    /// Loses this share of the packets that `host` sends, at random.
+    pub fn lose(&self, percent: f64, host: &Host) -> io::Result<()> {
+        // The kernel would otherwise carry a whole burst as one packet, and lose all of it or none.
+        host.run("ip link set wan gso_max_segs 1")?;
+        let rule = format!("ip saddr {} numgen random mod 1000000 < {:.0} drop", host.ip, percent * 1e4);
+        self.outside.run(&format!("nft 'add rule inet router passing {rule}'")).map(drop)
+    }
+
     /// Forwards a port to the same one of `host`, as its owner might by hand.
     pub fn forward(&self, port: u16, host: &Host) -> io::Result<()> {
         let rule = format!("meta l4proto {{ tcp, udp }} th dport {port} dnat ip to {}", host.ip);

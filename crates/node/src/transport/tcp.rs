@@ -131,5 +131,8 @@ fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
 
 fn prepare(stream: TcpStream) -> io::Result<Compat<TcpStream>> {
     stream.set_nodelay(true)?;
+    // Cubic takes every lost packet for congestion, and BBR does not. Where it is not allowed, the default will do.
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(&stream).set_tcp_congestion(b"bbr");
     Ok(stream.compat())
 }
