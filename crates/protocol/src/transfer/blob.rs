@@ -24,8 +24,9 @@ const HINTS: usize = 3;
 /// The most chunks on order from one neighbour, at first and ever.
 const FIRST_ALLOWANCE: usize = 2;
 const MAX_ALLOWANCE: usize = 48;
-/// What a decider may order from each before it has seen any delivered.
-const DECIDERS_ALLOWANCE: usize = 8;
+/// What a decider may order from each before it has seen any delivered: so many chunks, and so much of its uplink's time.
+/// All deciders ask at once, and what a weak owner has given to one, the others get sooner from that one.
+const DECIDERS_ALLOWANCE: (usize, Duration) = (8, ms(100));
 /// An order is taken back after this long if the neighbour is silent, and after four times as long in any case.
 const ORDER_TIMEOUT: Duration = ms(1200);
 /// A neighbour that has declined is left alone for this long.
@@ -293,13 +294,15 @@ impl Blob {
     pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
         let claim = if self.catching_up { Claim::default() } else { claim };
-        let least_allowance = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { 0 };
+        let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
+        let chunk_bytes = cx.charter.chunk_bytes();
+        let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = room > 0 && self.spares_spent(cx);
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
-                let free =
-                    neighbour.orders.len() < neighbour.allowance.max(least_allowance) && neighbour.rests_until <= now;
+                let free = neighbour.orders.len() < neighbour.allowance.max(least_allowance(neighbour.uplink))
+                    && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
                     && !(spares_spent && neighbour.spent)
                     && neighbour.has.iter().any(|has| has.exceeds(covered))
