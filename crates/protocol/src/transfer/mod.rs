@@ -9,6 +9,7 @@ mod speed;
 #[cfg(test)]
 mod tests;
 mod uplink;
+mod uploads;
 
 pub(crate) use claim::Claim;
 pub use download::Download;

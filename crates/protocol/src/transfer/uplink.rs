@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::speed::Speedometer;
+use super::uploads::Uploads;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Label, Message, Ticket};
+use crate::message::{Label, Level, Message, Part, Ticket};
 use crate::payload::Payload;
 use crate::time::{Time, ms};
 
@@ -56,6 +57,7 @@ pub(crate) struct Uplink {
     flights: BTreeMap<PeerId, VecDeque<Flight>>,
     tickets: u64,
     speed: Speedometer,
+    uploads: Uploads,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
     spell: (Time, u64),
@@ -141,7 +143,7 @@ impl Uplink {
     /// How long `bytes` will take to be acknowledged.
     pub fn time_for(&self, bytes: u64) -> Duration {
         match self.quickest {
-            Some(quickest) => self.speed().time_for(bytes).mul_f64(1.05) + quickest.min(ms(300)),
+            Some(quickest) => self.uploads.speed(self.speed()).time_for(bytes).mul_f64(1.05) + quickest.min(ms(300)),
             None => Duration::ZERO,
         }
     }
@@ -205,6 +207,9 @@ impl Uplink {
             }
             self.spell.1 += bytes;
         }
+        if let Label::Part(Part { level: Level::Group, input, .. }) = label {
+            self.uploads.sent(cx.now, input);
+        }
         self.flights.entry(to.id).or_default().push_back(Flight { ticket, label, bytes, sent: cx.now, telling });
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
     }
@@ -215,6 +220,9 @@ impl Uplink {
         let flight = flights.remove(flights.iter().position(|flight| flight.ticket == ticket)?)?;
         if flights.is_empty() {
             self.flights.remove(&from);
+        }
+        if let Label::Part(Part { level: Level::Group, input, .. }) = flight.label {
+            self.uploads.acknowledged(cx.now, input, flight.bytes, cx.charter.gradient_bytes());
         }
         if cx.since(flight.sent) < cx.now - flight.sent {
             // This process was frozen meanwhile, which says nothing of its link.
