@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::breadth::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
 use crate::context::Context;
@@ -17,6 +16,7 @@ use crate::time::{Time, ms};
 
 /// The window holds this much of the link's time, beyond the quickest round trip seen.
 const WINDOW_TIME: Duration = ms(350);
+const MIN_WINDOW_CHUNKS: u64 = 3;
 /// A link that has carried no real load for this long is measured with filler.
 const MEASURE_EVERY: Duration = ms(60_000);
 /// The same for a peer that is left out, perhaps only because it takes its link for slower than it now is.
@@ -58,7 +58,6 @@ pub(crate) struct Uplink {
     tickets: u64,
     speed: Speedometer,
     uploads: Uploads,
-    breadth: Breadth,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
     spell: (Time, u64),
@@ -103,7 +102,6 @@ impl Uplink {
         }
         self.speed.collapse(cx.now - ms(1000), cx.now, (self.advertised().0 / CHOKED).into());
         self.speed.interrupt();
-        self.breadth = Breadth::default();
         (self.measured_at, self.slowed_at) = (None, Some(cx.now));
         self.flights.keys().copied().collect()
     }
@@ -137,7 +135,6 @@ impl Uplink {
             if let Some(Delays { bytes, since, .. }) = self.delays.take_if(|delays| delays.receivers.len() >= WITNESSES)
             {
                 self.speed.collapse(since, cx.now, bytes);
-                self.breadth = Breadth::default();
                 self.spell = (flight.sent.min(since), 0);
             }
         }
@@ -156,7 +153,7 @@ impl Uplink {
     }
 
     fn window(&self, cx: &Context) -> u64 {
-        self.speed().bytes_in(self.window_time()).max(self.breadth.chunks() * cx.charter.chunk_bytes())
+        self.speed().bytes_in(self.window_time()).max(MIN_WINDOW_CHUNKS * cx.charter.chunk_bytes())
     }
 
     /// A receiver whose oldest chunk was sent before this has stalled. It gets no more, and holds no window.
@@ -230,7 +227,6 @@ impl Uplink {
         if cx.since(flight.sent) < cx.now - flight.sent {
             // This process was frozen meanwhile, which says nothing of its link.
             self.speed.interrupt();
-            self.breadth.had_slack();
         } else if from != cx.me.id {
             let (took, before) = (cx.now - flight.sent, self.advertised());
             // Pieces go at the pace at which they are asked for, which is no measure of this link.
@@ -246,7 +242,6 @@ impl Uplink {
             if flight.sent >= self.spell.0 {
                 self.speed.delivered(cx.now, flight.bytes, cx.charter.gradient_bytes() / 2);
             }
-            self.breadth.delivered(cx.now);
             self.note_delay(cx, from, &flight);
             self.acked_at = Some(cx.now);
             if self.advertised() < before {
@@ -276,11 +271,8 @@ impl Uplink {
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
         // either, but when none of several is prompt, this link is the likelier cause.
         let queueing = self.flights.len() >= 2 && cx.now - self.prompt_at.max(self.spell.0) > 2 * self.window_time();
-        if self.has_room(cx) {
-            self.breadth.had_slack();
-            if !queueing {
-                self.speed.had_slack(cx.now);
-            }
+        if self.has_room(cx) && !queueing {
+            self.speed.had_slack(cx.now);
         }
     }
 
