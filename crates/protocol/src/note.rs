@@ -63,6 +63,22 @@ pub enum Stage {
     Proposed,
 }
 
+/// Why an owner's chunks were given to others in mid-round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failing {
+    /// It left, or fell silent.
+    Gone,
+    /// Others could not feed it, or it could not feed the second round.
+    Stuck,
+    /// Its uplink fell far more than the others'.
+    Collapsed,
+    /// It did not serve what it had vouched for.
+    Barren,
+    /// Its voucher was not its own.
+    Forged,
+}
+
 /// One piece of news.
 #[derive(Clone, Debug)]
 pub enum Note {
@@ -89,6 +105,13 @@ pub enum Note {
         seal: Hash,
         /// The root of the chunks that it has now.
         state: Hash,
+    },
+    /// This peer, as a key's host, has taken an owner's chunks from it.
+    Replaced {
+        /// Whether in the second round, and not in a group.
+        second_round: bool,
+        /// Why.
+        failing: Failing,
     },
     /// The peer has left a branch for a better one.
     Discarded {

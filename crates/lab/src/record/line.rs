@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::Stage;
+use swarmstep_protocol::{Failing, Stage};
 
 use super::Digest;
 use crate::scenario::{Activity, Deed};
@@ -76,6 +76,8 @@ pub enum Entry {
     Matched { epoch: u64, found: bool },
     /// The round for which the peer proposes has come to a stage of its close.
     Reached { epoch: u64, stage: Stage },
+    /// The peer, as a key's host, has given an owner's chunks to others in mid-round.
+    Replaced { second_round: bool, failing: Failing },
     /// The peer begins or ends an activity.
     Doing { activity: Activity, on: bool },
     /// The peer gains or loses a say in closing the current epoch.

@@ -12,7 +12,7 @@ use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
 use crate::ids::{BytesPerSecond, Contact, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, CheckIn, Counts, GroupTally, Notice, Orders, RoundMessage};
-use crate::note::Refusal;
+use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::progress::{Curve, Outlook};
@@ -140,7 +140,9 @@ impl GroupHost {
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         self.bar_stuck_owners(cx);
-        self.reducer.staff(cx, self.seat, self.candidates(cx, plan));
+        for failing in self.reducer.staff(cx, self.seat, self.candidates(cx, plan)) {
+            cx.note(Note::Replaced { second_round: false, failing });
+        }
 
         self.excluded.clone_from(&word.ask.exclude);
         let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);

@@ -89,7 +89,7 @@ pub(crate) struct Round {
     draft: Option<(Hash, Manifest)>,
     /// Whether a draft has just been announced. If it is the same as before, it has other owners now.
     redrafted: bool,
-    /// The swarm's proposer's last draft, for this peer to go on with if it takes over.
+    /// The swarm's proposer's last draft, for this peer to go on with if it is to propose and has no newer.
     bequest: Option<Draft>,
     saved: Option<Checkpoint>,
     /// As last told to the user.

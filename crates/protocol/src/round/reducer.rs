@@ -1,7 +1,7 @@
 //! A proposer's side of one sum, the same in a group and in the second round: keeps every chunk with a live owner,
 //! names the set, and gathers the vouchers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use swarmstep_tensor::Hash;
@@ -10,7 +10,7 @@ use crate::context::Context;
 use crate::ids::{BytesPerSecond, PeerId, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Holding, Orders};
-use crate::note::Refusal;
+use crate::note::{Failing, Refusal};
 use crate::receipt::{self, ReceiptError, Set, Voucher};
 use crate::time::{Time, ms};
 
@@ -29,7 +29,7 @@ pub(super) struct Reducer {
     /// Whether parts may be under way, so that a chunk must stay where it is unless its owner fails.
     pub fixed: bool,
     /// Owners that are alive, but that others cannot feed.
-    pub barred: BTreeSet<Seat>,
+    pub barred: BTreeMap<Seat, Failing>,
     /// The best speed that each candidate has had on its card.
     best: BTreeMap<Seat, BytesPerSecond>,
     /// How many owners were relieved, and when the last was.
@@ -46,7 +46,7 @@ impl Reducer {
             slices: BTreeMap::new(),
             candidates: Vec::new(),
             fixed: inherited.is_some(),
-            barred: BTreeSet::new(),
+            barred: BTreeMap::new(),
             best: BTreeMap::new(),
             relieved: (0, cx.now),
             holdings: BTreeMap::new(),
@@ -65,22 +65,26 @@ impl Reducer {
         let known = self.holdings.get(&seat).is_some_and(|before| before.voucher == holding.voucher);
         let forged = |voucher: &Voucher| voucher.owner != from.key || !voucher.is_signed(&*cx.signer);
         if !known && holding.voucher.as_ref().is_some_and(forged) {
-            self.barred.insert(seat);
+            self.barred.insert(seat, Failing::Forged);
             return cx.refuse(Some(from), Refusal::Receipt(ReceiptError::Unsigned));
         }
         self.holdings.insert(seat, holding);
     }
 
     /// Deals the chunks among `candidates`, or to `own` seat if there are none. A named set lapses as soon as an owner
-    /// lacks any of it.
-    pub fn staff(&mut self, cx: &Context, own: Seat, mut candidates: Vec<(Seat, BytesPerSecond)>) {
+    /// lacks any of it. Gives the failing of each owner that is replaced in mid-round.
+    pub fn staff(&mut self, cx: &Context, own: Seat, mut candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
+        let mut failings = Vec::new();
         self.bar_collapsed(&candidates);
-        candidates.retain(|(seat, _)| !self.barred.contains(seat));
+        candidates.retain(|(seat, _)| !self.barred.contains_key(seat));
         if candidates.is_empty() {
             candidates.push((own, BytesPerSecond(0)));
         }
         if candidates != self.candidates {
             let before = self.fixed.then_some(&self.orders.layout);
+            let replaced =
+                self.slices.keys().filter(|seat| self.fixed && candidates.iter().all(|(other, _)| other != *seat));
+            failings.extend(replaced.map(|seat| self.barred.get(seat).copied().unwrap_or(Failing::Gone)));
 
             self.orders.layout = Layout::deal(cx.charter.model.gradient_chunks(), &candidates, before);
             self.slices =
@@ -90,13 +94,16 @@ impl Reducer {
         if self.orders.set.as_ref().is_some_and(|set| !set.inputs.iter().all(|&input| self.is_complete(input))) {
             self.orders.set = None;
         }
+        failings
     }
 
     /// Takes the chunks from an owner that others find too slow, unless another was relieved just now. Each one makes
     /// the rest busier, so a swarm that is slow all round would otherwise be left with its worst.
     pub fn relieve(&mut self, cx: &Context, suspect: Option<Seat>) {
         let (count, at) = self.relieved;
-        if cx.now - at >= RELIEF_GAP * count && suspect.is_some_and(|seat| self.barred.insert(seat)) {
+        if cx.now - at >= RELIEF_GAP * count
+            && suspect.is_some_and(|seat| self.barred.insert(seat, Failing::Stuck).is_none())
+        {
             self.relieved = (count + 1, cx.now);
         }
     }
@@ -111,7 +118,11 @@ impl Reducer {
         }
         left.sort_by(|a, b| a.0.total_cmp(&b.0));
         let Some(&(usual, _)) = left.get(left.len() / 2).filter(|_| self.fixed) else { return };
-        self.barred.extend(left.iter().filter(|(share, _)| share * COLLAPSE < usual).map(|(_, seat)| *seat));
+        // Where links falter one after another, the cause is shared, and each owner less would make it worse.
+        let room = left.len().div_ceil(3).saturating_sub(self.barred.len());
+        let collapsed = left.iter().filter(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
+        let collapsed: Vec<Seat> = collapsed.take(room).map(|(_, seat)| *seat).collect();
+        self.barred.extend(collapsed.into_iter().map(|seat| (seat, Failing::Collapsed)));
     }
 
     /// Each owner's report, or `None` where it is missing or about another slice.

@@ -17,7 +17,7 @@ use crate::contribution::SampleSet;
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Orders, RoundMessage, Tally};
-use crate::note::{Refusal, Stage};
+use crate::note::{Failing, Note, Refusal, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::progress::Outlook;
@@ -36,8 +36,9 @@ const CLOSING_PATIENCE: Duration = ms(25_000);
 /// A seal may wait, for this long at most, while there is a straggler for every so many peers that could serve it.
 const SERVERS_PER_STRAGGLER: usize = 16;
 const STRAGGLER_PATIENCE: Duration = ms(45_000);
-/// How many of those next in line are given a draft's evidence.
-const HEIRS: usize = 2;
+/// How many in line keep a draft's evidence. The first is this host, for which the draft may yet arrive after it has
+/// given up an owner.
+const HEIRS: usize = 3;
 
 struct Entry {
     seat: Seat,
@@ -158,7 +159,7 @@ impl SwarmHost {
         (entry.card, entry.may_own, entry.at, entry.group) = (card, may_own, cx.now, group);
     }
 
-    /// Goes on with the last proposer's draft, which this peer holds whole, once it knows who is there for the roster.
+    /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
     pub fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
         let missing = plan.roster.0.len().saturating_sub(self.register.heads());
         let mustered = missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE;
@@ -181,7 +182,9 @@ impl SwarmHost {
         if !fetched && self.rehearsed(plan).is_none() {
             self.bar_stuck_owners(cx);
             self.bar_barren_owners(cx, exchange);
-            self.reducer.staff(cx, self.seat, self.candidates(cx, plan));
+            for failing in self.reducer.staff(cx, self.seat, self.candidates(cx, plan)) {
+                cx.note(Note::Replaced { second_round: true, failing });
+            }
             self.exclude_overlaps();
             self.reduce(cx);
         }
@@ -227,7 +230,7 @@ impl SwarmHost {
         if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
             let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
             let owners: Vec<Seat> = missing.map(|index| self.reducer.orders().layout.owner(index)).collect();
-            self.reducer.barred.extend(owners);
+            self.reducer.barred.extend(owners.into_iter().map(|owner| (owner, Failing::Barren)));
         }
     }
 
@@ -347,8 +350,8 @@ impl SwarmHost {
         }
         let heads = (quorate && !wedged).then(|| self.register.heads().max(presumed) as u32);
         let (view, outlook, horizon) = (follower.view, self.outlook, self.horizon.0.into());
-        let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len() + 1);
-        let line = line.take(plan.deciders.len() - 1).map(|&seat| plan.contact(seat).id);
+        let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len());
+        let line = line.take(plan.deciders.len()).map(|&seat| plan.contact(seat).id);
         let heirs: Vec<PeerId> = line.filter(|heir| self.entries.contains_key(heir)).take(HEIRS).collect();
         let (orders, owners) = (self.reducer.orders(), self.reducer.orders().layout.owners());
         // The set names every group, and is of use only to owners.
