@@ -54,13 +54,10 @@ def describe(stretch: list[Epoch]) -> str:
         return "no epoch closed"
     times_s = [epoch.took_s for epoch in stretch]
 
-    def span(values: list[int]) -> str:
-        return f"{median_low(values)} ({min(values)}-{max(values)})"
+    def each(name: str) -> str:
+        return f"{name} " + " ".join(f"{getattr(epoch, name):.0f}" for epoch in stretch)
 
     return (
-        f"{len(stretch)} epochs, {3600 / mean(times_s):.1f}/h, first {times_s[0]:.1f} s, "
-        f"median {median(times_s):.1f}, longest {max(times_s):.1f}; "
-        f"samples {span([epoch.samples for epoch in stretch])}, "
-        f"peers {span([epoch.contributors for epoch in stretch])}, "
-        f"hashes {span([epoch.hashes for epoch in stretch])}"
+        f"{3600 / mean(times_s):.1f} an hour, median {median(times_s):.1f} s, longest {max(times_s):.1f} s; "
+        + "; ".join(map(each, ["took_s", "samples", "contributors", "hashes"]))
     )

@@ -16,7 +16,7 @@ from .work import Trial
 FOUNDER, VICTIM = 0, 1
 """The scenario's first two peers. Both must be dialable and fast, so that either system has them sum gradients."""
 JOIN_PATIENCE_S = 180
-EPOCH_PATIENCE_S = 200
+EPOCH_PATIENCE_S = 150
 """How long after a stretch's time is up we wait for an epoch to end it."""
 MID_ROUND_GRADIENTS = 2
 """Once the victim has received this many since an epoch closed, it is summing: an update alone is the size of one."""

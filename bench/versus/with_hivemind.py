@@ -21,13 +21,14 @@ class Tuning:
     """0 is as long as can be hidden: 15 s behind compute, or with overlap 45 s behind the round before."""
     request_timeout_s: float = 10
     """For matchmaking and the DHT, whose messages queue behind gradients."""
-    reducer_up_mbit: float = 100
+    reducer_up_mbit: float = 20
     """A peer with a slower uplink declares no bandwidth, and so is given nothing to reduce."""
     server_up_mbit: float = 20
     """A peer with a slower uplink is a client even if it can be dialled: it keeps no records and leads no group."""
     part_bytes: int = 2**17
     chunk_timeout_s: float = 40
-    round_timeout_s: float = 150
+    round_timeout_s: float = 90
+    """After a fault most peers wait this out, so it is as short as leaves a healthy round room."""
     refresh_s: float = 3
     """The longest that a peer goes without looking up the swarm's progress."""
     mended: bool = True
