@@ -14,6 +14,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [many-hosts](many-hosts.md) | one scenario on many machines that cannot talk, and what that changes |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
+| [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
 | [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
