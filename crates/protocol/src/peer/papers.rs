@@ -24,6 +24,11 @@ const ASK_GAP: Duration = ms(700);
 /// Those who ask for papers may take half of the uplink, and queue for this long. The rest are sent elsewhere.
 const PAPERS_QUEUE: Duration = ms(1000);
 const ASSUMED_UPLINK: BytesPerSecond = BytesPerSecond(1_000_000);
+/// Every newcomer asks the invitation's few peers first, and a large swarm has both more newcomers and larger seals.
+/// So papers of this size go to other groups' newcomers only at this rate, after a first few.
+const BULKY_BYTES: u64 = 256 << 10;
+const CHARITY: BytesPerSecond = BytesPerSecond(25_000);
+const CHARITY_AHEAD: Duration = ms(60_000);
 /// How many rounds on seals that it may come back to a peer remembers having been in.
 const MAX_ENTERED: usize = 1024;
 
@@ -33,6 +38,8 @@ pub(super) struct Desk {
     asked: Option<(Time, PeerId)>,
     /// When the papers that it has handed out will have left.
     free_at: Time,
+    /// Until when its [`CHARITY`] is spent.
+    given_until: Time,
     entered: VecDeque<RoundId>,
     /// When it last entered a mustered round.
     mustered_at: Time,
@@ -61,8 +68,17 @@ impl Peer {
         Standing { card: self.card(), tip: self.replica.tip().rank(), held, round: self.turnout() }
     }
 
-    fn is_swamped(&self) -> bool {
+    /// Whether `peer` is new to a settled round, and has another group than this peer's to turn to.
+    fn is_stranger(&self, peer: PeerId) -> bool {
+        let plan = self.round.as_ref().filter(|_| self.turnout().is_some()).map(|round| &round.plan);
+        plan.is_some_and(|plan| {
+            plan.term == 0 && plan.seat_of(peer).is_none() && plan.home_of(peer) != plan.home_of(self.cx.me.id)
+        })
+    }
+
+    fn is_too_busy_for(&self, peer: PeerId) -> bool {
         self.desk.free_at > self.cx.now + PAPERS_QUEUE
+            || self.desk.given_until > self.cx.now + CHARITY_AHEAD && self.is_stranger(peer)
     }
 
     pub(super) fn hail(&mut self, to: Contact, answer: bool) {
@@ -70,7 +86,7 @@ impl Peer {
         let plan = self.round.as_ref().filter(|_| standing.round.is_some()).map(|round| &*round.plan);
         let hints = self.lobby.hints(&self.cx, standing.tip, plan, to.id);
         let turn_in = self.lobby.turn_of(self.cx.now, to.id).into();
-        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_swamped(), hints };
+        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_too_busy_for(to.id), hints };
         self.cx.send(to, Message::Hail(Box::new(hail)));
     }
 
@@ -128,11 +144,15 @@ impl Peer {
     }
 
     pub(super) fn on_ask_papers(&mut self, from: PeerId, theirs: Rank) {
-        if self.is_swamped() {
+        if self.is_too_busy_for(from) {
             return self.hail(from.into(), false);
         }
         let papers = Message::Papers(Papers { addresses: self.lobby.addresses(), ..self.papers(theirs) });
-        let time = self.uplink.speed().max(ASSUMED_UPLINK).time_for(2 * papers.encoded_len() as u64);
+        let bytes = papers.encoded_len() as u64;
+        if bytes > BULKY_BYTES && self.is_stranger(from) {
+            self.desk.given_until = self.desk.given_until.max(self.cx.now) + CHARITY.time_for(bytes);
+        }
+        let time = self.uplink.speed().max(ASSUMED_UPLINK).time_for(2 * bytes);
         self.desk.free_at = self.desk.free_at.max(self.cx.now) + time;
         self.cx.send(from.into(), papers);
     }
