@@ -79,6 +79,24 @@ had hung up on its group's host too, just before a seal. Now it spares that one 
 A proposer with a slow downlink no longer holds up the seal either: it takes the word of a majority of the deciders for the
 state that the update leads to. They vote only on their own result, as before.
 
+## Links that only seem to collapse
+
+On 25 small machines, five-donors lost 6 to 20 s in one epoch out of three with no fault at all, and the simulator showed
+nothing. We suspected the new multiplexer. The record now says why each owner is `replaced`, and nearly all were `collapsed`:
+while the update spreads, a busy machine acknowledges late, and its senders take their own links for choked. Each
+replacement threw the draft away and made the rest busier.
+
+The proposer now keeps its own draft's evidence too, and goes back to it if the chunks arrive after all. Summing again is then
+only a hedge. Five-donors without its cut, 170 s, one run each, side by side on different machines:
+
+| epochs an hour; longest epoch | staleness 1 | staleness 0 |
+| --- | --- | --- |
+| before | 167; 42.1 s | 137; 26.6 s |
+| going back to the draft | 248; 16.3 s | 135; 27.6 s |
+
+The 167 had a cascade and the 248 had none, which may be partly luck. So at most a third of a sum's owners are now replaced for
+this reason (8abb9ef). We did not measure that by itself.
+
 ## Still weak
 
 The 77 had an epoch of 178 s. Over 28 seeds the slowest epochs were those of a proposer that its group had not relieved, or
