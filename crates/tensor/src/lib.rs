@@ -6,6 +6,7 @@
 
 pub mod checkpoint;
 mod chunk;
+mod codec;
 mod dtype;
 mod hash;
 mod lookahead;
@@ -20,6 +21,7 @@ mod sum;
 pub mod weights;
 
 pub use chunk::{Chunk, ChunkBuffer};
+pub use codec::{Bits, Codec, Coded, CodedBuffer, Format, Stage, UnknownCodec, WrongLength};
 pub use dtype::Dtype;
 pub use hash::Hash;
 pub use model::{Fixed, Model, ModelError, Tensor};

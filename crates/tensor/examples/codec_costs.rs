@@ -1,0 +1,67 @@
+//! Prints what each codec costs on one core, and the error that each stage adds to Gaussian values.
+//!
+//! `cargo run --release -p swarmstep-tensor --example codec_costs [CODEC...]`
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swarmstep_tensor::{Chunk, Codec, Coded, Stage, UnknownCodec, sum};
+
+/// As in a model of 400M parameters.
+const CHUNK_LEN: usize = 256 << 10;
+const PARTS: usize = 32;
+const REPEATS: usize = 15;
+
+fn main() -> Result<(), UnknownCodec> {
+    let mut names: Vec<String> = std::env::args().skip(1).collect();
+    if names.is_empty() {
+        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1"].map(String::from).into();
+    }
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let mut gaussian = || (0..12).map(|_| rng.random::<f32>()).sum::<f32>() - 6.0;
+    let chunks: Vec<_> = (0..PARTS).map(|_| Chunk::from_values((0..CHUNK_LEN).map(|_| gaussian()).collect())).collect();
+    println!("Times are medians in ns a value. Sums have {PARTS} parts, and their times are for each part.\n");
+    println!("| codec | stage | bits a value | encode or sum | decode | hash and peak | relative squared error |");
+    println!("| --- | --- | --- | --- | --- | --- | --- |");
+    for name in names {
+        measure(name.parse()?, &chunks);
+    }
+    Ok(())
+}
+
+fn measure(codec: Codec, chunks: &[Chunk]) {
+    let encode = || chunks.iter().map(|chunk| codec.encode(chunk, 1)).collect::<Vec<_>>();
+    let contributions = encode();
+    print_row(codec, Stage::Contribution, median_ns(encode) / PARTS as f64, &contributions[0], &chunks[0]);
+    let group_sums: Vec<_> = contributions.chunks(1).map(|part| codec.sum(part, None, Stage::GroupSum)).collect();
+    for (parts, divide_by, to) in [(contributions, None, Stage::GroupSum), (group_sums, Some(7), Stage::Update)] {
+        let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), divide_by);
+        let add = || codec.sum(&parts, divide_by, to);
+        print_row(codec, to, median_ns(add) / PARTS as f64, &add(), &exact);
+    }
+}
+
+fn print_row(codec: Codec, stage: Stage, make_ns: f64, coded: &Coded, exact: &Chunk) {
+    let bits = 8.0 * coded.bytes().len() as f64 / CHUNK_LEN as f64;
+    let decode_ns = median_ns(|| coded.decode());
+    let copy = |_| Coded::from_bytes(coded.format(), CHUNK_LEN, &coded.bytes()).expect("its own bytes");
+    let mut unchecked: Vec<_> = (0..REPEATS).map(copy).collect();
+    let check_ns = median_ns(|| unchecked.pop().map(|coded| (coded.hash(), coded.peak(), coded)));
+    let decoded = coded.decode();
+    let error: f64 = decoded.values().iter().zip(exact.values()).map(|(a, b)| f64::from(a - b).powi(2)).sum();
+    let error = error / exact.values().iter().map(|value| f64::from(*value).powi(2)).sum::<f64>();
+    println!("| {codec} | {stage:?} | {bits:.2} | {make_ns:.2} | {decode_ns:.2} | {check_ns:.2} | {error:.2e} |");
+}
+
+/// For each value of a chunk.
+fn median_ns<T>(mut work: impl FnMut() -> T) -> f64 {
+    let mut times = [(); REPEATS].map(|()| {
+        let start = Instant::now();
+        let _result = black_box(work());
+        start.elapsed()
+    });
+    times.sort();
+    times[REPEATS / 2].as_nanos() as f64 / CHUNK_LEN as f64
+}

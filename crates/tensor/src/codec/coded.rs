@@ -1,0 +1,228 @@
+//! A chunk as it travels.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+
+use super::format::Format;
+use super::noise::draw;
+use super::packed::{Packed, Term, Total, pack, unpack};
+use crate::{Chunk, ChunkBuffer, Hash};
+
+/// An immutable chunk in some [`Format`]. Clones share the bytes, the hash and the peak.
+#[derive(Clone)]
+pub struct Coded(Contents);
+
+#[derive(Clone)]
+enum Contents {
+    Plain(Chunk),
+    Packed(Arc<Shared>),
+}
+
+struct Shared {
+    /// Never `F32`.
+    format: Format,
+    value_count: usize,
+    /// Exactly `format.bytes(value_count)` long.
+    bytes: Vec<u8>,
+    hash: OnceLock<Hash>,
+    peak: OnceLock<f32>,
+}
+
+/// Bytes that are too many or too few for their format and number of values.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{bytes} bytes are not {value_count} values in the format {format:?}")]
+pub struct WrongLength {
+    format: Format,
+    value_count: usize,
+    bytes: usize,
+}
+
+impl Shared {
+    fn sections(&self) -> Packed<'_> {
+        Packed::new(self.format, self.value_count, &self.bytes)
+    }
+}
+
+impl Coded {
+    /// Copies untrusted bytes. Only their length can be wrong; whether the values are sane, [`peak`](Self::peak) says.
+    pub fn from_bytes(format: Format, value_count: usize, bytes: &[u8]) -> Result<Self, WrongLength> {
+        // No format has less than a bit a value. Asking that first keeps a huge count from overflowing.
+        if value_count / 8 > bytes.len() || format.bytes(value_count) != bytes.len() {
+            return Err(WrongLength { format, value_count, bytes: bytes.len() });
+        }
+        let mut buffer = CodedBuffer::new(format, value_count);
+        buffer.bytes_mut().copy_from_slice(bytes);
+        Ok(buffer.finish())
+    }
+
+    fn packed(format: Format, value_count: usize, bytes: Vec<u8>) -> Self {
+        let shared = Shared { format, value_count, bytes, hash: OnceLock::new(), peak: OnceLock::new() };
+        Self(Contents::Packed(Arc::new(shared)))
+    }
+
+    pub(super) fn encode(format: Format, chunk: &Chunk, seed: u64) -> Self {
+        if format == Format::F32 {
+            return chunk.clone().into();
+        }
+        let total = Total::new([Term::Plain(chunk.values())], None);
+        // Scrambled, because callers' seeds may follow a pattern.
+        Self::packed(format, chunk.len(), pack(&total, chunk.len(), format, draw(seed, 0)))
+    }
+
+    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<u64>) -> Self {
+        let (first, rest) = parts.split_first().expect("a sum has at least one part");
+        let value_count = first.value_count();
+        assert!(rest.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
+        if format == Format::F32 {
+            return crate::sum(&parts.iter().map(Self::decode).collect::<Vec<_>>(), divide_by).into();
+        }
+        if rest.is_empty() && divide_by.is_none() && first.format() == format {
+            return first.clone();
+        }
+        // A fresh rotation, since the parts' errors depend on theirs. Groups whose contributions share a seed arrive
+        // at the same one, however many they are.
+        let seed = match first.term() {
+            Term::Plain(_) => first.hash().prefix(),
+            Term::Packed(packed) => draw(!packed.seed, 0),
+        };
+        let total = Total::new(parts.iter().map(Self::term), divide_by);
+        Self::packed(format, value_count, pack(&total, value_count, format, seed))
+    }
+
+    fn term(&self) -> Term<'_> {
+        match &self.0 {
+            Contents::Plain(chunk) => Term::Plain(chunk.values()),
+            Contents::Packed(shared) => Term::Packed(shared.sections()),
+        }
+    }
+
+    /// The values. `f32` copies nothing.
+    pub fn decode(&self) -> Chunk {
+        if let Contents::Plain(chunk) = &self.0 {
+            return chunk.clone();
+        }
+        let mut values = vec![0.0; self.value_count()];
+        self.decode_into(&mut values);
+        Chunk::from_values(values)
+    }
+
+    /// Writes the values over `values`.
+    ///
+    /// # Panics
+    /// If `values` is not [`value_count`](Self::value_count) long.
+    pub fn decode_into(&self, values: &mut [f32]) {
+        assert_eq!(values.len(), self.value_count(), "a chunk is decoded into a buffer of its length");
+        match self.term() {
+            Term::Plain(plain) => values.copy_from_slice(plain),
+            packed => unpack(&Total::new([packed], None), values),
+        }
+    }
+
+    /// How the values are written.
+    pub fn format(&self) -> Format {
+        match &self.0 {
+            Contents::Plain(_) => Format::F32,
+            Contents::Packed(shared) => shared.format,
+        }
+    }
+
+    /// How many values (not bytes) there are.
+    pub fn value_count(&self) -> usize {
+        match &self.0 {
+            Contents::Plain(chunk) => chunk.len(),
+            Contents::Packed(shared) => shared.value_count,
+        }
+    }
+
+    /// What is sent and stored. The format and the number of values are not in it.
+    pub fn bytes(&self) -> Cow<'_, [u8]> {
+        match &self.0 {
+            Contents::Plain(chunk) => chunk.bytes(),
+            Contents::Packed(shared) => Cow::Borrowed(&shared.bytes),
+        }
+    }
+
+    /// For `f32` the chunk's hash. For the others it covers the format and the number of values too, since the same
+    /// bytes can be read in several ways. Computed once.
+    pub fn hash(&self) -> Hash {
+        match &self.0 {
+            Contents::Plain(chunk) => chunk.hash(),
+            Contents::Packed(shared) => *shared.hash.get_or_init(|| {
+                Hash::of_value("coded", &(shared.format, shared.value_count as u64, Hash::of(&shared.bytes)))
+            }),
+        }
+    }
+
+    /// No decoded magnitude is larger, and it is infinite if any is not finite. Computed once, without decoding.
+    ///
+    /// It is exact for `f32` and `bf16`, and about 1% above the encoded chunk's peak for `int8`. For the rotating
+    /// formats it is 20 (1 bit) to 45 (4 bits) times the root mean square of the largest block, give or take a fifth,
+    /// and so less than 64 times the encoded chunk's peak. They call a peak above 2e37 infinite.
+    pub fn peak(&self) -> f32 {
+        match &self.0 {
+            Contents::Plain(chunk) => chunk.peak(),
+            Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.sections().peak()),
+        }
+    }
+
+    /// The root of the update that `chunks` make up.
+    pub fn root(chunks: &[Self]) -> Hash {
+        Hash::root(&chunks.iter().map(Self::hash).collect::<Vec<_>>())
+    }
+}
+
+impl From<Chunk> for Coded {
+    /// As `f32`, without a copy.
+    fn from(chunk: Chunk) -> Self {
+        Self(Contents::Plain(chunk))
+    }
+}
+
+impl PartialEq for Coded {
+    fn eq(&self, other: &Self) -> bool {
+        self.format() == other.format() && self.value_count() == other.value_count() && self.bytes() == other.bytes()
+    }
+}
+
+impl Eq for Coded {}
+
+impl fmt::Debug for Coded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Coded({} values, {:?}, {:?})", self.value_count(), self.format(), self.hash())
+    }
+}
+
+/// The memory of a coded chunk to be, for a socket or a file to fill.
+pub struct CodedBuffer(Room);
+
+enum Room {
+    Plain(ChunkBuffer),
+    Packed { format: Format, value_count: usize, bytes: Vec<u8> },
+}
+
+impl CodedBuffer {
+    /// Room for `value_count` values. The caller bounds that number.
+    pub fn new(format: Format, value_count: usize) -> Self {
+        Self(match format {
+            Format::F32 => Room::Plain(ChunkBuffer::new(value_count)),
+            _ => Room::Packed { format, value_count, bytes: vec![0; format.bytes(value_count)] },
+        })
+    }
+
+    /// Where the bytes go.
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        match &mut self.0 {
+            Room::Plain(buffer) => buffer.bytes_mut(),
+            Room::Packed { bytes, .. } => bytes,
+        }
+    }
+
+    /// Freezes the buffer, without copying it. Any bytes will do: see [`Coded::from_bytes`].
+    pub fn finish(self) -> Coded {
+        match self.0 {
+            Room::Plain(buffer) => buffer.finish().into(),
+            Room::Packed { format, value_count, bytes } => Coded::packed(format, value_count, bytes),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Codecs: how a run's gradients and updates are made smaller for the way.
+//!
+//! Every codec is unbiased and remembers nothing, so no part of one epoch's gradient is carried into the next. What
+//! looks random is drawn from a seed, so all functions here are pure. As long as [`Coded::peak`] is finite they give
+//! the same bits on every CPU: SIMD only does side by side what the source does value by value.
+
+mod bf16;
+mod block;
+mod coded;
+mod eden;
+mod format;
+mod int8;
+mod noise;
+mod packed;
+mod rotation;
+mod scale;
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::coded::{Coded, CodedBuffer, WrongLength};
+pub use self::format::{Bits, Format};
+use crate::Chunk;
+
+/// A run's choice of format for each [`Stage`]. In text and in serde it is its name.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub enum Codec {
+    /// `f32`: nothing is lost.
+    #[default]
+    F32,
+    /// `bf16`: half the bytes.
+    Bf16,
+    /// `int8`: a quarter of the bytes.
+    Int8,
+    /// `rot<up>-<down>`, as in `rot2-4`: a random rotation, then a few bits a value.
+    Rot {
+        /// For contributions.
+        up: Bits,
+        /// For updates.
+        down: Bits,
+    },
+}
+
+/// How far a chunk has come on its way from a trainer to the optimizer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// One peer's gradient.
+    Contribution,
+    /// The sum of a group's contributions.
+    GroupSum,
+    /// The average that every peer applies.
+    Update,
+}
+
+/// A name that no codec has.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no codec `{0}`: choose f32, bf16, int8, or rot<up>-<down> with 1 to 4 bits each, as in rot2-4")]
+pub struct UnknownCodec(String);
+
+impl Codec {
+    /// Every codec there is.
+    pub fn all() -> impl Iterator<Item = Self> {
+        let rotating = Bits::ALL.into_iter().flat_map(|up| Bits::ALL.map(|down| Self::Rot { up, down }));
+        [Self::F32, Self::Bf16, Self::Int8].into_iter().chain(rotating)
+    }
+
+    /// The format in which chunks travel at `stage`.
+    pub fn format(self, stage: Stage) -> Format {
+        match (self, stage) {
+            (Self::F32, _) => Format::F32,
+            (Self::Bf16, _) => Format::Bf16,
+            (Self::Int8, _) => Format::Int8,
+            (Self::Rot { up, .. }, Stage::Contribution) => Format::Rot(up),
+            // Group sums are a small share of the traffic, and there are too few for their noise to average out.
+            (Self::Rot { .. }, Stage::GroupSum) => Format::Rot(Bits::Four),
+            (Self::Rot { down, .. }, Stage::Update) => Format::Rot(down),
+        }
+    }
+
+    /// The exact size of a chunk of `value_count` values at `stage`.
+    pub fn bytes(self, stage: Stage, value_count: usize) -> usize {
+        self.format(stage).bytes(value_count)
+    }
+
+    /// Encodes one chunk of a contribution.
+    ///
+    /// `seed` must differ from epoch to epoch and from chunk to chunk, or the same error comes back each time. It
+    /// should be the same for all contributors, which makes their sum several times cheaper.
+    pub fn encode(self, chunk: &Chunk, seed: u64) -> Coded {
+        Coded::encode(self.format(Stage::Contribution), chunk, seed)
+    }
+
+    /// Adds the parts, divides by `divide_by`, and encodes the result for the stage `to`. The same parts in the same
+    /// order give the same bytes. The parts may have any formats and seeds.
+    ///
+    /// # Panics
+    /// If there are no parts or their lengths differ. Lengths are checked where chunks arrive.
+    pub fn sum(self, parts: &[Coded], divide_by: Option<u64>, to: Stage) -> Coded {
+        Coded::sum(self.format(to), parts, divide_by)
+    }
+}
+
+impl fmt::Display for Codec {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::F32 => f.pad("f32"),
+            Self::Bf16 => f.pad("bf16"),
+            Self::Int8 => f.pad("int8"),
+            Self::Rot { up, down } => f.pad(&format!("rot{}-{}", up.count(), down.count())),
+        }
+    }
+}
+
+impl FromStr for Codec {
+    type Err = UnknownCodec;
+
+    fn from_str(name: &str) -> Result<Self, UnknownCodec> {
+        Self::all().find(|codec| codec.to_string() == name).ok_or_else(|| UnknownCodec(name.into()))
+    }
+}
+
+impl From<Codec> for String {
+    fn from(codec: Codec) -> Self {
+        codec.to_string()
+    }
+}
+
+impl TryFrom<String> for Codec {
+    type Error = UnknownCodec;
+
+    fn try_from(name: String) -> Result<Self, UnknownCodec> {
+        name.parse()
+    }
+}
