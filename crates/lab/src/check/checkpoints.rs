@@ -31,6 +31,9 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
     let mut disks: HashMap<&Name, Disk> = HashMap::new();
     // With how many updates lead to each, since between branches that decides which is newer.
     let mut saved: HashMap<Checkpoint, usize> = HashMap::new();
+    let sealed_at_s = |checkpoint: &Checkpoint| Some(history.seal(*seals.get(checkpoint)?)?.t);
+    let closed_at = |checkpoint: &Checkpoint| seals.get(checkpoint).map_or(0, |seal| history.closed(*seal));
+    let called_saved = called_saved_in_gaps(history, gaps, sealed_at_s);
     for line in lines {
         let Some(peer) = &line.peer else { continue };
         if let Entry::Stored { epoch, state } | Entry::Saved { epoch, state, .. } = line.entry
@@ -41,6 +44,10 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
         match line.entry {
             Entry::Offline { how } => {
                 let disk = disks.entry(peer).or_default();
+                // A lost host's peers get a last line only if it was destroyed, and their disks went with it.
+                if how == Exit::PowerCut && matches!(disk.exit, Some((_, Exit::Lost))) {
+                    disk.lose_all(line.t);
+                }
                 disk.exit = Some((line.t, how));
                 disk.lose_if_harmed();
                 if how == Exit::PowerCut {
@@ -76,12 +83,12 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
             Entry::Saved { epoch, state, ref holders } => {
                 let checkpoint = (epoch, state);
                 let known_until_s = disks.entry(peer).or_default().known_until_s(line.t);
-                let sealed_at_s = seals.get(&checkpoint).and_then(|seal| Some(history.seal(*seal)?.t));
+                let held_at_s = sealed_at_s(&checkpoint).map(|at_s| at_s.max(known_until_s));
                 let holds = |holder: &&Name| {
                     let copy = disks.get(holder).and_then(|disk| disk.copies.get(&checkpoint));
                     match copy {
                         Some(lost_at_s) => lost_at_s.is_none_or(|at_s| at_s >= known_until_s),
-                        None => sealed_at_s.is_some_and(|from_s| gaps.was_lost_between(holder, from_s, line.t)),
+                        None => held_at_s.is_some_and(|from_s| gaps.was_lost_between(holder, from_s, line.t)),
                     }
                 };
                 let true_holders: BTreeSet<&Name> = holders.iter().filter(holds).collect();
@@ -89,7 +96,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
                     let evidence = format!("called {state:.8} saved, but of {holders:?} only {true_holders:?} hold it");
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }
-                saved.entry(checkpoint).or_insert_with(|| seals.get(&checkpoint).map_or(0, |s| history.closed(*s)));
+                saved.entry(checkpoint).or_insert_with(|| closed_at(&checkpoint));
             }
             Entry::Dropped { epoch, state } => {
                 let checkpoint = (epoch, state);
@@ -97,16 +104,20 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
                 // Deleting a copy that is already damaged loses nothing.
                 let Some(lost_at_s @ None) = copy else { continue };
                 *lost_at_s = Some(line.t);
-                let Some(closed) = saved.get(&checkpoint) else { continue };
-                let is_newer =
-                    |other: &Checkpoint, other_closed: usize| *other != checkpoint && other_closed >= *closed;
-                // The `saved` line of a newer one may have been lost with its announcer's host. Its copies must show.
-                let may_be_saved = |(other, seal): (&Checkpoint, &Digest)| {
-                    let sealed_at_s = history.seal(*seal).map_or(line.t, |known| known.t);
-                    let copies = disks.values().filter(|disk| disk.copies.contains_key(other)).count();
-                    copies > 0 && is_newer(other, history.closed(*seal)) && gaps.any_lost_between(sealed_at_s, line.t)
+                let was_called_saved = called_saved.get(&checkpoint).is_some_and(|at_s| *at_s <= line.t);
+                if !saved.contains_key(&checkpoint) && !was_called_saved {
+                    continue;
+                }
+                let closed = closed_at(&checkpoint);
+                let is_newer = |other: &Checkpoint, other_closed: usize| *other != checkpoint && other_closed >= closed;
+                // If the seal's maker is lost, the seal bears a witness's time, and the holder may have had it sooner.
+                let may_be_saved = |(other, called_at_s): (&Checkpoint, &f64)| {
+                    let is_stored = disks.values().any(|disk| disk.copies.contains_key(other));
+                    is_stored && *called_at_s <= line.t + NEWS_S && is_newer(other, closed_at(other))
                 };
-                if !saved.iter().any(|(other, closed)| is_newer(other, *closed)) && !seals.iter().any(may_be_saved) {
+                if !saved.iter().any(|(other, closed)| is_newer(other, *closed))
+                    && !called_saved.iter().any(may_be_saved)
+                {
                     let evidence = format!("deleted saved checkpoint {state:.8} before a newer one was saved");
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }
@@ -116,11 +127,29 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
     }
 }
 
+/// When a seal first called each checkpoint saved, for those whose `saved` line a lost log could have held.
+fn called_saved_in_gaps(
+    history: &History,
+    gaps: &Gaps,
+    sealed_at_s: impl Fn(&Checkpoint) -> Option<f64>,
+) -> HashMap<Checkpoint, f64> {
+    let mut first_s = HashMap::new();
+    for (checkpoint, known) in history.seals().filter_map(|sealed| sealed.saved.zip(history.seal(sealed.seal))) {
+        first_s.entry(checkpoint).or_insert(known.t);
+    }
+    first_s.retain(|it, at_s| sealed_at_s(it).is_some_and(|from_s| gaps.any_lost_between(from_s, *at_s)));
+    first_s
+}
+
 impl Disk {
     fn lose_if_harmed(&mut self) {
         if let Some((at_s, _)) = self.exit.filter(|(_, how)| how.harms_disk()) {
-            self.copies.values_mut().for_each(|lost_at_s| *lost_at_s = lost_at_s.or(Some(at_s)));
+            self.lose_all(at_s);
         }
+    }
+
+    fn lose_all(&mut self, at_s: f64) {
+        self.copies.values_mut().for_each(|lost_at_s| *lost_at_s = lost_at_s.or(Some(at_s)));
     }
 
     /// This peer, announcing at `t`, should know of every loss before the time given.

@@ -24,10 +24,10 @@ impl<'a> Gaps<'a> {
         Self(gaps)
     }
 
-    /// Whether any peer may have written unrecorded lines between two times.
-    pub fn any_between(&self, from_s: f64, until_s: f64) -> bool {
+    /// Whether a peer may have written unrecorded lines between two times.
+    pub fn has_between(&self, peer: &Name, from_s: f64, until_s: f64) -> bool {
         let overlaps = |span: &RangeInclusive<f64>| *span.start() <= until_s && from_s <= *span.end();
-        self.0.values().flatten().any(overlaps)
+        self.0.get(peer).into_iter().flatten().any(overlaps)
     }
 
     /// Whether any peer [was lost](Self::was_lost_between) between two times.

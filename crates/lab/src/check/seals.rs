@@ -84,14 +84,14 @@ fn check_contributions(
 
     // A contribution is cut no earlier than in the epoch before its own.
     let offered_from_s = history.ancestry(parent.seal).take(2).last().map_or(line.t, |known| known.t);
-    let unrecorded = sealed.contributions.iter().flatten().filter(|id| history.offer(id).is_none()).count();
-    let is_excused = unrecorded > 0 && gaps.any_between(offered_from_s, line.t);
+    let listing = sealed.listing.as_ref();
 
-    let mut counted = Vec::new();
-    for id in sealed.contributions.iter().flatten() {
+    let (mut counted, mut is_excused) = (Vec::new(), false);
+    for (at, id) in sealed.contributions.iter().flatten().enumerate() {
         let Some((peer, offered)) = history.offer(id) else {
-            if !is_excused {
-                blame(DistinctSamples, None, format!("counts {id}, which nobody offered"));
+            match listing.and_then(|listing| listing.peers.get(at)) {
+                Some(peer) if gaps.has_between(peer, offered_from_s, line.t) => is_excused = true,
+                _ => blame(DistinctSamples, None, format!("counts {id}, which nobody offered")),
             }
             continue;
         };
@@ -111,8 +111,21 @@ fn check_contributions(
         let evidence = format!("counts sample {sample} twice, in {} and in {}", first.id, second.id);
         blame(DistinctSamples, Some(peer), evidence);
     }
-    let samples: u64 = counted.iter().map(|(offered, _)| offered.sample_count()).sum();
-    if samples < target && !is_excused {
+    let mut samples: u64 = counted.iter().map(|(offered, _)| offered.sample_count()).sum();
+    // Where an offer is lost, the seal's own word for it is all there is, and is held to the same rules.
+    if let Some(listing) = listing.filter(|_| is_excused) {
+        if let Some(tag) = listing.tags.iter().find(|tag| **tag != sealed.epoch) {
+            blame(EpochsAndTags, None, format!("lists a contribution that is tagged {tag}"));
+        }
+        if let Some(state) = listing.on_states.iter().find(|state| !bases.contains(state)) {
+            blame(EpochsAndTags, None, format!("lists a gradient on state {state:.8}, beyond staleness {staleness}"));
+        }
+        samples = listing.distinct_samples;
+        if samples < listing.samples {
+            blame(DistinctSamples, None, format!("lists {} samples twice", listing.samples - samples));
+        }
+    }
+    if samples < target {
         blame(DistinctSamples, None, format!("has {samples} samples, below the target of {target}"));
     }
 }

@@ -223,6 +223,11 @@ struct Scribe {
 }
 
 impl Scribe {
+    /// A key that nobody enrolled stands for itself, and the checker will find that no such peer did anything.
+    fn name_of(&self, key: &PeerKey) -> Name {
+        self.names.get(&key.to_string()).cloned().unwrap_or_else(|| key.to_string().into())
+    }
+
     fn is_witness(&self, seal: &Seal) -> bool {
         let draw = Hash::of_value("witness", &(seal.hash(), self.index)).prefix();
         draw % (seal.roster.0.len().max(1) as u64) < SEAL_WITNESSES
@@ -231,16 +236,13 @@ impl Scribe {
 
 impl Observer for Scribe {
     fn note(&mut self, note: &Note) {
-        // A key that nobody enrolled stands for itself, and the checker will find that no such peer stored anything.
-        let name_of =
-            |key: &PeerKey| self.names.get(&key.to_string()).cloned().unwrap_or_else(|| key.to_string().into());
-        record(self.clock, Entry::from_note(note, name_of));
+        record(self.clock, Entry::from_note(note, |key| self.name_of(key)));
     }
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk]) {
         self.adopt.send_replace((seal.epoch.0, Arc::new(Network::of_state(state))));
         if seal.epoch.0 > 0 && self.is_witness(seal) {
-            record(self.clock, Entry::of_seal(seal));
+            record(self.clock, Entry::of_seal(seal, |key| self.name_of(key)));
         }
         if let Some(saved) = seal.saved.filter(|saved| saved.rank.epoch.0 > self.saved_epoch) {
             self.saved_epoch = saved.rank.epoch.0;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Failing, Stage};
 
-use super::Digest;
+use super::{Digest, Listing};
 use crate::scenario::{Activity, Deed};
 
 /// The name of a peer or of a contribution. It is shared, since a record repeats each many times.
@@ -188,6 +188,12 @@ pub struct Sealed {
     /// The same contributions by group, in the order in which they were summed.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub groups: Vec<Vec<Name>>,
+    /// What the seal itself says of them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listing: Option<Listing>,
+    /// The epoch and state of the newest checkpoint that it calls saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub saved: Option<(u64, Digest)>,
     /// The update's hash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<Digest>,

@@ -4,6 +4,7 @@ mod digest;
 mod file;
 mod history;
 mod line;
+mod listing;
 mod merge;
 mod note;
 #[cfg(test)]
@@ -15,4 +16,5 @@ pub use digest::Digest;
 pub use file::{ReadError, read, write};
 pub use history::{History, Known};
 pub use line::{Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span};
+pub use listing::Listing;
 pub use merge::Merger;

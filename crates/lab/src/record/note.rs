@@ -2,7 +2,7 @@
 
 use swarmstep_protocol::{self as protocol, Charter, Contribution, Note, PeerKey, Seal};
 
-use super::{Entry, Name, Offered, Sealed, Span};
+use super::{Entry, Listing, Name, Offered, Sealed, Span};
 use crate::scenario::Activity;
 
 impl Entry {
@@ -18,15 +18,18 @@ impl Entry {
     }
 
     /// The entry for any later seal.
-    pub fn of_seal(seal: &Seal) -> Self {
-        Self::Sealed(Box::new(sealed(seal)))
+    pub fn of_seal(seal: &Seal, name_of: impl Fn(&PeerKey) -> Name) -> Self {
+        let named = |contribution: &Contribution| (name_of(&contribution.contributor), offered(contribution));
+        let listing = seal.update.as_ref().map(|update| Listing::of(update.contributions().map(named)));
+        let saved = seal.saved.map(|saved| (saved.rank.epoch.0, saved.state.into()));
+        Self::Sealed(Box::new(Sealed { listing, saved, ..sealed(seal) }))
     }
 
     /// The entry for a note. `name_of` gives the name of the enrolled peer that has a key.
     pub fn from_note(note: &Note, name_of: impl Fn(&PeerKey) -> Name) -> Self {
         match *note {
             Note::Offered(ref contribution) => Self::Offered(Box::new(offered(contribution))),
-            Note::Sealed(ref seal) => Self::of_seal(seal),
+            Note::Sealed(ref seal) => Self::of_seal(seal, name_of),
             Note::Applied { epoch, seal, update, state } => {
                 Self::Applied { epoch: epoch.0, seal: seal.into(), update: update.into(), state: state.into() }
             }
