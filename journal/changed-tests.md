@@ -57,3 +57,20 @@ Now each step is redone in bf16 from the parameters before it, to 0.00001. That 
 **Two side effects of making staleness 1 the default.** Tests that already ran at 1 (every-nuisance, crowd, slow_links, about half
 the fuzz seeds) keep their settings, but the stand-in's optimizer is now in a different charter, whose hash draws the roles. So
 a seed named before 56db49e replays only at its own commit. The organiser's export round trips now use lookahead's slots.
+
+## From 24efb8a to d5691f6
+
+| change | was the new one as strict? |
+| --- | --- |
+| A host's lost log or power cut excuses missing offers | On one machine, yes: only `lab merge` writes such gaps. On many, no. Any peer's gap excused anybody's missing offer and the seal's whole count, so a seal below its target, a sample counted twice, a wrong tag or a stale gradient could pass. Now the seal must name a peer with a gap, and its own `listing` is held to all four rules |
+| It excuses a missing `saved` line | No. A holder could drop a saved checkpoint as soon as anybody had stored a newer one, and one whose `saved` line was lost could be dropped freely. Now a seal must call the newer one saved, and that one must be kept in turn |
+| It excuses a holder's missing `stored` line | No. A destroyed host's copies counted for ever. Now for 10 s, like a wiped disk's |
+| About 16 peers write down each seal | Stricter: its maker, who alone did before, still does |
+| The simulator's senders learn of progress up to 20 ms late, and the drivers of its network's tests are rewritten | Yes: the same expectations and tolerances, and a cut that lets bytes through fails two tests. But taking the window out altogether failed none, so it now has one |
+| `slow_links` failed on the new timings, and the system was mended (d61ef10) | Yes: its seed and limits stand, and it fails without the mend. The test added with the mend did not, so it now plays seeds 6 and 7 too. Of seeds 1 to 16, five fail without the mend and none with it |
+| The node's tests speak mplex, not yamux | Yes: the same assertions, and the stranger's test keeps its control with a member |
+
+Five new tests in `check/tests/hosts.rs` plant the first three rows' breaches, and all five fail on the checker of d5691f6.
+No scenario and no rule of the fuzzer changed. On many hosts some things still go unchecked: who held a checkpoint whose
+`saved` line is lost, whether a lost peer computed what a seal says it did, and the recomputation past the first lost offer.
+A launcher that is starved for 3 s counts as a sleep, which starts promise 4's minute anew.

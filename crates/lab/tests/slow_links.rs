@@ -58,7 +58,7 @@ fn a_peer_whose_link_slows_tenfold_in_mid_round_is_not_taken_for_dead() {
 #[test]
 fn a_peer_that_drops_its_queues_just_before_a_seal_keeps_its_seat() {
     let event = r#"{ at_s = 30, do = "throttle", count = 1, class = "strong", pick = "decider", during = "averaging", up_mbit = 20, down_mbit = 40 }"#;
-    (2..=5).for_each(|seed| assert_nobody_lost_a_seat(&play_seed(seed, event)));
+    (2..=7).for_each(|seed| assert_nobody_lost_a_seat(&play_seed(seed, event)));
 }
 
 #[test]

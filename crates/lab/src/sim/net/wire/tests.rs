@@ -88,3 +88,15 @@ fn bytes_stall_at_a_cut_and_go_on_when_it_heals() {
     wire.reroute(Duration::from_secs(10), |paths| paths.partitions.heal(0, 7));
     assert_arrivals(&mut wire, &[("out", 11.03)]);
 }
+
+#[test]
+fn a_sender_gets_no_further_ahead_of_its_receiver_than_the_path_holds() {
+    let mut wire = wire(&[(100.0, 100.0), (100.0, 1.0)]);
+    let (stream, deaf) = wire.connect(0, 1);
+    wire.port(deaf).sever(deaf.slot);
+    wire.write(ZERO, stream, 10 * MB, "unread");
+    assert_arrivals(&mut wire, &[]);
+    // Beyond the router's queue: 20 ms on the way, 20 ms until it hears of progress, and two or three segments of 10 ms.
+    let ahead_s = wire.ports[0].sent_bytes as f64 / MB as f64 - QUEUE.as_secs_f64();
+    assert!((0.059..0.071).contains(&ahead_s), "{ahead_s}");
+}
