@@ -20,6 +20,8 @@ published it ties with Noise, and it needs a C library (aws-lc) as well. **Noise
 
 ## yamux's window
 
+This missed what a router's queue does to it, and [the node has since gone over to mplex](kernel-links.md).
+
 Through a relay of 300 Mbit/s and 150 ms, a new connection carried its first 10 MB at 81 Mbit/s, the next 42 MB at 288 and
 the next 210 MB at 299. The window starts at 256 KiB and doubles, so a cold connection loses about 0.75 s, and a warm one
 nothing.
