@@ -8,7 +8,8 @@ const INFINITY: u16 = 0x7f80;
 
 /// A NaN becomes infinity.
 #[inline(always)]
-pub(super) fn encode(block: &Block, dice: Dice, codes: &mut [u8]) {
+pub(super) fn encode(block: &Block, block_seed: u64, codes: &mut [u8]) {
+    let dice = Dice::new(block_seed, block);
     for (index, (value, code)) in block.iter().zip(codes.as_chunks_mut().0).enumerate() {
         let magnitude = (value.to_bits() & !SIGN).min(f32::INFINITY.to_bits());
         let rounded = (magnitude + dice.roll(index)) | value.to_bits() & SIGN;

@@ -1,14 +1,62 @@
 //! The block: the values that share a scale and a rotation, and so share their noise.
 
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x8, i32x8, mask32x8};
+
 pub(super) const BLOCK_LEN: usize = 256;
 
-/// Sums across a block keep this many running totals, whatever the width of the CPU's vectors.
+/// Values worked on side by side. It is the same whatever the width of the CPU's vectors, and so are all results.
 pub(super) const LANES: usize = 8;
 
 pub(super) type Block = [f32; BLOCK_LEN];
 
-/// One bit for each value of a block: value `i` has bit `i / LANES` of word `i % LANES`.
-pub(super) type BitPlane = [u32; LANES];
+/// One bit for each value of a block, in a word for each lane. The first row has the words' highest bits.
+#[derive(Clone, Copy)]
+pub(super) struct BitPlane<S: Simd>(pub i32x8<S>);
+
+impl<S: Simd> BitPlane<S> {
+    pub const BYTES: usize = BLOCK_LEN / 8;
+
+    #[inline(always)]
+    pub fn read(simd: S, bytes: &[u8]) -> Self {
+        let words: [i32; LANES] = bytemuck::pod_read_unaligned(&bytes[..Self::BYTES]);
+        Self(words.map(i32::from_le).simd_into(simd))
+    }
+
+    #[inline(always)]
+    pub fn write(self, bytes: &mut [u8]) {
+        let words: [i32; LANES] = self.0.into();
+        bytes[..Self::BYTES].copy_from_slice(bytemuck::bytes_of(&words.map(i32::to_le)));
+    }
+
+    /// Appends a row's bits.
+    #[inline(always)]
+    pub fn push(&mut self, bits: mask32x8<S>) {
+        let shifted = self.0 + self.0;
+        self.0 = shifted | bits.select(i32x8::splat(shifted.simd, 1), i32x8::splat(shifted.simd, 0));
+    }
+
+    /// Takes the next row's bits.
+    #[inline(always)]
+    pub fn pop(&mut self) -> mask32x8<S> {
+        let bits = self.0.simd_lt(0);
+        self.0 += self.0;
+        bits
+    }
+
+    /// Takes the next row's bits, and negates `row` where they are set.
+    #[inline(always)]
+    pub fn negate(&mut self, row: f32x8<S>) -> f32x8<S> {
+        let signs = self.0 & i32::MIN;
+        self.0 += self.0;
+        (row.bitcast::<i32x8<S>>() ^ signs).bitcast()
+    }
+}
+
+#[inline(always)]
+pub(super) fn rows(block: &mut Block) -> &mut [[f32; LANES]] {
+    block.as_chunks_mut().0
+}
 
 /// The block at `index`, padded with zeros.
 #[inline(always)]
@@ -24,13 +72,23 @@ pub(super) fn peak(block: &Block) -> f32 {
     f32::from_bits((magnitudes.fold(0, i32::max) as u32).min(f32::INFINITY.to_bits()))
 }
 
+/// Adds the lanes in a fixed order, which a library's own reduction need not.
 #[inline(always)]
-pub(super) fn dot(left: &Block, right: &Block) -> f32 {
-    let mut totals = [0.0; 4 * LANES];
-    for (left, right) in left.as_chunks::<{ 4 * LANES }>().0.iter().zip(right.as_chunks::<{ 4 * LANES }>().0) {
-        for lane in 0..4 * LANES {
-            totals[lane] += left[lane] * right[lane];
+pub(super) fn add_lanes<S: Simd>(row: f32x8<S>) -> f32 {
+    let [a, b, c, d, e, f, g, h] = row.into();
+    ((a + e) + (c + g)) + ((b + f) + (d + h))
+}
+
+/// The sum of the squares.
+#[inline(always)]
+pub(super) fn energy<S: Simd>(simd: S, block: &mut Block) -> f32 {
+    // Four running totals, so that no addition waits for the one before.
+    let mut totals = [f32x8::splat(simd, 0.0); 4];
+    for four in rows(block).as_chunks::<4>().0 {
+        for (total, row) in totals.iter_mut().zip(four) {
+            let row = f32x8::from_slice(simd, row);
+            *total += row * row;
         }
     }
-    totals.iter().sum()
+    add_lanes((totals[0] + totals[1]) + (totals[2] + totals[3]))
 }

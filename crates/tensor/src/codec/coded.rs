@@ -4,6 +4,8 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
+use fearless_simd::{Level, dispatch};
+
 use super::format::Format;
 use super::noise::draw;
 use super::packed::{Packed, Term, Total, pack, unpack};
@@ -61,13 +63,17 @@ impl Coded {
         Self(Contents::Packed(Arc::new(shared)))
     }
 
+    fn pack(total: &Total, format: Format, value_count: usize, seed: u64) -> Self {
+        Self::packed(format, value_count, dispatch!(Level::new(), simd => pack(simd, total, value_count, format, seed)))
+    }
+
     pub(super) fn encode(format: Format, chunk: &Chunk, seed: u64) -> Self {
         if format == Format::F32 {
             return chunk.clone().into();
         }
         let total = Total::new([Term::Plain(chunk.values())], None);
         // Scrambled, because callers' seeds may follow a pattern.
-        Self::packed(format, chunk.len(), pack(&total, chunk.len(), format, draw(seed, 0)))
+        Self::pack(&total, format, chunk.len(), draw(seed, 0))
     }
 
     pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<u64>) -> Self {
@@ -87,7 +93,7 @@ impl Coded {
             Term::Packed(packed) => draw(!packed.seed, 0),
         };
         let total = Total::new(parts.iter().map(Self::term), divide_by);
-        Self::packed(format, value_count, pack(&total, value_count, format, seed))
+        Self::pack(&total, format, value_count, seed)
     }
 
     fn term(&self) -> Term<'_> {
@@ -115,7 +121,7 @@ impl Coded {
         assert_eq!(values.len(), self.value_count(), "a chunk is decoded into a buffer of its length");
         match self.term() {
             Term::Plain(plain) => values.copy_from_slice(plain),
-            packed => unpack(&Total::new([packed], None), values),
+            packed => dispatch!(Level::new(), simd => unpack(simd, &Total::new([packed], None), values)),
         }
     }
 

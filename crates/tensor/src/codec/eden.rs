@@ -4,13 +4,14 @@
 //! `|y|² / <y, q>` makes the error orthogonal to `y`, and over the random rotations what is orthogonal cancels.
 //! The codes are bit planes: the signs, then the bits of the level's number from the highest down.
 
-use super::block::{self, BLOCK_LEN, BitPlane, Block, LANES};
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x8, i32x8, mask32x8};
+
+use super::block::{self, BLOCK_LEN, BitPlane, Block, rows};
 use super::format::Bits;
-use super::noise::Dice;
+use super::noise::draw;
 use super::rotation::rotate;
 use super::scale::Scale;
-
-const PLANE_BYTES: usize = size_of::<BitPlane>();
 
 /// The positive levels with the least squared error for a standard normal value.
 const fn levels(bits: usize) -> &'static [f32] {
@@ -23,7 +24,7 @@ const fn levels(bits: usize) -> &'static [f32] {
 }
 
 #[inline(always)]
-pub(super) fn encode(bits: Bits, block: &mut Block, block_seed: u64, dice: Dice, codes: &mut [u8]) -> Scale {
+pub(super) fn encode<S: Simd>(simd: S, bits: Bits, block: &mut Block, block_seed: u64, codes: &mut [u8]) -> Scale {
     let peak = block::peak(block);
     if peak == 0.0 {
         return Scale::ZERO;
@@ -33,70 +34,88 @@ pub(super) fn encode(bits: Bits, block: &mut Block, block_seed: u64, dice: Dice,
     }
     // Counted in a power of two near the peak, squares neither overflow nor vanish.
     let unit = f32::from_bits((peak.to_bits() >> 23).clamp(1, 253) << 23);
-    rotate(block, block_seed, 1.0 / unit);
-    let energy = block::dot(block, block);
+    rotate(simd, block, block_seed, 1.0 / unit);
+    let energy = block::energy(simd, block);
     let deviation = (energy / BLOCK_LEN as f32).sqrt();
-    let rounded = match bits {
-        Bits::One => round::<1>(block, deviation, codes),
-        Bits::Two => round::<2>(block, deviation, codes),
-        Bits::Three => round::<3>(block, deviation, codes),
-        Bits::Four => round::<4>(block, deviation, codes),
+    let overlap = match bits {
+        Bits::One => round::<S, 1>(simd, block, deviation, codes),
+        Bits::Two => round::<S, 2>(simd, block, deviation, codes),
+        Bits::Three => round::<S, 3>(simd, block, deviation, codes),
+        Bits::Four => round::<S, 4>(simd, block, deviation, codes),
     };
-    Scale::around(energy / block::dot(block, &rounded) * unit, dice.roll(0))
+    let roll = draw(!block_seed, overlap.to_bits().into()) as u16;
+    Scale::around(energy / overlap * unit, roll)
 }
 
-/// Writes the codes and returns the levels that they stand for.
+/// Writes the codes, and returns `<y, q>`.
 #[inline(always)]
-fn round<const BITS: usize>(block: &Block, deviation: f32, codes: &mut [u8]) -> Block {
+fn round<S: Simd, const BITS: usize>(simd: S, block: &mut Block, deviation: f32, codes: &mut [u8]) -> f32 {
     let levels = levels(BITS);
-    let mut planes = [[0; LANES]; BITS];
-    for (bit, row) in block.as_chunks::<LANES>().0.iter().enumerate() {
-        for lane in 0..LANES {
-            let borders = levels.windows(2).map(|pair| (pair[0] + pair[1]) / 2.0 * deviation);
-            let number: u32 = borders.map(|border| u32::from(row[lane].abs() > border)).sum();
-            let code = (row[lane].to_bits() >> 31) << (BITS - 1) | number;
-            for (index, plane) in planes.iter_mut().enumerate() {
-                plane[lane] |= (code >> (BITS - 1 - index) & 1) << bit;
-            }
+    let mut planes = [BitPlane(i32x8::splat(simd, 0)); BITS];
+    let mut overlap = f32x8::splat(simd, 0.0);
+    for row in rows(block) {
+        let row = f32x8::from_slice(simd, row);
+        let mut code = [row.simd_lt(0.0); BITS];
+        // A binary search among the borders, which lie halfway between the levels.
+        for known in 1..BITS {
+            let border = pick(simd, &code[1..known], |high_bits| {
+                let above = (2 * high_bits + 1) << (BITS - 1 - known);
+                (levels[above - 1] + levels[above]) / 2.0 * deviation
+            });
+            code[known] = row.abs().simd_gt(border);
+        }
+        overlap += row.abs() * pick(simd, &code[1..], |number| levels[number]);
+        for (plane, bits) in planes.iter_mut().zip(code) {
+            plane.push(bits);
         }
     }
-    for (bytes, word) in codes.as_chunks_mut().0.iter_mut().zip(planes.as_flattened()) {
-        *bytes = word.to_le_bytes();
+    for (index, plane) in planes.into_iter().enumerate() {
+        plane.write(&mut codes[index * BitPlane::<S>::BYTES..]);
     }
-    let mut rounded = [0.0; BLOCK_LEN];
-    add_levels::<BITS>(1.0, codes, &mut rounded);
-    rounded
+    block::add_lanes(overlap)
 }
 
 /// Adds the block as it is written, still rotated.
 #[inline(always)]
-pub(super) fn add(bits: Bits, scale: Scale, codes: &[u8], total: &mut Block) {
+pub(super) fn add<S: Simd>(simd: S, bits: Bits, scale: Scale, codes: &[u8], total: &mut Block) {
     match bits {
-        Bits::One => add_levels::<1>(scale.value(), codes, total),
-        Bits::Two => add_levels::<2>(scale.value(), codes, total),
-        Bits::Three => add_levels::<3>(scale.value(), codes, total),
-        Bits::Four => add_levels::<4>(scale.value(), codes, total),
+        Bits::One => add_levels::<S, 1>(simd, scale.value(), codes, total),
+        Bits::Two => add_levels::<S, 2>(simd, scale.value(), codes, total),
+        Bits::Three => add_levels::<S, 3>(simd, scale.value(), codes, total),
+        Bits::Four => add_levels::<S, 4>(simd, scale.value(), codes, total),
     }
 }
 
 #[inline(always)]
-fn add_levels<const BITS: usize>(scale: f32, codes: &[u8], total: &mut Block) {
-    let words = codes[..BITS * PLANE_BYTES].as_chunks().0;
-    let planes: [BitPlane; BITS] =
-        std::array::from_fn(|index| std::array::from_fn(|lane| u32::from_le_bytes(words[index * LANES + lane])));
-    let scaled: [f32; 8] = std::array::from_fn(|number| levels(BITS).get(number).map_or(0.0, |level| level * scale));
-    for (bit, row) in total.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
-        for lane in 0..LANES {
-            // Halving the candidates bit by bit vectorises, and looking one up does not.
-            let mut candidates = scaled;
-            for index in (1..BITS).rev() {
-                let is_set = planes[index][lane] >> bit & 1 == 1;
-                for at in 0..1 << (index - 1) {
-                    candidates[at] = if is_set { candidates[2 * at + 1] } else { candidates[2 * at] };
-                }
-            }
-            row[lane] += f32::from_bits(candidates[0].to_bits() ^ (planes[0][lane] >> bit) << 31);
+fn add_levels<S: Simd, const BITS: usize>(simd: S, scale: f32, codes: &[u8], total: &mut Block) {
+    let mut planes = [BitPlane::read(simd, codes); BITS];
+    for (index, plane) in planes.iter_mut().enumerate() {
+        *plane = BitPlane::read(simd, &codes[index * BitPlane::<S>::BYTES..]);
+    }
+    for row in rows(total) {
+        let mut code = [mask32x8::splat(simd, false); BITS];
+        for index in 1..BITS {
+            code[index] = planes[index].pop();
         }
+        let magnitudes = pick(simd, &code[1..], |number| levels(BITS)[number] * scale);
+        (f32x8::from_slice(simd, row) + planes[0].negate(magnitudes)).store_slice(row);
+    }
+}
+
+/// In each lane, `table(number)` for the number that up to three `bits` spell, the highest first.
+#[inline(always)]
+fn pick<S: Simd>(simd: S, bits: &[mask32x8<S>], table: impl Fn(usize) -> f32) -> f32x8<S> {
+    macro_rules! pick {
+        ($number:expr;) => { f32x8::splat(simd, table($number)) };
+        ($number:expr; $high:ident $($lower:ident)*) => {
+            $high.select(pick!(2 * $number + 1; $($lower)*), pick!(2 * $number; $($lower)*))
+        };
+    }
+    match *bits {
+        [] => pick!(0;),
+        [a] => pick!(0; a),
+        [a, b] => pick!(0; a b),
+        [a, b, c, ..] => pick!(0; a b c),
     }
 }
 

@@ -8,7 +8,7 @@ use super::scale::Scale;
 const ROUNDER: f32 = (3 << 22) as f32;
 
 #[inline(always)]
-pub(super) fn encode(block: &Block, dice: Dice, codes: &mut [u8]) -> Scale {
+pub(super) fn encode(block: &Block, block_seed: u64, codes: &mut [u8]) -> Scale {
     let peak = block::peak(block);
     if peak == 0.0 {
         return Scale::ZERO;
@@ -18,6 +18,7 @@ pub(super) fn encode(block: &Block, dice: Dice, codes: &mut [u8]) -> Scale {
     }
     let scale = Scale::above(peak / 127.0);
     let step = scale.value();
+    let dice = Dice::new(block_seed, block);
     for (index, (value, code)) in block.iter().zip(codes).enumerate() {
         // Strictly between -0.5 and 0.5, so that zero stays zero and 127 does not overflow.
         let dither = (dice.roll(index) as i32 as f32 - 32767.5) / 65536.0;

@@ -1,10 +1,10 @@
 //! A whole chunk in any format but `f32`: encoding, decoding and summing it, block by block.
 
-use multiversion::multiversion;
+use fearless_simd::Simd;
 
 use super::block::{self, BLOCK_LEN, Block};
 use super::format::{Format, SEED_BYTES};
-use super::noise::{Dice, draw};
+use super::noise::draw;
 use super::rotation::rotate_back;
 use super::scale::Scale;
 use super::{bf16, eden, int8};
@@ -51,14 +51,14 @@ impl<'a> Packed<'a> {
     }
 
     #[inline(always)]
-    fn add_block(&self, index: usize, total: &mut Block) {
+    fn add_block<S: Simd>(&self, simd: S, index: usize, total: &mut Block) {
         let codes = &self.codes[index * self.format.code_bytes()..][..self.format.code_bytes()];
         let scale = || Scale(u16::from_le_bytes(self.scales[index]));
         match self.format {
             Format::F32 => unreachable!("f32 is never packed"),
             Format::Bf16 => bf16::add(codes, total),
             Format::Int8 => int8::add(scale(), codes, total),
-            Format::Rot(bits) => eden::add(bits, scale(), codes, total),
+            Format::Rot(bits) => eden::add(simd, bits, scale(), codes, total),
         }
     }
 }
@@ -81,18 +81,18 @@ impl<'a> Total<'a> {
 
     /// The block at `index`, of which only the first `len` values count. The rest are zero.
     #[inline(always)]
-    fn block(&self, index: usize, len: usize) -> Block {
+    fn block<S: Simd>(&self, simd: S, index: usize, len: usize) -> Block {
         let mut total = [0.0; BLOCK_LEN];
         for (rotation, terms) in &self.batches {
             let mut batch = [0.0; BLOCK_LEN];
             for term in terms {
                 match term {
                     Term::Plain(values) => add(&block::padded(values, index), &mut batch),
-                    Term::Packed(packed) => packed.add_block(index, &mut batch),
+                    Term::Packed(packed) => packed.add_block(simd, index, &mut batch),
                 }
             }
             if let Some(seed) = rotation {
-                rotate_back(&mut batch, draw(*seed, index as u64));
+                rotate_back(simd, &mut batch, draw(*seed, index as u64));
             }
             add(&batch, &mut total);
         }
@@ -109,31 +109,30 @@ fn add(block: &Block, total: &mut Block) {
     total.iter_mut().zip(block).for_each(|(total, value)| *total += value);
 }
 
-#[multiversion(targets("x86_64+avx+avx2"))]
-pub(super) fn unpack(total: &Total, values: &mut [f32]) {
+#[inline(always)]
+pub(super) fn unpack<S: Simd>(simd: S, total: &Total, values: &mut [f32]) {
     for (index, values) in values.chunks_mut(BLOCK_LEN).enumerate() {
-        values.copy_from_slice(&total.block(index, values.len())[..values.len()]);
+        values.copy_from_slice(&total.block(simd, index, values.len())[..values.len()]);
     }
 }
 
-#[multiversion(targets("x86_64+avx+avx2"))]
-pub(super) fn pack(total: &Total, value_count: usize, format: Format, seed: u64) -> Vec<u8> {
+#[inline(always)]
+pub(super) fn pack<S: Simd>(simd: S, total: &Total, value_count: usize, format: Format, seed: u64) -> Vec<u8> {
     let mut bytes = vec![0; format.bytes(value_count)];
     let (header, rest) = bytes.split_at_mut(SEED_BYTES);
     header.copy_from_slice(&seed.to_le_bytes());
     let (scales, codes) = rest.split_at_mut(value_count.div_ceil(BLOCK_LEN) * format.scale_bytes());
     let scales = scales.as_chunks_mut().0;
     for (index, codes) in codes.chunks_exact_mut(format.code_bytes()).enumerate() {
-        let mut block = total.block(index, BLOCK_LEN.min(value_count - index * BLOCK_LEN));
+        let mut block = total.block(simd, index, BLOCK_LEN.min(value_count - index * BLOCK_LEN));
         // Each block has its own rotation. The rows of a gradient are often alike, and their errors should not be.
         let block_seed = draw(seed, index as u64);
-        let dice = Dice::new(block_seed, &block);
         match format {
             Format::F32 => unreachable!("f32 is never packed"),
-            Format::Bf16 => bf16::encode(&block, dice, codes),
-            Format::Int8 => scales[index] = int8::encode(&block, dice, codes).0.to_le_bytes(),
+            Format::Bf16 => bf16::encode(&block, block_seed, codes),
+            Format::Int8 => scales[index] = int8::encode(&block, block_seed, codes).0.to_le_bytes(),
             Format::Rot(bits) => {
-                scales[index] = eden::encode(bits, &mut block, block_seed, dice, codes).0.to_le_bytes()
+                scales[index] = eden::encode(simd, bits, &mut block, block_seed, codes).0.to_le_bytes()
             }
         }
     }

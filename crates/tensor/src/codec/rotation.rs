@@ -3,64 +3,99 @@
 //! One round is not enough. It turns a block with two spikes into four distinct values, of which one bit keeps only
 //! the larger spike, whatever the signs. The second round starts from a flat block, and ends close to a Gaussian one.
 
-use super::block::{BLOCK_LEN, BitPlane, Block, LANES};
+use fearless_simd::prelude::*;
+use fearless_simd::{f32x8, u8x32};
+
+use super::block::{BLOCK_LEN, BitPlane, Block, LANES, rows};
 use super::noise::draw;
 
-/// By how much the two transforms lengthen a block, in either direction.
+const ROWS: usize = BLOCK_LEN / LANES;
+
+/// By how much the two transforms together lengthen a block.
 const GAIN: f32 = BLOCK_LEN as f32;
 
 /// Rotates `block * factor`.
 #[inline(always)]
-pub(super) fn rotate(block: &mut Block, block_seed: u64, factor: f32) {
-    flip(block, signs(block_seed, 0), factor);
-    hadamard(block);
-    flip(block, signs(block_seed, 1), 1.0 / GAIN);
-    hadamard(block);
+pub(super) fn rotate<S: Simd>(simd: S, block: &mut Block, block_seed: u64, factor: f32) {
+    flip(simd, block, signs(simd, block_seed, 0), factor);
+    hadamard(simd, block);
+    flip(simd, block, signs(simd, block_seed, 1), 1.0 / GAIN);
+    hadamard(simd, block);
 }
 
 /// Undoes [`rotate`]. No value on the way is more than 16 times the block's length.
 #[inline(always)]
-pub(super) fn rotate_back(block: &mut Block, block_seed: u64) {
-    hadamard(block);
-    flip(block, signs(block_seed, 1), 1.0 / GAIN);
-    hadamard(block);
-    flip(block, signs(block_seed, 0), 1.0);
+pub(super) fn rotate_back<S: Simd>(simd: S, block: &mut Block, block_seed: u64) {
+    hadamard(simd, block);
+    flip(simd, block, signs(simd, block_seed, 1), 1.0 / GAIN);
+    hadamard(simd, block);
+    flip(simd, block, signs(simd, block_seed, 0), 1.0);
 }
 
 #[inline(always)]
-fn signs(block_seed: u64, round: usize) -> BitPlane {
-    let mut plane = [0; LANES];
-    for (index, pair) in plane.as_chunks_mut().0.iter_mut().enumerate() {
-        let bits = draw(block_seed, (round * LANES + index) as u64);
-        *pair = [bits as u32, (bits >> 32) as u32];
+fn signs<S: Simd>(simd: S, block_seed: u64, round: u64) -> BitPlane<S> {
+    let bytes = [0, 1, 2, 3].map(|index| draw(block_seed, 4 * round + index).to_le_bytes());
+    BitPlane::read(simd, bytes.as_flattened())
+}
+
+#[inline(always)]
+fn flip<S: Simd>(simd: S, block: &mut Block, mut signs: BitPlane<S>, factor: f32) {
+    for row in rows(block) {
+        signs.negate(f32x8::from_slice(simd, row) * factor).store_slice(row);
     }
-    plane
 }
 
+/// Not normalised. Two passes over the block, each with as many rows as fit in a CPU's registers.
 #[inline(always)]
-fn flip(block: &mut Block, signs: BitPlane, factor: f32) {
-    for (bit, row) in block.as_chunks_mut::<LANES>().0.iter_mut().enumerate() {
-        for lane in 0..LANES {
-            row[lane] *= f32::from_bits(factor.to_bits() ^ (signs[lane] >> bit) << 31);
+fn hadamard<S: Simd>(simd: S, block: &mut Block) {
+    let rows = rows(block);
+    for four in rows.as_chunks_mut::<4>().0 {
+        let mut held = [f32x8::splat(simd, 0.0); 4];
+        for (held, row) in held.iter_mut().zip(&*four) {
+            *held = across_lanes(simd, f32x8::from_slice(simd, row));
+        }
+        butterflies(&mut held, 1);
+        butterflies(&mut held, 2);
+        for (held, row) in held.iter().zip(four) {
+            held.store_slice(row);
+        }
+    }
+    for first in 0..4 {
+        let mut held = [f32x8::splat(simd, 0.0); ROWS / 4];
+        for (index, held) in held.iter_mut().enumerate() {
+            *held = f32x8::from_slice(simd, &rows[first + 4 * index]);
+        }
+        butterflies(&mut held, 1);
+        butterflies(&mut held, 2);
+        butterflies(&mut held, 4);
+        for (index, held) in held.iter().enumerate() {
+            held.store_slice(&mut rows[first + 4 * index]);
         }
     }
 }
 
+/// Replaces each pair of rows that are `distance` apart by its sum and its difference.
 #[inline(always)]
-fn hadamard(block: &mut Block) {
-    let mut other = [0.0; BLOCK_LEN];
-    for _ in 0..2 {
-        butterflies(block, &mut other);
-        butterflies(&other, block);
+fn butterflies<S: Simd, const N: usize>(rows: &mut [f32x8<S>; N], distance: usize) {
+    for low in 0..N {
+        if low & distance == 0 {
+            let high = low | distance;
+            (rows[low], rows[high]) = (rows[low] + rows[high], rows[low] - rows[high]);
+        }
     }
 }
 
-/// Transforms along the top two bits of the index and moves them to the bottom, so that all passes are alike.
+/// The Hadamard transform of one row.
 #[inline(always)]
-fn butterflies(from: &Block, to: &mut Block) {
-    const QUARTER: usize = BLOCK_LEN / 4;
-    for (i, four) in to.as_chunks_mut().0.iter_mut().enumerate() {
-        let [a, b, c, d] = [from[i], from[i + QUARTER], from[i + 2 * QUARTER], from[i + 3 * QUARTER]];
-        *four = [(a + b) + (c + d), (a - b) + (c - d), (a + b) - (c + d), (a - b) - (c - d)];
-    }
+fn across_lanes<S: Simd>(simd: S, row: f32x8<S>) -> f32x8<S> {
+    let neighbours = u8x32::from_fn(simd, |byte| (byte as u8 % 16) ^ 4);
+    let row = row.swizzle_dyn_within_blocks(neighbours) + negate_upper(row, 1);
+    let row = row.slide_within_blocks::<2>(row) + negate_upper(row, 2);
+    row.slide::<4>(row) + negate_upper(row, 4)
+}
+
+/// Negates the upper one of each pair of lanes that are `distance` apart.
+#[inline(always)]
+fn negate_upper<S: Simd>(row: f32x8<S>, distance: usize) -> f32x8<S> {
+    row * f32x8::from_fn(row.simd, |lane| if lane & distance == 0 { 1.0 } else { -1.0 })
 }

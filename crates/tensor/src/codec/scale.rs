@@ -17,8 +17,8 @@ impl Scale {
     }
 
     /// One of the two scales around `value`, which is right on average if `roll` is 16 even bits.
-    pub fn around(value: f32, roll: u32) -> Self {
-        Self::below_bits(value.to_bits() + (roll >> (16 - DROPPED_BITS)))
+    pub fn around(value: f32, roll: u16) -> Self {
+        Self::below_bits(value.to_bits() + u32::from(roll >> (16 - DROPPED_BITS)))
     }
 
     fn below_bits(bits: u32) -> Self {
