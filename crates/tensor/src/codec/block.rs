@@ -58,13 +58,6 @@ pub(super) fn rows(block: &mut Block) -> &mut [[f32; LANES]] {
     block.as_chunks_mut().0
 }
 
-/// The block at `index`, padded with zeros.
-#[inline(always)]
-pub(super) fn padded(values: &[f32], index: usize) -> Block {
-    let rest = &values[index * BLOCK_LEN..];
-    rest.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|i| rest.get(i).copied().unwrap_or(0.0)))
-}
-
 /// The largest magnitude, or infinity if any value is NaN.
 #[inline(always)]
 pub(super) fn peak(block: &Block) -> f32 {

@@ -4,11 +4,14 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::dispatch;
 
+use super::Stage;
 use super::format::Format;
+use super::level::level;
 use super::noise::draw;
-use super::packed::{Packed, Term, Total, pack, unpack};
+use super::packed::{Packed, Packer};
+use super::total::{Term, Total};
 use crate::{Chunk, ChunkBuffer, Hash};
 
 /// An immutable chunk in some [`Format`]. Clones share the bytes, the hash and the peak.
@@ -63,20 +66,27 @@ impl Coded {
         Self(Contents::Packed(Arc::new(shared)))
     }
 
-    fn pack(total: &Total, format: Format, value_count: usize, seed: u64) -> Self {
-        Self::packed(format, value_count, dispatch!(Level::new(), simd => pack(simd, total, value_count, format, seed)))
+    fn pack(mut total: Total, format: Format, seed: u64) -> Self {
+        let mut bytes = vec![0; format.bytes(total.value_count)];
+        let mut packer = Packer::new(format, total.value_count, seed, &mut bytes);
+        dispatch!(level(), simd => while let Some((first_block, blocks)) = total.next_blocks(simd) {
+            for (index, block) in (first_block..).zip(blocks) {
+                packer.write_block(simd, index, block);
+            }
+        });
+        Self::packed(format, total.value_count, bytes)
     }
 
     pub(super) fn encode(format: Format, chunk: &Chunk, seed: u64) -> Self {
         if format == Format::F32 {
             return chunk.clone().into();
         }
-        let total = Total::new([Term::Plain(chunk.values())], None);
+        let total = Total::new([Term::Plain(chunk.values())], chunk.len(), None);
         // Scrambled, because callers' seeds may follow a pattern.
-        Self::pack(&total, format, chunk.len(), draw(seed, 0))
+        Self::pack(total, format, draw(seed, 0))
     }
 
-    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<u64>) -> Self {
+    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<u64>, to: Stage) -> Self {
         let (first, rest) = parts.split_first().expect("a sum has at least one part");
         let value_count = first.value_count();
         assert!(rest.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
@@ -90,10 +100,9 @@ impl Coded {
         // at the same one, however many they are.
         let seed = match first.term() {
             Term::Plain(_) => first.hash().prefix(),
-            Term::Packed(packed) => draw(!packed.seed, 0),
+            Term::Packed(packed) => draw(!packed.seed, to as u64),
         };
-        let total = Total::new(parts.iter().map(Self::term), divide_by);
-        Self::pack(&total, format, value_count, seed)
+Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, seed)
     }
 
     fn term(&self) -> Term<'_> {
@@ -121,7 +130,7 @@ impl Coded {
         assert_eq!(values.len(), self.value_count(), "a chunk is decoded into a buffer of its length");
         match self.term() {
             Term::Plain(plain) => values.copy_from_slice(plain),
-            packed => dispatch!(Level::new(), simd => unpack(simd, &Total::new([packed], None), values)),
+            packed => dispatch!(level(), simd => Total::new([packed], values.len(), None).write(simd, values)),
         }
     }
 
@@ -164,7 +173,7 @@ impl Coded {
     ///
     /// It is exact for `f32` and `bf16`, and about 1% above the encoded chunk's peak for `int8`. For the rotating
     /// formats it is 20 (1 bit) to 45 (4 bits) times the root mean square of the largest block, give or take a fifth,
-    /// and so less than 64 times the encoded chunk's peak. They call a peak above 2e37 infinite.
+    /// and so in practice less than 64 times the encoded chunk's peak. They call a peak above 2e37 infinite.
     pub fn peak(&self) -> f32 {
         match &self.0 {
             Contents::Plain(chunk) => chunk.peak(),

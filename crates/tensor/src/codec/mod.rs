@@ -10,10 +10,12 @@ mod coded;
 mod eden;
 mod format;
 mod int8;
+mod level;
 mod noise;
 mod packed;
 mod rotation;
 mod scale;
+mod total;
 
 use std::fmt;
 use std::str::FromStr;
@@ -99,7 +101,7 @@ impl Codec {
     /// # Panics
     /// If there are no parts or their lengths differ. Lengths are checked where chunks arrive.
     pub fn sum(self, parts: &[Coded], divide_by: Option<u64>, to: Stage) -> Coded {
-        Coded::sum(self.format(to), parts, divide_by)
+        Coded::sum(self.format(to), parts, divide_by, to)
     }
 }
 

@@ -11,6 +11,12 @@ pub(super) fn draw(seed: u64, index: u64) -> u64 {
     bits ^ bits >> 31
 }
 
+/// Each block has a seed of its own. The rows of a gradient are often alike, and their errors should not be.
+#[inline(always)]
+pub(super) fn block_seed(chunk_seed: u64, block_index: usize) -> u64 {
+    draw(chunk_seed, block_index as u64)
+}
+
 /// The dice with which one block is rounded.
 #[derive(Clone, Copy)]
 pub(super) struct Dice(u32);

@@ -1,0 +1,74 @@
+//! Which of the CPU's vector instructions are used, and the proof that it makes no difference to the bits.
+
+use fearless_simd::Level;
+
+/// The best that this CPU has.
+pub(super) fn level() -> Level {
+    #[cfg(test)]
+    if let Some(level) = tests::FORCED.get() {
+        return level;
+    }
+    Level::new()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use fearless_simd::Level;
+
+    use crate::codec::noise::draw;
+    use crate::{Chunk, Codec, Hash, Stage};
+
+    thread_local!(pub static FORCED: Cell<Option<Level>> = const { Cell::new(None) });
+
+    /// Every set of instructions that this CPU can run.
+    fn levels() -> Vec<Level> {
+        #[cfg(target_arch = "x86_64")]
+        let between = [Level::new().as_sse4_2().map(Level::Sse4_2), Level::new().as_avx2().map(Level::Avx2)];
+        #[cfg(not(target_arch = "x86_64"))]
+        let between: [Option<Level>; 0] = [];
+        [Level::baseline(), Level::new()].into_iter().chain(between.into_iter().flatten()).collect()
+    }
+
+    /// More than a tile, with a short last block. Magnitudes go from subnormal to 1e28, with zeros among them.
+    fn gradient(peer: u64) -> Chunk {
+        let value = |index: u64| {
+            let bits = draw(peer, index);
+            let exponent = (index / 256 * 11 + bits % 4) as u32;
+            if index / 256 == 5 || index % 7 == 0 {
+                return 0.0;
+            }
+            f32::from_bits((bits >> 32) as u32 & 0x807f_ffff | exponent << 23)
+        };
+        Chunk::from_values((0..5000).map(value).collect())
+    }
+
+    fn digest(codec: Codec) -> String {
+        let contributions = [(1, 9), (2, 9), (3, 8), (4, 9)].map(|(peer, seed)| codec.encode(&gradient(peer), seed));
+        let groups = [&contributions[..3], &contributions[3..]].map(|parts| codec.sum(parts, None, Stage::GroupSum));
+        let update = codec.sum(&groups, Some(12), Stage::Update);
+        let all = contributions.iter().chain(&groups).chain([&update]);
+        let facts: Vec<_> = all.map(|coded| (coded.hash(), coded.decode().hash(), coded.peak())).collect();
+        format!("{:.12}", Hash::of_value("golden", &facts))
+    }
+
+    /// If one of these changes, old and new peers disagree: the version of the wire must change too.
+    #[test]
+    fn every_instruction_set_gives_the_recorded_bits() {
+        let recorded = [
+            ("f32", "G"),
+            ("bf16", "G"),
+            ("int8", "G"),
+            ("rot1-2", "G"),
+            ("rot2-3", "G"),
+            ("rot3-4", "G"),
+            ("rot4-1", "G"),
+        ];
+        for level in levels() {
+            FORCED.set(Some(level));
+            let found = recorded.map(|(name, _)| (name, digest(name.parse().expect("a codec"))));
+            assert_eq!(found, recorded.map(|(name, hash)| (name, hash.to_owned())), "with {level:?}");
+        }
+    }
+}
