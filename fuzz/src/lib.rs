@@ -2,6 +2,7 @@
 //!
 //! The node's decoders are private to it, so their source files are compiled in here as they are.
 
+pub mod codec;
 pub mod disk;
 pub mod files;
 pub mod net;

@@ -135,8 +135,11 @@ fn hard_blocks() -> Vec<(&'static str, Chunk)> {
 fn errors_cancel_over_seeds_whatever_the_values() {
     for codec in lossy() {
         for (name, chunk) in hard_blocks() {
-            let (found, expected) = error_of_mean(&chunk, 200000, |seed| codec.encode(&chunk, seed));
-            println!("{codec} {name}: {found:.2e} {expected:.2e}");
+            let (found, expected) = error_of_mean(&chunk, 4000, |seed| codec.encode(&chunk, seed));
+            // An error that rests on a value or two strays far further from its mean than one that 256 share.
+            let is_spread = matches!(codec, Codec::Rot { .. }) && chunk.len() == BLOCK_LEN;
+            let slack = if is_spread { 1.4 } else { 12.0 };
+            assert!(found < slack * expected, "{codec}, {name}: {found} against {expected}");
         }
     }
 }
@@ -187,7 +190,8 @@ fn noise_stays_in_its_block_and_zero_blocks_stay_zero() {
 #[test]
 fn parts_of_any_seeds_and_formats_add_up() {
     let kinds = [("rot2-2", 1), ("rot2-2", 2), ("int8", 1), ("rot2-2", 1), ("rot4-4", 2), ("f32", 0), ("bf16", 3)];
-    let parts: Vec<_> = (0..).zip(kinds).map(|(i, (name, seed))| codec(name).encode(&gaussian(i, 5000), seed)).collect();
+    let parts: Vec<_> =
+        (0..).zip(kinds).map(|(i, (name, seed))| codec(name).encode(&gaussian(i, 5000), seed)).collect();
     let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), Some(7));
     let found = Codec::Bf16.sum(&parts, Some(7), Stage::Update);
     assert!(error(&wide(&found.decode()), &exact) < 1e-5);
@@ -209,7 +213,10 @@ fn a_value_that_is_not_finite_shows_in_the_peak_at_every_stage() {
 fn the_peak_is_no_looser_than_it_says() {
     for (codec, looseness) in lossy().into_iter().zip([1.01, 1.02, 64.0, 64.0, 64.0, 64.0]) {
         for (name, chunk) in hard_blocks() {
-            assert!((0..200).all(|seed| codec.encode(&chunk, seed).peak() < looseness * chunk.peak()), "{codec} {name}");
+            assert!(
+                (0..200).all(|seed| codec.encode(&chunk, seed).peak() < looseness * chunk.peak()),
+                "{codec} {name}"
+            );
         }
     }
 }

@@ -102,7 +102,7 @@ impl Coded {
             Term::Plain(_) => first.hash().prefix(),
             Term::Packed(packed) => draw(!packed.seed, to as u64),
         };
-Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, seed)
+        Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, seed)
     }
 
     fn term(&self) -> Term<'_> {

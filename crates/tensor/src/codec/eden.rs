@@ -10,7 +10,7 @@ use fearless_simd::{f32x8, i32x8, mask32x8};
 use super::block::{self, BLOCK_LEN, BitPlane, Block, rows};
 use super::format::Bits;
 use super::noise::draw;
-use super::rotation::rotate;
+use super::rotation::{GAIN, rotate};
 use super::scale::Scale;
 
 /// The positive levels with the least squared error for a standard normal value.
@@ -122,8 +122,7 @@ fn pick<S: Simd>(simd: S, bits: &[mask32x8<S>], table: impl Fn(usize) -> f32) ->
 /// No value of a block with this scale is larger: a rotation keeps the block's length, and no value exceeds that.
 pub(super) fn peak(bits: Bits, scale: Scale) -> f32 {
     let top_level = levels(bits.count()).last().expect("there are levels");
-    let root = (BLOCK_LEN as f32).sqrt();
     // A thousandth more covers rounding.
-    let length = scale.value() * top_level * root * 1.001;
-    if (length * root).is_finite() { length } else { f32::INFINITY }
+    let length = scale.value() * top_level * (BLOCK_LEN as f32).sqrt() * 1.001;
+    if (length * GAIN).is_finite() { length } else { f32::INFINITY }
 }

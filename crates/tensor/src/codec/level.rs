@@ -36,7 +36,7 @@ mod tests {
         let value = |index: u64| {
             let bits = draw(peer, index);
             let exponent = (index / 256 * 11 + bits % 4) as u32;
-            if index / 256 == 5 || index % 7 == 0 {
+            if index / 256 == 5 || index.is_multiple_of(7) {
                 return 0.0;
             }
             f32::from_bits((bits >> 32) as u32 & 0x807f_ffff | exponent << 23)
@@ -57,13 +57,13 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_recorded_bits() {
         let recorded = [
-            ("f32", "G"),
-            ("bf16", "G"),
-            ("int8", "G"),
-            ("rot1-2", "G"),
-            ("rot2-3", "G"),
-            ("rot3-4", "G"),
-            ("rot4-1", "G"),
+            ("f32", "ce952287b653"),
+            ("bf16", "5fc536ec7617"),
+            ("int8", "df02ed177292"),
+            ("rot1-2", "c4824ed9da31"),
+            ("rot2-3", "67d1dd01d4df"),
+            ("rot3-4", "2bbc42543b1b"),
+            ("rot4-1", "d9641fa50d07"),
         ];
         for level in levels() {
             FORCED.set(Some(level));

@@ -1,7 +1,7 @@
-//! A random rotation of one block: twice over, flip signs at random and apply the Hadamard transform.
+//! A random rotation of one block: three times over, flip signs at random and apply the Hadamard transform.
 //!
 //! One round is not enough. It turns a block with two spikes into four distinct values, of which one bit keeps only
-//! the larger spike, whatever the signs. The second round starts from a flat block, and ends close to a Gaussian one.
+//! the larger spike, whatever the signs. Two rounds still leave such a block a bias of 1%. See journal/codecs.md.
 
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, u8x32};
@@ -11,25 +11,29 @@ use super::noise::draw;
 
 const ROWS: usize = BLOCK_LEN / LANES;
 
-/// By how much the two transforms together lengthen a block.
-const GAIN: f32 = BLOCK_LEN as f32;
+const ROUNDS: u64 = 3;
+
+/// By how much one transform lengthens a block.
+pub(super) const GAIN: f32 = BLOCK_LEN.isqrt() as f32;
+
+const _: () = assert!(BLOCK_LEN.isqrt().pow(2) == BLOCK_LEN && ROWS == 32);
 
 /// Rotates `block * factor`.
 #[inline(always)]
 pub(super) fn rotate<S: Simd>(simd: S, block: &mut Block, block_seed: u64, factor: f32) {
-    flip(simd, block, signs(simd, block_seed, 0), factor);
-    hadamard(simd, block);
-    flip(simd, block, signs(simd, block_seed, 1), 1.0 / GAIN);
-    hadamard(simd, block);
+    for round in 0..ROUNDS {
+        flip(simd, block, signs(simd, block_seed, round), if round == 0 { factor / GAIN } else { 1.0 / GAIN });
+        hadamard(simd, block);
+    }
 }
 
-/// Undoes [`rotate`]. No value on the way is more than 16 times the block's length.
+/// Undoes [`rotate`]. No value on the way is more than [`GAIN`] times the block's length.
 #[inline(always)]
 pub(super) fn rotate_back<S: Simd>(simd: S, block: &mut Block, block_seed: u64) {
-    hadamard(simd, block);
-    flip(simd, block, signs(simd, block_seed, 1), 1.0 / GAIN);
-    hadamard(simd, block);
-    flip(simd, block, signs(simd, block_seed, 0), 1.0);
+    for round in (0..ROUNDS).rev() {
+        hadamard(simd, block);
+        flip(simd, block, signs(simd, block_seed, round), 1.0 / GAIN);
+    }
 }
 
 #[inline(always)]
