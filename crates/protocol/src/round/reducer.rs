@@ -28,6 +28,8 @@ pub(super) struct Reducer {
     candidates: Vec<(Seat, BytesPerSecond)>,
     /// Whether parts may be under way, so that a chunk must stay where it is unless its owner fails.
     pub fixed: bool,
+    /// Whether the layout is one that others may have been told, and not the stand-in that gives this peer everything.
+    dealt: bool,
     /// Owners that are alive, but that others cannot feed.
     pub barred: BTreeMap<Seat, Failing>,
     /// The best speed that each candidate has had on its card.
@@ -46,6 +48,7 @@ impl Reducer {
             slices: BTreeMap::new(),
             candidates: Vec::new(),
             fixed: inherited.is_some(),
+            dealt: inherited.is_some(),
             barred: BTreeMap::new(),
             best: BTreeMap::new(),
             relieved: (0, cx.now),
@@ -81,7 +84,7 @@ impl Reducer {
             candidates.push((own, BytesPerSecond(0)));
         }
         if candidates != self.candidates {
-            let before = self.fixed.then_some(&self.orders.layout);
+            let before = (self.fixed && self.dealt).then_some(&self.orders.layout);
             let replaced =
                 self.slices.keys().filter(|seat| self.fixed && candidates.iter().all(|(other, _)| other != *seat));
             failings.extend(replaced.map(|seat| self.barred.get(seat).copied().unwrap_or(Failing::Gone)));
@@ -89,7 +92,7 @@ impl Reducer {
             self.orders.layout = Layout::deal(cx.charter.model.gradient_chunks(), &candidates, before);
             self.slices =
                 self.orders.layout.slices().into_iter().map(|(seat, own)| (seat, SliceId::of(&own))).collect();
-            self.candidates = candidates;
+            (self.candidates, self.dealt) = (candidates, true);
         }
         if self.orders.set.as_ref().is_some_and(|set| !set.inputs.iter().all(|&input| self.is_complete(input))) {
             self.orders.set = None;
@@ -144,5 +147,20 @@ impl Reducer {
         let set = self.orders.set.as_ref()?.id();
         let vouchers: Vec<Voucher> = self.reports().map(|holding| holding?.voucher.clone()).collect::<Option<_>>()?;
         receipt::assemble(&vouchers, set, cx.charter.model.gradient_chunks()).is_ok().then_some(vouchers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{context, peer};
+
+    #[test]
+    fn a_host_that_is_offered_contributions_before_it_has_dealt_does_not_keep_every_chunk() {
+        let cx = context(peer(0));
+        let mut reducer = Reducer::new(&cx, Seat(0), None);
+        reducer.fixed = true;
+        reducer.staff(&cx, Seat(0), vec![(Seat(0), BytesPerSecond(1000)), (Seat(1), BytesPerSecond(1000))]);
+        assert_eq!(reducer.orders().layout.owners().len(), 2);
     }
 }
