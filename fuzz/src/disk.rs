@@ -14,6 +14,7 @@ mod seal_log;
 use std::fs;
 
 use swarmstep_protocol::{Charter, Epoch, Seal};
+use swarmstep_tensor::Stage;
 use tempfile::tempdir;
 
 use self::mark::Mark;
@@ -42,7 +43,10 @@ pub fn seal_log(bytes: &[u8]) {
 /// A charter, behind its checksum.
 pub fn charter(bytes: &[u8]) {
     if let Ok(charter) = postcard::from_bytes::<Charter>(bytes) {
-        assert!(charter.chunk_bytes() <= charter.gradient_bytes() && charter.gradient_bytes() <= charter.state_bytes());
+        assert!(
+            charter.chunk_bytes(Stage::Update) <= charter.bytes(Stage::Update)
+                && charter.gradient_bytes() <= charter.state_bytes()
+        );
         Seal::genesis(&charter).rank();
     }
 }

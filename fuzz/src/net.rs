@@ -5,7 +5,6 @@
 mod frame;
 
 use futures::executor::block_on;
-use swarmstep_tensor::Chunk;
 
 use self::frame::{Frame, Hello, Reader, Signal};
 use crate::Seeds;
@@ -32,7 +31,7 @@ pub fn seeds() -> Seeds {
     };
     let messages = real_letters().into_iter().step_by(10).map(|letter| Frame::Message {
         body: letter.message.encode(),
-        chunk: letter.payload.map(|payload| payload.contents::<Chunk>().clone()),
+        chunk: letter.payload.map(|payload| payload.coded()),
     });
     messages.map(stream).collect()
 }

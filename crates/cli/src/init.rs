@@ -9,6 +9,7 @@ use clap::Args;
 use swarmstep_node::trust::Place;
 use swarmstep_organiser::{Founded, init};
 use swarmstep_protocol::Charter;
+use swarmstep_tensor::Stage;
 
 use crate::Failure;
 
@@ -65,7 +66,7 @@ fn describe(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
 /// send those updates too, which makes two payloads each way on average.
 fn estimate_traffic(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
     let size = |bytes| ByteSize(bytes).display().si();
-    let payload = charter.gradient_bytes();
+    let payload = (charter.bytes(Stage::Contribution) + charter.bytes(Stage::Update)) / 2;
     let epoch_s = (2 * payload * 8) as f64 / UPLINK_BITS_PER_S as f64;
     let (megabits, monthly) = (UPLINK_BITS_PER_S / 1_000_000, size(2 * UPLINK_BITS_PER_S / 8 * MONTH_S));
     writeln!(out, "\nTell your volunteers to expect, roughly:")?;

@@ -30,6 +30,7 @@ pub use caps::MonthlyCap;
 pub use config::Config;
 pub use counters::Counters;
 pub use courier::deliver;
+pub use driver::threads_for;
 pub use error::{JoinError, StartError, StopError};
 pub use join::{INVITATION_VARIABLE, find_invitation, text_or_file};
 pub use keys::Ed25519Verifier;

@@ -145,8 +145,7 @@ impl Visit {
             (Err(_), Some(theirs)) => Err(StartError::from(JoinError::Version { ours: net::VERSION, theirs }))?,
             (outcome, _) => outcome?,
         };
-        let chunk =
-            |index| chunks.get(&index).map_or(Chunk::from_values(Vec::new()), |got| got.contents::<Chunk>().clone());
+        let chunk = |index| chunks.get(&index).map_or(Chunk::from_values(Vec::new()), |got| got.coded().decode());
         let state = (0..charter.model.state_chunks()).map(chunk).collect();
         Ok(Fetched { charter, seal, state, run_epoch: Some(run_epoch) })
     }
@@ -168,7 +167,7 @@ async fn undialable_network(
         public_address: None,
         former_port: None,
         upnp: false,
-        max_chunk_values: charter.chunk_bytes() as usize / size_of::<f32>(),
+        max_chunk_values: charter.model.gradient_chunk_len(0),
         max_queued_bytes: MAX_QUEUED_BYTES,
         counters: Arc::default(),
         clock,
@@ -184,7 +183,7 @@ fn translate(event: NetEvent) -> Result<Option<Event>, StartError> {
         NetEvent::Received { from, body, chunk } => Message::decode(&body).ok().map(|message| Event::Received {
             from,
             message,
-            payload: chunk.map(Payload::new),
+            payload: chunk.map(Payload::from),
         }),
         NetEvent::Heard(peer) => Some(Event::Heard(peer)),
         NetEvent::Met(contact) => Some(Event::Met(contact)),

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::contribution::Contribution;
 use crate::ids::{Contact, Epoch, PeerId, Samples};
@@ -79,7 +79,8 @@ pub enum Action {
 /// does not wait for those. The rest may overlap.
 #[derive(Debug)]
 pub enum Work {
-    /// Gives a pile's chunks, and forgets the pile.
+    /// Gives a pile's chunks in the run's codec, and forgets the pile. A chunk that is over the charter's limit is
+    /// given as it is, since encoding would blur by how much.
     Gather {
         /// The pile.
         pile: PileId,
@@ -92,12 +93,14 @@ pub enum Work {
         columns: Vec<Vec<Payload>>,
         /// What to divide each sum by.
         divisor: Option<Samples>,
+        /// What the sums are to be encoded as.
+        stage: Stage,
     },
     /// Gives the state after one optimizer step.
     Step {
         /// The state before.
         state: Arc<[Payload]>,
-        /// The mean gradient.
+        /// The mean gradient, in the run's codec.
         update: Arc<[Payload]>,
         /// How many epochs are closed once this step is taken.
         number: u64,

@@ -1,10 +1,10 @@
 //! The rules of a run, which every peer must share.
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Hash, Model};
+use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 
-use crate::ids::Samples;
-use crate::payload::Manifest;
+use crate::ids::{Epoch, Samples};
+use crate::payload::{Manifest, Payload};
 
 /// How old a state a gradient may be computed on.
 ///
@@ -45,6 +45,8 @@ pub struct Charter {
     pub checkpoint_every: u64,
     /// A contribution is refused if any coordinate's mean over its samples is larger than this, or not finite.
     pub gradient_limit: f32,
+    /// How contributions, group sums and updates travel. States are always `f32`.
+    pub codec: Codec,
 }
 
 impl Charter {
@@ -64,18 +66,39 @@ impl Charter {
         (self.gradient_limit * samples.0.min(self.target.0.saturating_mul(4)) as f32).min(f32::MAX)
     }
 
-    /// The size of one gradient or update.
+    /// The seed with which every contributor encodes one chunk of one epoch's gradient.
+    pub fn codec_seed(epoch: Epoch, index: u32) -> u64 {
+        Hash::of_value("codec seed", &(epoch, index)).prefix()
+    }
+
+    /// Whether a chunk has the format and the length of chunk `index` at `stage`.
+    pub(crate) fn fits(&self, stage: Stage, index: u32, chunk: &Payload) -> bool {
+        chunk.format() == self.codec.format(stage) && chunk.value_count() == self.model.gradient_chunk_len(index)
+    }
+
+    /// The size of one whole contribution, group sum or update as it travels.
+    pub fn bytes(&self, stage: Stage) -> u64 {
+        let last = self.model.gradient_chunks().saturating_sub(1);
+        u64::from(last) * self.chunk_bytes(stage) + self.codec.bytes(stage, self.model.gradient_chunk_len(last)) as u64
+    }
+
+    /// The size of one of its full chunks.
+    pub fn chunk_bytes(&self, stage: Stage) -> u64 {
+        self.full_chunk_bytes(self.codec.format(stage))
+    }
+
+    /// The size of one gradient or update before it is encoded.
     pub fn gradient_bytes(&self) -> u64 {
         self.model.parameters() * size_of::<f32>() as u64
     }
 
     /// About the size of one state.
     pub fn state_bytes(&self) -> u64 {
-        u64::from(self.model.state_chunks()) * self.chunk_bytes()
+        u64::from(self.model.state_chunks()) * self.full_chunk_bytes(Format::F32)
     }
 
-    /// The size of a full chunk.
-    pub fn chunk_bytes(&self) -> u64 {
-        (self.model.gradient_chunk_len(0) * size_of::<f32>()) as u64
+    /// The size of a full chunk in some format.
+    pub(crate) fn full_chunk_bytes(&self, format: Format) -> u64 {
+        format.bytes(self.model.gradient_chunk_len(0)) as u64
     }
 }

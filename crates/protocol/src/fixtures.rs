@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use stateright::{Checker, Model as Checkable};
-use swarmstep_tensor::{Chunk, Hash, Model};
+use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 
 use crate::context::Context;
 use crate::plan::Plan;
@@ -25,6 +25,7 @@ pub static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
         staleness: Staleness::Zero,
         checkpoint_every: 10,
         gradient_limit: 1000.0,
+        codec: Codec::F32,
     })
 });
 

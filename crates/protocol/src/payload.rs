@@ -5,15 +5,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_tensor::{Chunk, Coded, Format, Hash};
 
 /// All that the protocol may ask about one chunk. Each answer should be cheap after the first time.
 pub trait Contents: Any + Send + Sync {
     /// How many values it has.
     fn value_count(&self) -> usize;
+    /// How they are written.
+    fn format(&self) -> Format;
     /// Its hash.
     fn hash(&self) -> Hash;
-    /// The largest magnitude among its values, or infinity if any is NaN.
+    /// The largest magnitude among its values, or infinity if any is NaN. See [`Format::peak_slack`].
     fn peak(&self) -> f32;
 }
 
@@ -21,11 +23,29 @@ impl Contents for Chunk {
     fn value_count(&self) -> usize {
         self.len()
     }
+    fn format(&self) -> Format {
+        Format::F32
+    }
     fn hash(&self) -> Hash {
         Chunk::hash(self)
     }
     fn peak(&self) -> f32 {
         Chunk::peak(self)
+    }
+}
+
+impl Contents for Coded {
+    fn value_count(&self) -> usize {
+        Coded::value_count(self)
+    }
+    fn format(&self) -> Format {
+        Coded::format(self)
+    }
+    fn hash(&self) -> Hash {
+        Coded::hash(self)
+    }
+    fn peak(&self) -> f32 {
+        Coded::peak(self)
     }
 }
 
@@ -45,6 +65,29 @@ impl Payload {
     /// If it was wrapped as another type.
     pub fn contents<T: Contents>(&self) -> &T {
         (&*self.0 as &dyn Any).downcast_ref().expect("a driver gets back only the payloads that it made")
+    }
+
+    /// Gives back a real chunk, in whatever format it has.
+    ///
+    /// # Panics
+    /// If it was wrapped as neither a [`Chunk`] nor a [`Coded`].
+    pub fn coded(&self) -> Coded {
+        match (&*self.0 as &dyn Any).downcast_ref::<Chunk>() {
+            Some(plain) => plain.clone().into(),
+            None => self.contents::<Coded>().clone(),
+        }
+    }
+
+    /// Its size as it travels.
+    pub fn bytes(&self) -> u64 {
+        self.format().bytes(self.value_count()) as u64
+    }
+}
+
+impl From<Coded> for Payload {
+    /// What is in `f32` is wrapped as a [`Chunk`], however it came.
+    fn from(coded: Coded) -> Self {
+        if coded.format() == Format::F32 { Self::new(coded.decode()) } else { Self::new(coded) }
     }
 }
 

@@ -9,7 +9,7 @@ mod model;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{Action, JobId, Work};
 use crate::branch::Rank;
@@ -285,7 +285,7 @@ impl Replica {
         guest: bool,
         closing: bool,
     ) -> bool {
-        let (update_bytes, state_bytes) = (cx.charter.gradient_bytes(), cx.charter.state_bytes());
+        let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
         let kept_updates = (KEPT_BYTES / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
         self.choose_target(cx, exchange, kept_updates + 1);
 
@@ -342,7 +342,7 @@ impl Replica {
         }
         let download = match (&self.target, since) {
             (Some(target), _) => self.chain.after(target.hash()).is_none_or(|since| {
-                let most = (BACKLOG_BYTES / cx.charter.gradient_bytes().max(1)).max(4);
+                let most = (BACKLOG_BYTES / cx.charter.bytes(Stage::Update).max(1)).max(4);
                 !since.is_empty() && outdated(target.state_root()) || since.len() as u64 > most
             }),
             (None, Some(since)) => {

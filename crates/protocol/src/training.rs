@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
@@ -216,7 +216,9 @@ impl Training {
         let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
         let (model, limit) = (&cx.charter.model, cx.charter.limit_for(contribution.samples()));
         let sound = |(index, chunk): (u32, &Payload)| {
-            chunk.value_count() == model.gradient_chunk_len(index) && chunk.peak() <= limit
+            cx.charter.fits(Stage::Contribution, index, chunk)
+                && chunk.peak() <= limit * chunk.format().peak_slack()
+                && chunk.peak().is_finite()
         };
         let refusals = self.unsound.take().map_or(0, |(times, _)| times);
         if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {

@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use swarmstep_protocol::{Charter, Manifest, PeerKey, Samples, Signature, Signer, Staleness, Verifier};
-use swarmstep_tensor::{Hash, Model};
+use swarmstep_tensor::{Codec, Hash, Model};
 
 use crate::door::{self, Answer, Knock, Progress, Rebuff};
 use crate::key::{Secret, signed};
@@ -29,6 +29,7 @@ fn organiser(secret: u8, run: &str) -> Organiser {
         staleness: Staleness::Zero,
         checkpoint_every: 1,
         gradient_limit: 1.0,
+        codec: Codec::F32,
         rows: None,
     };
     Organiser::with_secret([secret; 32], charter)

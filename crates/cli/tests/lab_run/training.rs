@@ -54,8 +54,8 @@ fn three_peers_train() {
     assert_trains(3);
 }
 
-fn assert_one_process_agrees(staleness: u8) {
-    let lab = Lab::new(&(swarm(5, 25).replace("staleness = 0", &format!("staleness = {staleness}")) + CHURN));
+fn assert_one_process_agrees(settings: &str) {
+    let lab = Lab::new(&(swarm(5, 25).replace("staleness = 0", settings) + CHURN));
     let report = lab.pass();
     let (stand_in, record) = (StandIn::of(&lab.scenario()), lab.record());
     let recomputed = recompute(&stand_in, &record).unwrap();
@@ -71,12 +71,17 @@ fn assert_one_process_agrees(staleness: u8) {
 
 #[test]
 fn one_process_recomputes_a_churning_swarm_bit_for_bit_at_staleness_0() {
-    assert_one_process_agrees(0);
+    assert_one_process_agrees("staleness = 0");
 }
 
 #[test]
 fn one_process_recomputes_a_churning_swarm_bit_for_bit_at_staleness_1() {
-    assert_one_process_agrees(1);
+    assert_one_process_agrees("staleness = 1");
+}
+
+#[test]
+fn one_process_recomputes_a_churning_swarm_bit_for_bit_through_a_lossy_codec() {
+    assert_one_process_agrees("staleness = 1\ncodec = \"rot2-4\"");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_node::trust::Organiser;
 use swarmstep_node::{Batch, Computed, Config, Gradient, Handle, Invitation, Loss, Node, Trainer};
 use swarmstep_protocol::{Charter, Manifest, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Model};
+use swarmstep_tensor::{Chunk, Codec, Model};
 use tempfile::TempDir;
 
 pub const PARAMETERS: usize = 50_000;
@@ -67,6 +67,7 @@ impl Swarm {
             staleness: Staleness::Zero,
             checkpoint_every: 4,
             gradient_limit: 100.0,
+            codec: Codec::F32,
         };
         let (organiser, home) = (Organiser::new(Arc::new(charter)), tempfile::tempdir().unwrap());
         let mut swarm = Self { organiser, founder: None, nodes: Vec::new(), home };

@@ -18,11 +18,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 pub use verdict::Failure;
 
-use crate::scenario::Scenario;
+use crate::scenario::{Codec, Scenario};
 use crate::sim::{self, Options, Played};
 
 /// Swarms up to this size may have every message encoded and decoded.
 const ENCODING_PEERS_MAX: usize = 12;
+
+/// Seeds from this one on draw a codec other than `f32`. Fewer bytes would make the earlier ones' storms milder.
+pub const FIRST_CODED_SEED: u64 = 1_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
@@ -49,6 +52,15 @@ impl Case {
         // New faults are drawn last, so that every seed keeps the ones that it had.
         options.mischief.extend(storm::slow_disks(scenario.enrol().len(), storm.calm, &mut rng));
         scenario.events.extend(storm::handovers(scenario.enrol().len(), storm.calm, &mut rng));
+        if seed >= FIRST_CODED_SEED {
+            let weight = |codec| match codec {
+                Codec::F32 => 0,
+                Codec::Rot { .. } => 1,
+                _ => 4,
+            };
+            scenario.run.codec =
+                weighted(&mut rng, &Codec::all().map(|codec| (weight(codec), codec)).collect::<Vec<_>>());
+        }
         Self { scenario, options }
     }
 

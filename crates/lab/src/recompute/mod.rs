@@ -5,7 +5,8 @@
 
 use std::collections::HashMap;
 
-use swarmstep_tensor::{Chunk, StepError, sum};
+use swarmstep_protocol::{Charter, Epoch};
+use swarmstep_tensor::{Chunk, Coded, Stage, StepError};
 
 use crate::record::{Digest, Entry, History, Line, Name, Offered, Sealed, Span};
 use crate::standin::{GradientSum, Network, StandIn};
@@ -95,11 +96,12 @@ fn redo(
         let update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
         if let Some(update) = &update {
             closed += 1;
+            let update: Vec<Chunk> = update.iter().map(Coded::decode).collect();
             *state =
-                stand_in.model().step(state, update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
+                stand_in.model().step(state, &update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
         }
-        let root = |chunks: &[Chunk]| Digest(Chunk::root(chunks));
-        epochs.push(RecomputedEpoch { epoch, seal, update: update.as_deref().map(root), state: root(state) });
+        let update = update.map(|update| Digest(Coded::root(&update)));
+        epochs.push(RecomputedEpoch { epoch, seal, update, state: Digest(Chunk::root(state)) });
         // Filed under the seal's word for it: if that is wrong, it is reported as a mismatch and the work goes on.
         past.networks.extend(sealed.resulting_state().map(|root| (root, Network::of_state(state))));
     }
@@ -124,8 +126,8 @@ struct Past<'a> {
 }
 
 impl Past<'_> {
-    /// Sums within each group, then across the groups, and divides by the samples: the swarm's order of operations.
-    fn update(&self, sealed: &Sealed) -> Result<Vec<Chunk>, RecomputeError> {
+    /// Encodes, sums within each group, then across the groups, and divides by the samples: the swarm's order of operations.
+    fn update(&self, sealed: &Sealed) -> Result<Vec<Coded>, RecomputeError> {
         let epoch = sealed.epoch;
         if sealed.groups.is_empty() || sealed.groups.iter().any(Vec::is_empty) {
             return Err(RecomputeError::NoGroups { epoch });
@@ -142,12 +144,14 @@ impl Past<'_> {
             }
             groups.push(group);
         }
-        let next_chunk = |_| {
+        let codec = self.stand_in.codec();
+        let next_chunk = |index| {
+            let encode = |chunk| codec.encode(&chunk, Charter::codec_seed(Epoch(epoch), index));
             let group_sums = groups.iter_mut().map(|group| {
-                let parts: Vec<Chunk> = group.iter_mut().filter_map(Iterator::next).collect();
-                sum(&parts, None)
+                let parts: Vec<Coded> = group.iter_mut().filter_map(Iterator::next).map(encode).collect();
+                codec.sum(&parts, None, Stage::GroupSum)
             });
-            sum(&group_sums.collect::<Vec<_>>(), Some(samples))
+            codec.sum(&group_sums.collect::<Vec<_>>(), Some(samples), Stage::Update)
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
     }

@@ -3,6 +3,8 @@
 use swarmstep_node::{Gradient, Trainer};
 use swarmstep_tensor::Hash;
 
+use swarmstep_tensor::sum;
+
 use super::*;
 use crate::scenario::PaddingOptimizer;
 use crate::standin::tests::{FLAT_OUT, batch};

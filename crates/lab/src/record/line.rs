@@ -209,7 +209,10 @@ pub struct Sealed {
     /// At epoch 0, the run's bound on staleness.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staleness: Option<u8>,
-    /// At epoch 0, the size of one gradient or update.
+    /// At epoch 0, the size of one gradient in `f32`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub payload_bytes: Option<u64>,
+    /// At epoch 0, the size of one update as it travels.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update_bytes: Option<u64>,
     /// At epoch 0, the size of a state.

@@ -11,7 +11,8 @@ impl Entry {
         let genesis = Seal::genesis(charter);
         let staleness = charter.staleness.epochs();
         Self::Sealed(Box::new(Sealed {
-            update_bytes: Some(charter.gradient_bytes()),
+            update_bytes: Some(charter.bytes(swarmstep_tensor::Stage::Update)),
+            payload_bytes: Some(charter.gradient_bytes()),
             state_bytes: Some(charter.model.state_values() * size_of::<f32>() as u64),
             ..Sealed::start(genesis.hash().into(), genesis.state_root().into(), charter.target.0, staleness)
         }))

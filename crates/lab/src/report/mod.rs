@@ -137,8 +137,9 @@ impl Report {
         let total = |of: fn(&Participant) -> f64| peers.iter().map(of).sum::<f64>();
         let mean_online = total(|peer| peer.attendee.online_s()) / scenario.duration_s;
         let mean_samples_per_s = total(|peer| peer.attendee.capacity_samples) / scenario.duration_s;
-        let update_bytes = history.start().and_then(|start| start.update_bytes).unwrap_or(0) as f64;
-        let payload_bytes = update_bytes * mean_online * epochs.counted.len() as f64;
+        let plain_bytes =
+            history.start().and_then(|start| start.payload_bytes.or(start.update_bytes)).unwrap_or(0) as f64;
+        let payload_bytes = plain_bytes * mean_online * epochs.counted.len() as f64;
         let if_measured = |spread: Spread| (spread.count > 0).then_some(spread);
         let launch_s = -outcome.zero().as_secs_f64();
         let regulars = peers.iter().filter(|peer| 2.0 * peer.attendee.online_s() >= scenario.duration_s);

@@ -9,6 +9,7 @@ mod tests;
 mod validate;
 
 use serde::{Deserialize, Serialize};
+pub use swarmstep_tensor::Codec;
 
 pub use enrol::{BOOTSTRAP_PEERS_MAX, Enrolled};
 pub use event::{Activity, Deed, Event, Pick};
@@ -74,15 +75,6 @@ pub enum PaddingOptimizer {
     Sgd,
     /// Triples the state.
     AdamW,
-}
-
-/// How gradients and updates travel.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Codec {
-    /// Uncompressed.
-    #[default]
-    F32,
 }
 
 /// One kind of volunteer.

@@ -71,7 +71,7 @@ fn a_mistake_in_the_file_is_one_line_that_names_its_line() {
         ("spare = 2", "exits = { quit = 0 }", "line 10: class.0.exits must give"),
         ("spare = 2", "reachable = false", "line 10: class.0.reachable must be true"),
         ("target_samples = 100", "target_samples = 0", "line 4: run.target_samples must be at least 1"),
-        ("padding_mb = 1", "padding_mb = 1\ncodec = \"int8\"", "line 6: unknown variant `int8`"),
+        ("padding_mb = 1", "padding_mb = 1\ncodec = \"int3\"", "line 6: there is no codec `int3`"),
         ("name = \"nat\"", "name = \"open\"", "line 13: class.1.name is taken"),
         ("name = \"nat\"", "name = \"../nat\"", "line 13: class.1.name must be"),
         ("name = \"nat\"", "", "line 12: missing field `name`"),

@@ -7,7 +7,7 @@
 
 use rustc_hash::FxHashMap;
 use swarmstep_protocol::{Charter, Payload, Seal};
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use super::symbol::{Lineage, Makeup, Meaning, Symbol};
 
@@ -89,6 +89,9 @@ pub fn step(charter: &Charter, state: &[Payload], update: &[Payload], number: u6
     let Meaning::Gradient(makeup) = whole(update, charter.model.gradient_chunks())? else {
         return Err(Breach::Misplaced(0));
     };
+    if let Some(at) = update.iter().position(|chunk| chunk.format() != charter.codec.format(Stage::Update)) {
+        return Err(Breach::Misplaced(at));
+    }
     if makeup.divisor != makeup.samples {
         return Err(Breach::WrongDivisor { samples: makeup.samples, divisor: makeup.divisor });
     }

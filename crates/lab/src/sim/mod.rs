@@ -6,6 +6,7 @@
 mod actions;
 mod agenda;
 mod audit;
+mod costs;
 mod disk;
 mod halt;
 mod keys;

@@ -11,12 +11,9 @@ use swarmstep_tensor::Hash;
 use super::agenda::Agenda;
 use super::audit::{self, Audit, Breach};
 use super::disk::{Disk, File, Write};
-use super::symbol;
 use super::trainer::Trainer;
+use super::{costs, symbol};
 
-const SUM_BYTES_PER_S: f64 = 4e9;
-/// Stepping, gathering and summing all end in hashing what they give, which sets their pace.
-const HASH_BYTES_PER_S: f64 = 1e9;
 const DISK_BYTES_PER_S: f64 = 300e6;
 /// What a slow disk adds: time for a kill to land in a write, and for what a peer says meanwhile to be heard.
 const SLOW_MARK_S: f64 = 0.4;
@@ -134,17 +131,19 @@ impl Process {
         let state_s = (charter.model.state_values() * size_of::<f32>() as u64) as f64 / DISK_BYTES_PER_S;
         let if_slow = |added_s| if disk.slow { added_s } else { 0.0 };
         let is_trainers = matches!(work, Work::Gather { .. });
-        let (output, reading_s) = match work {
+        let (output, takes) = match work {
             Work::Gather { pile, contribution } => {
-                (Some(self.trainer.gather(&charter.model, pile, &contribution)?), 0.0)
+                (Some(self.trainer.gather(charter, pile, &contribution)?), costs::gather(charter))
             }
-            Work::Sum { columns, divisor } => {
-                let sums = columns.iter().map(|parts| symbol::sum(parts, divisor)).collect();
-                (sums, bytes(columns.iter().flatten()) / SUM_BYTES_PER_S)
+            Work::Sum { columns, divisor, stage } => {
+                let format = charter.codec.format(stage);
+                let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
+                (sums, costs::sum(charter, &columns, format))
             }
-            Work::Step { state, update, number } => {
-                (Some(symbol::state(&charter.model, audit::step(charter, &state, &update, number)?)), 0.0)
-            }
+            Work::Step { state, update, number } => (
+                Some(symbol::state(&charter.model, audit::step(charter, &state, &update, number)?)),
+                costs::step(charter),
+            ),
             Work::Mark(epoch) => {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Mark(epoch)));
                 return Ok(());
@@ -163,7 +162,7 @@ impl Process {
                 return Ok(());
             }
         };
-        let takes = Duration::from_secs_f64(reading_s + bytes(output.iter().flatten()) / HASH_BYTES_PER_S);
+
         let mut ends_at = self.work_time(now) + HANDOVER + takes;
         if !is_trainers {
             self.arithmetic_free_at = ends_at.max(self.arithmetic_free_at + takes);
@@ -214,8 +213,4 @@ impl Process {
         let free_at = queue.back().map_or(now, |(at, _)| now.max(*at));
         queue.push_back((free_at + SYNC + Duration::from_secs_f64(takes_s), work));
     }
-}
-
-fn bytes<'a>(chunks: impl Iterator<Item = &'a Payload>) -> f64 {
-    chunks.map(|chunk| chunk.value_count() * size_of::<f32>()).sum::<usize>() as f64
 }

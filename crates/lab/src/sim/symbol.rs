@@ -1,8 +1,8 @@
 //! Symbolic chunks. They hold no values, only what went into them, so that a wrong sum cannot hide.
 
 use serde::Serialize;
-use swarmstep_protocol::{Contents, Contribution, Payload, Samples, Span};
-use swarmstep_tensor::{Hash, Model};
+use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Samples, Span};
+use swarmstep_tensor::{Format, Hash, Model, Stage};
 
 /// The magnitude of one sound sample's gradient.
 pub const SOUND_PEAK: f32 = 0.01;
@@ -94,6 +94,7 @@ pub struct Symbol {
     pub index: u32,
     pub meaning: Meaning,
     value_count: usize,
+    format: Format,
     peak: f32,
     hash: Hash,
 }
@@ -101,6 +102,9 @@ pub struct Symbol {
 impl Contents for Symbol {
     fn value_count(&self) -> usize {
         self.value_count
+    }
+    fn format(&self) -> Format {
+        self.format
     }
     fn hash(&self) -> Hash {
         self.hash
@@ -111,9 +115,9 @@ impl Contents for Symbol {
 }
 
 impl Symbol {
-    fn payload(index: u32, meaning: Meaning, value_count: usize, peak: f32) -> Payload {
+    fn payload(index: u32, meaning: Meaning, value_count: usize, format: Format, peak: f32) -> Payload {
         let hash = Hash::of_value("symbol", &(index, meaning, peak));
-        Payload::new(Self { index, meaning, value_count, peak, hash })
+        Payload::new(Self { index, meaning, value_count, format, peak, hash })
     }
 
     pub fn of(payload: &Payload) -> &Self {
@@ -123,22 +127,23 @@ impl Symbol {
 
 /// A whole state.
 pub fn state(model: &Model, lineage: Lineage) -> Vec<Payload> {
-    let chunk = |index| Symbol::payload(index, Meaning::State(lineage), model.state_chunk_len(index), 1.0);
+    let chunk = |index| Symbol::payload(index, Meaning::State(lineage), model.state_chunk_len(index), Format::F32, 1.0);
     (0..model.state_chunks()).map(chunk).collect()
 }
 
 /// A whole gradient. `poison` is the peak of one of its chunks, so that only that chunk's owner would see it.
-pub fn gradient(model: &Model, makeup: Makeup, poison: Option<f32>) -> Vec<Payload> {
+pub fn gradient(charter: &Charter, makeup: Makeup, poison: Option<f32>) -> Vec<Payload> {
+    let (model, format) = (&charter.model, charter.codec.format(Stage::Contribution));
     let poisoned = (makeup.set % u64::from(model.gradient_chunks())) as u32;
     let chunk = |index| {
         let peak = poison.filter(|_| index == poisoned).unwrap_or(SOUND_PEAK * makeup.samples as f32);
-        Symbol::payload(index, Meaning::Gradient(makeup), model.gradient_chunk_len(index), peak)
+        Symbol::payload(index, Meaning::Gradient(makeup), model.gradient_chunk_len(index), format, peak)
     };
     (0..model.gradient_chunks()).map(chunk).collect()
 }
 
 /// The parts added from left to right; `None` if there are none or their lengths differ, as with real chunks.
-pub fn sum(parts: &[Payload], divisor: Option<Samples>) -> Option<Payload> {
+pub fn sum(parts: &[Payload], divisor: Option<Samples>, format: Format) -> Option<Payload> {
     let first = Symbol::of(parts.first()?);
     let (mut meaning, mut peak) = (first.meaning, first.peak);
     for part in parts[1..].iter().map(Symbol::of) {
@@ -159,11 +164,17 @@ pub fn sum(parts: &[Payload], divisor: Option<Samples>) -> Option<Payload> {
         sum.divisor = sum.divisor.saturating_mul(divisor);
         peak /= divisor as f32;
     }
-    Some(Symbol::payload(first.index, meaning, first.value_count, peak))
+    Some(Symbol::payload(first.index, meaning, first.value_count, format, peak))
 }
 
 /// The chunk with some of its bytes flipped.
 pub fn damaged(chunk: &Payload, salt: u64) -> Payload {
     let chunk = Symbol::of(chunk);
-    Symbol::payload(chunk.index, Meaning::Damaged(mix(chunk.hash.prefix(), salt)), chunk.value_count, chunk.peak)
+    Symbol::payload(
+        chunk.index,
+        Meaning::Damaged(mix(chunk.hash.prefix(), salt)),
+        chunk.value_count,
+        chunk.format,
+        chunk.peak,
+    )
 }

@@ -1,7 +1,7 @@
 //! The audit against planted faults.
 
 use swarmstep_protocol::{Charter, Contribution, Epoch, Payload, PeerKey, PileId, Samples, Span};
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash};
 
 use super::symbol::{self, Lineage, Makeup};
 use super::trainer::Trainer;
@@ -23,13 +23,13 @@ fn contribution(number: u8) -> Contribution {
 
 /// An update in which each chunk is summed over the groups that `groups_of` gives for its index.
 fn update(groups_of: impl Fn(usize) -> &'static [&'static [u8]], divisor: u64) -> Vec<Payload> {
-    let model = charter().model;
+    let charter = charter();
     let chunk = |index: usize| {
-        let part = |&number: &u8| symbol::gradient(&model, Makeup::of(&contribution(number)), None)[index].clone();
-        let sum = |group: &&[u8]| symbol::sum(&group.iter().map(part).collect::<Vec<_>>(), None).unwrap();
-        symbol::sum(&groups_of(index).iter().map(sum).collect::<Vec<_>>(), Some(Samples(divisor))).unwrap()
+        let part = |&number: &u8| symbol::gradient(&charter, Makeup::of(&contribution(number)), None)[index].clone();
+        let sum = |group: &&[u8]| symbol::sum(&group.iter().map(part).collect::<Vec<_>>(), None, Format::F32).unwrap();
+        symbol::sum(&groups_of(index).iter().map(sum).collect::<Vec<_>>(), Some(Samples(divisor)), Format::F32).unwrap()
     };
-    (0..model.gradient_chunks() as usize).map(chunk).collect()
+    (0..charter.model.gradient_chunks() as usize).map(chunk).collect()
 }
 
 fn step(update: &[Payload]) -> Result<Lineage, Breach> {
@@ -83,8 +83,9 @@ fn swapped_damaged_and_poisoned_chunks_are_caught() {
     let mut damaged = update(|_| SEALED, 12);
     damaged[1] = symbol::damaged(&damaged[1], 0);
     assert_eq!(step(&damaged), Err(Breach::Damaged(1)));
-    let poisoned = symbol::gradient(&charter().model, Makeup::of(&contribution(1)), Some(1e30));
-    let mean: Vec<_> = poisoned.into_iter().map(|part| symbol::sum(&[part], Some(Samples(4))).unwrap()).collect();
+    let poisoned = symbol::gradient(&charter(), Makeup::of(&contribution(1)), Some(1e30));
+    let mean: Vec<_> =
+        poisoned.into_iter().map(|part| symbol::sum(&[part], Some(Samples(4)), Format::F32).unwrap()).collect();
     assert!(matches!(step(&mean), Err(Breach::Unsound(_))));
 }
 
@@ -95,7 +96,7 @@ fn a_contribution_that_retags_or_misnames_its_batch_is_caught() {
         trainer.begin(Duration::ZERO, Epoch(epoch), first_sample, state)?;
         trainer.finish(Duration::from_secs(4));
         trainer.accumulate(PileId(0))?;
-        trainer.gather(&charter().model, PileId(0), &contribution(1)).map(drop)
+        trainer.gather(&charter(), PileId(0), &contribution(1)).map(drop)
     };
     assert_eq!(gather(1, 100, Hash::default()), Ok(()));
     for wrong in [gather(0, 100, Hash::default()), gather(1, 101, Hash::default()), gather(1, 100, Hash::of(b"old"))] {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmstep_protocol::{Computed, Contribution, Epoch, Payload, PileId, Span};
-use swarmstep_tensor::Model;
+use swarmstep_protocol::{Charter, Computed, Contribution, Epoch, Payload, PileId, Span};
 
 use super::audit::Breach;
 use super::symbol::{self, Makeup};
@@ -84,7 +83,12 @@ impl Trainer {
     }
 
     /// A pile's chunks, if `contribution` tells the truth about it.
-    pub fn gather(&mut self, model: &Model, pile: PileId, contribution: &Contribution) -> Result<Vec<Payload>, Breach> {
+    pub fn gather(
+        &mut self,
+        charter: &Charter,
+        pile: PileId,
+        contribution: &Contribution,
+    ) -> Result<Vec<Payload>, Breach> {
         let batches = self.piles.remove(&pile).ok_or(Breach::MisdescribedPile)?;
         let spans: Vec<Span> = batches.iter().map(|batch| batch.span.clone()).collect();
         let tagged = batches.iter().all(|batch| batch.epoch == contribution.epoch);
@@ -92,6 +96,6 @@ impl Trainer {
             return Err(Breach::MisdescribedPile);
         }
         let poison = batches.iter().filter_map(|batch| batch.poison).reduce(f32::max);
-        Ok(symbol::gradient(model, Makeup::of(contribution), poison))
+        Ok(symbol::gradient(charter, Makeup::of(contribution), poison))
     }
 }

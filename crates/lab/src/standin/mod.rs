@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, Manifest, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Decay, Lookahead, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+use swarmstep_tensor::{Chunk, Codec, Decay, Lookahead, Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 pub(crate) use gradient::GradientSum;
 use language::Language;
@@ -36,6 +36,7 @@ const LATE_RATE_SCALE: f64 = 2.0 / 3.0;
 #[derive(Clone)]
 pub struct StandIn {
     seed: u64,
+    codec: Codec,
     model: Arc<Model>,
     language: Arc<Language>,
 }
@@ -68,7 +69,12 @@ impl StandIn {
         }
         let schedule =
             Schedule { peak_rate: 0.06, warmup_steps: 2, decay: Decay::Cosine { steps: 200, final_share: 0.1 } };
-        Self { seed, model: Arc::new(Model::new(tensors, groups, schedule)), language: Arc::new(Language::new(seed)) }
+        Self {
+            seed,
+            codec: Codec::F32,
+            model: Arc::new(Model::new(tensors, groups, schedule)),
+            language: Arc::new(Language::new(seed)),
+        }
     }
 
     /// The stand-in that a scenario asks for.
@@ -77,7 +83,11 @@ impl StandIn {
     }
 
     pub(crate) fn of_run(seed: u64, run: &Run) -> Self {
-        Self::at(staleness(run), seed, run.padding_mb, run.padding_optimizer)
+        Self { codec: run.codec, ..Self::at(staleness(run), seed, run.padding_mb, run.padding_optimizer) }
+    }
+
+    pub(crate) fn codec(&self) -> Codec {
+        self.codec
     }
 
     /// The model, for the run's charter.
@@ -96,6 +106,7 @@ impl StandIn {
             staleness: staleness(run),
             checkpoint_every: run.checkpoint_every,
             gradient_limit: GRADIENT_LIMIT,
+            codec: run.codec,
         }
     }
 

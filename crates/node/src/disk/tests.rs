@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use swarmstep_protocol::{Ballot, Charter, Epoch, Manifest, Samples, Seal, Staleness, UncheckedSeal};
-use swarmstep_tensor::{Chunk, Model};
+use swarmstep_tensor::{Chunk, Codec, Model};
 use swarmstep_trust::Organiser;
 use tempfile::tempdir;
 
@@ -24,6 +24,7 @@ fn charter(name: &str) -> Charter {
         staleness: Staleness::Zero,
         checkpoint_every: 5,
         gradient_limit: 1e6,
+        codec: Codec::F32,
     }
 }
 

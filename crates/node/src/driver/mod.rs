@@ -1,6 +1,7 @@
 //! The loop that feeds the protocol its events and carries out its actions.
 
 mod arithmetic;
+mod cores;
 mod storage;
 #[cfg(test)]
 mod tests;
@@ -12,11 +13,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use swarmstep_protocol::{Action, Event, JobId, Message, Note, Payload, Peer, PeerId, Start, Time, Traffic, Work};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::{Chunk, Coded};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+pub use self::cores::threads_for;
 use self::storage::Storage;
 use self::worker::{Reports, Worker};
 use crate::admission::Admission;
@@ -110,7 +112,7 @@ impl Driver {
             former_port: survey.former_port(),
             routing_wait_seconds: rand::random_range(1..=net::OPENING_SECONDS),
             upnp,
-            max_chunk_values: charter.chunk_bytes() as usize / size_of::<f32>(),
+            max_chunk_values: charter.model.gradient_chunk_len(0),
             max_queued_bytes: 2 * charter.model.state_values() * size_of::<f32>() as u64 + QUEUE_SLACK_BYTES,
             counters: counters.clone(),
             clock,
@@ -262,7 +264,7 @@ impl Driver {
                 });
                 let message = decoded.ok()?;
                 self.count(message.traffic());
-                Event::Received { from, message, payload: chunk.map(Payload::new) }
+                Event::Received { from, message, payload: chunk.map(Payload::from) }
             }
             NetEvent::Barred(error) => {
                 self.cause = Some(error.into());
@@ -292,7 +294,7 @@ impl Driver {
         match action {
             Action::Send { to, message, payload } => {
                 self.count(message.traffic());
-                self.network.send(to, message.encode(), payload.as_ref().map(chunk), message.traffic());
+                self.network.send(to, message.encode(), payload.as_ref().map(Payload::coded), message.traffic());
             }
             Action::Greet(address) => self.network.greet(address),
             Action::Hangup(peer) => self.network.hang_up(peer),
@@ -334,13 +336,13 @@ impl Driver {
 
     fn begin(&self, job: JobId, work: Work) {
         match work {
-            Work::Gather { pile, .. } => self.train(training::Task::Gather(job, pile)),
-            Work::Sum { columns, divisor } => {
-                let columns = columns.iter().map(|parts| chunks(parts)).collect();
-                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor });
+            Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
+            Work::Sum { columns, divisor, stage } => {
+                let columns = columns.iter().map(|parts| coded(parts)).collect();
+                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
             Work::Step { state, update, number } => {
-                let (state, update) = (chunks(&state), chunks(&update));
+                let (state, update) = (chunks(&state), coded(&update));
                 self.arithmetic.submit(arithmetic::Task::Step { job, state, update, number });
             }
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
@@ -357,7 +359,11 @@ impl Driver {
 }
 
 fn chunk(payload: &Payload) -> Chunk {
-    payload.contents::<Chunk>().clone()
+    payload.coded().decode()
+}
+
+fn coded(payloads: &[Payload]) -> Vec<Coded> {
+    payloads.iter().map(Payload::coded).collect()
 }
 
 fn chunks(payloads: &[Payload]) -> Vec<Chunk> {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 
 use swarmstep_protocol::{Charter, Manifest, Refusal, Samples, Seal, Staleness};
-use swarmstep_tensor::Model;
+use swarmstep_tensor::{Codec, Model};
 use swarmstep_trust::Organiser;
 
 use super::*;
@@ -50,6 +50,7 @@ fn config(folder: &Path, initial_state: Option<Vec<Chunk>>, bootstrap: Vec<Socke
         staleness: Staleness::Zero,
         checkpoint_every: 5,
         gradient_limit: 1.0,
+        codec: Codec::F32,
     };
     let listen = ([127, 0, 0, 1], 0).into();
     let organiser = Organiser::with_secret([1; 32], charter);

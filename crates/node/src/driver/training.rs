@@ -8,16 +8,18 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use swarmstep_protocol::{Charter, Event, JobId, PileId};
+use swarmstep_protocol::{Charter, Contribution, Event, JobId, Payload, PileId};
+use swarmstep_tensor::Chunk;
 
-use super::worker::{Reports, Worker};
+use super::cores;
+use super::worker::{Reports, Worker, measured};
 use crate::{Batch, Gradient, Trainer};
 
 pub(super) enum Task {
     Compute(Batch),
     Accumulate(PileId),
     Discard(PileId),
-    Gather(JobId, PileId),
+    Gather(JobId, PileId, Contribution),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -50,13 +52,22 @@ pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: 
             }
         }
         Task::Discard(pile) => _ = piles.remove(&pile),
-        Task::Gather(job, pile) => {
+        Task::Gather(job, pile, contribution) => {
             let chunks = match piles.remove(&pile).map(Gradient::into_chunks) {
-                Some(chunks) if charter.model.fits_gradient(&chunks) => Ok(chunks),
+                Some(chunks) if charter.model.fits_gradient(&chunks) => Ok(encode(&charter, &contribution, chunks)),
                 Some(_) => Err(GatherError::Shape),
                 None => Err(GatherError::Empty),
             };
-            reports.finish(job, "gather a contribution", chunks);
+            reports.finish_with(job, "gather a contribution", chunks);
         }
+    })
+}
+
+/// Frees each chunk as it goes. One that is unsound stays as it is, for the protocol to refuse.
+fn encode(charter: &Charter, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
+    let limit = charter.limit_for(contribution.samples());
+    cores::map(&charter.model, chunks, |index, chunk| match chunk.peak() <= limit {
+        true => measured(charter.codec.encode(&chunk, Charter::codec_seed(contribution.epoch, index))),
+        false => measured(chunk),
     })
 }

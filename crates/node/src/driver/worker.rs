@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
 use swarmstep_protocol::{Event, JobId, Payload};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::{Chunk, Coded};
 use tracing::warn;
 
 use crate::StopError;
@@ -28,14 +28,22 @@ impl Reports {
 
     /// Reports a job's end. The chunks are measured here, so that the network thread need not.
     pub(super) fn finish(&self, job: JobId, what: impl Display, result: Result<Vec<Chunk>, impl Display>) {
-        let chunks = result.inspect_err(|error| warn!("cannot {what}: {error}")).ok();
-        for chunk in chunks.iter().flatten() {
-            chunk.hash();
-            chunk.peak();
-        }
-        let output = chunks.map(|chunks| chunks.into_iter().map(Payload::new).collect());
+        self.finish_with(job, what, result.map(|chunks| chunks.into_iter().map(measured).collect()));
+    }
+
+    /// The same, with chunks that are [`measured`] already.
+    pub(super) fn finish_with(&self, job: JobId, what: impl Display, result: Result<Vec<Payload>, impl Display>) {
+        let output = result.inspect_err(|error| warn!("cannot {what}: {error}")).ok();
         self.send(Ok(Event::Finished { job, output }));
     }
+}
+
+/// The chunk, with its hash and its peak worked out.
+pub(super) fn measured(chunk: impl Into<Coded>) -> Payload {
+    let payload = Payload::from(chunk.into());
+    payload.hash();
+    payload.peak();
+    payload
 }
 
 pub(super) struct Worker<T> {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use swarmstep_protocol::{Contact, PeerId};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::Coded;
 
 use crate::JoinError;
 
@@ -13,7 +13,7 @@ pub(crate) enum NetEvent {
     Received {
         from: PeerId,
         body: Vec<u8>,
-        chunk: Option<Chunk>,
+        chunk: Option<Coded>,
     },
     Heard(PeerId),
     Met(Contact),

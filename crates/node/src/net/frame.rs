@@ -1,7 +1,7 @@
 //! The bytes on a stream: frames.
 //!
-//! A frame is a kind (one byte), the length of its body in bytes and of its chunk in values (32 bits each, little
-//! endian), the body, and the chunk.
+//! A frame is a kind (one byte, which also says in what format its chunk is), the length of its body in bytes and of its
+//! chunk in values (32 bits each, little endian), the body, and the chunk.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,11 +9,11 @@ use std::net::SocketAddr;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey};
-use swarmstep_tensor::{Chunk, ChunkBuffer, Hash};
+use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
-pub(crate) const VERSION: u32 = 11;
+pub(crate) const VERSION: u32 = 12;
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 2048;
@@ -22,7 +22,17 @@ const BODY_STEP_BYTES: usize = 64 << 10;
 
 const SIGNAL: u8 = 0;
 const MESSAGE: u8 = 1;
+/// The kinds from this one on carry a chunk, in each of `FORMATS` in turn.
 const MESSAGE_WITH_CHUNK: u8 = 2;
+const FORMATS: [Format; 7] = [
+    Format::F32,
+    Format::Bf16,
+    Format::Int8,
+    Format::Rot(Bits::One),
+    Format::Rot(Bits::Two),
+    Format::Rot(Bits::Three),
+    Format::Rot(Bits::Four),
+];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Frame {
@@ -30,7 +40,7 @@ pub(super) enum Frame {
     /// One of the protocol's messages, encoded.
     Message {
         body: Vec<u8>,
-        chunk: Option<Chunk>,
+        chunk: Option<Coded>,
     },
 }
 
@@ -103,7 +113,9 @@ impl Frame {
             Self::Signal(Signal::WhoIs(peers)) => size_of_val(&peers[..]),
             Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
             Self::Signal(_) => 0,
-            Self::Message { body, chunk } => body.len() + chunk.as_ref().map_or(0, |chunk| size_of_val(chunk.values())),
+            Self::Message { body, chunk } => {
+                body.len() + chunk.as_ref().map_or(0, |chunk| chunk.format().bytes(chunk.value_count()))
+            }
         };
         (size_of::<Self>() + contents) as u64
     }
@@ -117,13 +129,17 @@ impl Frame {
                 (SIGNAL, &encoded, None)
             }
             Self::Message { body, chunk: None } => (MESSAGE, body, None),
-            Self::Message { body, chunk: Some(chunk) } => (MESSAGE_WITH_CHUNK, body, Some(chunk)),
+            Self::Message { body, chunk: Some(chunk) } => {
+                let place =
+                    FORMATS.iter().position(|&format| format == chunk.format()).expect("every format is listed");
+                (MESSAGE_WITH_CHUNK + place as u8, body, Some(chunk))
+            }
         };
         // One write, so that a small message is one packet.
-        let lengths = [body.len(), chunk.map_or(0, Chunk::len)].map(|len| (len as u32).to_le_bytes());
+        let lengths = [body.len(), chunk.map_or(0, Coded::value_count)].map(|len| (len as u32).to_le_bytes());
         let head = [&[kind], lengths.as_flattened(), body].concat();
         stream.write_all(&head).await?;
-        let values = chunk.map(Chunk::bytes).unwrap_or_default();
+        let values = chunk.map(Coded::bytes).unwrap_or_default();
         stream.write_all(&values).await?;
         Ok((head.len() + values.len()) as u64)
     }
@@ -143,10 +159,11 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         self.stream.read_exact(&mut header).await?;
         let [kind, lengths @ ..] = header;
         let [body_bytes, chunk_values] = [0, 1].map(|field| u32::from_le_bytes(lengths.as_chunks().0[field]) as usize);
+        let format = kind.checked_sub(MESSAGE_WITH_CHUNK).and_then(|place| FORMATS.get(usize::from(place)));
         let (max_body_bytes, max_chunk_values) = match kind {
             SIGNAL => (MAX_SIGNAL_BYTES, 0),
             MESSAGE => (MAX_MESSAGE_BYTES, 0),
-            MESSAGE_WITH_CHUNK => (MAX_MESSAGE_BYTES, self.max_chunk_values),
+            _ if format.is_some() => (MAX_MESSAGE_BYTES, self.max_chunk_values),
             _ => return Err(FrameError::Kind(kind)),
         };
         if body_bytes > max_body_bytes || chunk_values > max_chunk_values {
@@ -159,11 +176,11 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
             body.resize(body_bytes.min(start + BODY_STEP_BYTES), 0);
             self.fill(&mut body[start..]).await?;
         }
-        match kind {
-            SIGNAL => postcard::from_bytes(&body).map(Frame::Signal).map_err(|_| FrameError::Signal),
-            MESSAGE => Ok(Frame::Message { body, chunk: None }),
-            _ => {
-                let mut buffer = ChunkBuffer::new(chunk_values);
+        match format {
+            None if kind == SIGNAL => postcard::from_bytes(&body).map(Frame::Signal).map_err(|_| FrameError::Signal),
+            None => Ok(Frame::Message { body, chunk: None }),
+            Some(&format) => {
+                let mut buffer = CodedBuffer::new(format, chunk_values);
                 self.fill(buffer.bytes_mut()).await?;
                 Ok(Frame::Message { body, chunk: Some(buffer.finish()) })
             }
@@ -189,6 +206,7 @@ mod tests {
     use futures::executor::block_on;
     use proptest::collection::vec;
     use proptest::prelude::*;
+    use swarmstep_tensor::{Chunk, Codec, Stage};
 
     use super::*;
 
@@ -214,7 +232,11 @@ mod tests {
     }
 
     fn frames() -> impl Strategy<Value = Vec<Frame>> {
-        let chunk = vec(any::<u32>().prop_map(f32::from_bits), 0..=MAX_VALUES).prop_map(Chunk::from_values);
+        let formats: Vec<Format> = Codec::all().map(|codec| codec.format(Stage::Update)).collect();
+        let chunk = (prop::sample::select(formats), 0..=MAX_VALUES).prop_flat_map(|(format, values)| {
+            vec(any::<u8>(), format.bytes(values))
+                .prop_map(move |bytes| Coded::from_bytes(format, values, &bytes).unwrap())
+        });
         let message = (vec(any::<u8>(), 0..100), proptest::option::of(chunk));
         let address = any::<Option<(std::net::IpAddr, u16)>>().prop_map(|parts| parts.map(SocketAddr::from));
         let frame = prop_oneof![
@@ -245,7 +267,7 @@ mod tests {
             }
             for frame in decode(&bytes).0 {
                 if let Frame::Message { chunk: Some(chunk), .. } = frame {
-                    prop_assert!(chunk.len() <= MAX_VALUES);
+                    prop_assert!(chunk.value_count() <= MAX_VALUES);
                 }
             }
         }
@@ -254,7 +276,7 @@ mod tests {
     #[test]
     fn an_oversized_frame_is_refused_on_its_header_alone() {
         for (body_bytes, values) in [(MAX_MESSAGE_BYTES + 1, 0), (0, MAX_VALUES + 1)] {
-            let chunk = Some(Chunk::from_values(vec![0.0; values]));
+            let chunk = Some(Chunk::from_values(vec![0.0; values]).into());
             let bytes = encode(&[Frame::Message { body: vec![0; body_bytes], chunk }]);
             assert!(matches!(decode(&bytes[..HEADER_BYTES]).1, FrameError::TooLong { .. }));
         }

@@ -30,7 +30,7 @@ use libp2p::swarm::dial_opts::DialOpts;
 use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
 use libp2p::{Swarm, TransportError};
 use swarmstep_protocol::{Contact, PeerId, Traffic};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_tensor::{Coded, Hash};
 use swarmstep_trust::Gate;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
@@ -189,7 +189,7 @@ impl Network {
         witnesses.into_iter().for_each(|witness| _ = self.dial(witness));
     }
 
-    pub(crate) fn send(&mut self, to: Contact, body: Vec<u8>, chunk: Option<Chunk>, traffic: Traffic) {
+    pub(crate) fn send(&mut self, to: Contact, body: Vec<u8>, chunk: Option<Coded>, traffic: Traffic) {
         if let Some(address) = self.sessions.send(to, (Frame::Message { body, chunk }, traffic)) {
             self.dial(address);
         }

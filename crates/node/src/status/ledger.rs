@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Charter, Checkpoint, Lineage, PeerKey, Rank, Seal};
+use swarmstep_tensor::Stage;
 
 use super::report::{Contributor, EpochRecord, Run, SavedCheckpoint, Status};
 use crate::disk::Jotting;
@@ -58,7 +59,7 @@ impl Ledger {
             name: charter.name.clone(),
             id: charter.id().to_string(),
             target_samples: charter.target.0,
-            update_bytes: charter.gradient_bytes(),
+            update_bytes: charter.bytes(Stage::Update),
             state_bytes: charter.model.state_values() * size_of::<f32>() as u64,
         };
         Self::file(folder)

@@ -94,13 +94,13 @@ impl Rhythm {
     }
 
     /// Why a trainer's samples are not counted, if they have not been for many epochs.
-    pub(super) fn uncounted(&self, uplink: BytesPerSecond, gradient_bytes: u64) -> Option<Warning> {
+    pub(super) fn uncounted(&self, uplink: BytesPerSecond, contribution_bytes: u64) -> Option<Warning> {
         let last: Vec<&Beat> = self.beats.iter().rev().filter(|beat| beat.seated).take(UNCOUNTED_EPOCHS).collect();
         if last.len() < UNCOUNTED_EPOCHS || last.iter().any(|beat| beat.counted) {
             return None;
         }
         let took: Duration = last.iter().map(|beat| beat.took).sum();
-        let needed_bytes_per_s = (gradient_bytes as f64 * last.len() as f64 / took.as_secs_f64()) as u64;
+        let needed_bytes_per_s = (contribution_bytes as f64 * last.len() as f64 / took.as_secs_f64()) as u64;
         let bytes_per_s = u64::from(uplink.0);
         // Part of each epoch goes on computing, summing and sealing, so an upload that takes most of one is too late.
         let slow = bytes_per_s > 0 && bytes_per_s / 2 < needed_bytes_per_s;

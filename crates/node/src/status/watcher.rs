@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{Activity, Charter, Epoch, Peer, PeerKey, Seal, Snapshot, Time};
+use swarmstep_tensor::Stage;
 use tracing::warn;
 
 use super::board::{Board, Present};
@@ -65,7 +66,7 @@ pub(crate) struct Watcher {
     settings: Settings,
     folder: PathBuf,
     me: PeerKey,
-    gradient_bytes: u64,
+    contribution_bytes: u64,
     /// On average over a state, whose last chunks are short.
     chunk_bytes: u64,
     board: Arc<Board>,
@@ -100,7 +101,7 @@ impl Watcher {
             meter,
             folder: folder.into(),
             me,
-            gradient_bytes: charter.gradient_bytes(),
+            contribution_bytes: charter.bytes(Stage::Contribution),
             chunk_bytes: charter.model.state_values() * size_of::<f32>() as u64
                 / u64::from(charter.model.state_chunks()),
             board,
@@ -111,7 +112,7 @@ impl Watcher {
             usage_due: Time::default(),
             rhythm: Rhythm::default(),
             stalls: Stalls::new(charter.checkpoint_every),
-            judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.gradient_bytes())),
+            judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.bytes(Stage::Update))),
             download_chunks: 0,
             discard: None,
             settings,
@@ -202,7 +203,7 @@ impl Watcher {
             (REFUSALS.., are_finite) => Some(Warning::UnsoundGradients { are_finite }),
             _ => self
                 .rhythm
-                .uncounted(peer.uplink, self.gradient_bytes)
+                .uncounted(peer.uplink, self.contribution_bytes)
                 .filter(|_| self.settings.trains && !peer.cannot_mark),
         };
         let mark = peer.cannot_mark.then_some(Warning::CannotMark);

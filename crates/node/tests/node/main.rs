@@ -1,6 +1,7 @@
 //! Whole nodes in one process, on loopback, with a toy trainer.
 
 mod caps;
+mod codecs;
 mod joining;
 mod refusals;
 mod status;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_node::trust::Organiser;
 use swarmstep_node::{Batch, Config, Gradient, Handle, Invitation, Node, Observer, Status, Trainer};
 use swarmstep_protocol::{Charter, Computed, Manifest, Note, Samples, Seal, Staleness};
-use swarmstep_tensor::{Chunk, Model};
+use swarmstep_tensor::{Chunk, Codec, Model};
 
 const PARAMETERS: usize = 1000;
 const BATCH_SAMPLES: u32 = 4;
@@ -34,6 +34,7 @@ pub fn charter(name: &str) -> Arc<Charter> {
         staleness: Staleness::Zero,
         checkpoint_every: 2,
         gradient_limit: 100.0,
+        codec: Codec::F32,
     })
 }
 

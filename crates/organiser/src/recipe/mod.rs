@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use swarmstep_protocol::{Charter, Manifest, Samples, Staleness};
-use swarmstep_tensor::weights::Weights;
 use swarmstep_tensor::{Chunk, Model};
+use swarmstep_tensor::{Codec, weights::Weights};
 use toml::Spanned;
 
 pub use self::error::{Flaw, RecipeError};
@@ -40,6 +40,7 @@ struct File {
     staleness: Option<Spanned<u8>>,
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
+    codec: Option<Codec>,
     #[serde(default)]
     frozen: Vec<Spanned<String>>,
     #[serde(default)]
@@ -103,6 +104,7 @@ impl Recipe {
             staleness,
             checkpoint_every: every.unwrap_or(DEFAULT_CHECKPOINT_EVERY),
             gradient_limit: limit.unwrap_or(DEFAULT_GRADIENT_LIMIT) as f32,
+            codec: file.codec.unwrap_or_default(),
         };
         Ok(Self { charter, initial_state })
     }

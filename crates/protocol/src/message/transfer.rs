@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::bitmap::Bitmap;
 use crate::ids::{BytesPerSecond, Contact, RoundId, Samples};
@@ -19,6 +19,16 @@ pub enum Level {
     Group,
     /// The groups' sums are summed.
     Swarm,
+}
+
+impl Level {
+    /// What is summed.
+    pub fn parts(self) -> Stage {
+        match self {
+            Self::Group => Stage::Contribution,
+            Self::Swarm => Stage::GroupSum,
+        }
+    }
 }
 
 /// What a payload is.

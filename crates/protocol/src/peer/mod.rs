@@ -11,6 +11,8 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
+use swarmstep_tensor::Stage;
+
 use self::papers::Desk;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 use crate::action::{Action, JobId};
@@ -208,7 +210,9 @@ impl Peer {
 
     /// How long a contribution cut now would take to reach its owners.
     fn upload_time(&self, round: &Round) -> Duration {
-        self.uplink.time_for(self.cx.charter.gradient_bytes()) + round.backlog(&self.cx, &self.uplink) + CUT_MARGIN
+        self.uplink.time_for(self.cx.charter.bytes(Stage::Contribution))
+            + round.backlog(&self.cx, &self.uplink)
+            + CUT_MARGIN
     }
 
     fn train(&mut self) {

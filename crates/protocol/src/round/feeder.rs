@@ -183,7 +183,10 @@ impl Feeder {
         let stall = self.lanes.values().map(|lane| lane.stalled_for(cx).saturating_sub(SILENCE)).max();
         match left {
             0 => Duration::ZERO,
-            left => uplink.time_for(left as u64 * cx.charter.chunk_bytes()).max(ms(1)) + stall.unwrap_or_default(),
+            left => {
+                uplink.time_for(left as u64 * cx.charter.chunk_bytes(self.level.parts())).max(ms(1))
+                    + stall.unwrap_or_default()
+            }
         }
     }
 
@@ -199,7 +202,7 @@ impl Feeder {
 
     /// The owners that take nothing, or far too little.
     pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
-        let slack = uplink.time_for(4 * cx.charter.chunk_bytes());
+        let slack = uplink.time_for(4 * cx.charter.chunk_bytes(self.level.parts()));
         let allowed = LAGGING + slack;
         let pace = self.usual_pace(cx);
         let lagging = |lane: &Lane| {

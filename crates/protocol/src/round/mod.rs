@@ -297,7 +297,7 @@ impl Round {
             cx.note(Note::Saved { epoch: checkpoint.rank.epoch, state: checkpoint.state, holders });
             self.saved = Some(checkpoint);
         }
-        let upload = status.uplink.time_for(cx.charter.gradient_bytes());
+        let upload = status.uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
         let update = host.draft.as_ref().filter(|_| !host.awaits_stragglers(cx, status.uplink)).and_then(|draft| {
             let state = replica.outcome(parent, Some(draft.contents.0)).or_else(|| host.rehearsed(plan));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{JobId, Work};
 use crate::context::Context;
@@ -72,13 +72,17 @@ impl Owner {
         if self.slice.binary_search(&part.index).is_err() {
             return false;
         }
+        let slack = |stage| cx.charter.codec.format(stage).peak_slack();
+        let limit_for = |samples| cx.charter.limit_for(samples) * slack(Stage::Contribution);
         let (limit, most_inputs) = match part.level {
-            Level::Group => (cx.charter.limit_for(part.samples.unwrap_or_default()), MAX_CONTRIBUTIONS),
-            Level::Swarm => (cx.charter.limit_for(Samples(u64::MAX)) * GROUP_SUM_FACTOR, MAX_SUMS_PER_SENDER),
+            Level::Group => (limit_for(part.samples.unwrap_or_default()), MAX_CONTRIBUTIONS),
+            Level::Swarm => {
+                (limit_for(Samples(u64::MAX)) * GROUP_SUM_FACTOR * slack(Stage::GroupSum), MAX_SUMS_PER_SENDER)
+            }
         };
         let inputs = self.inputs_from.entry(from).or_default();
         let new = !self.parts.contains_key(&part.input);
-        if payload.value_count() != cx.charter.model.gradient_chunk_len(part.index) || new && *inputs >= most_inputs {
+        if !cx.charter.fits(part.level.parts(), part.index, &payload) || new && *inputs >= most_inputs {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
@@ -110,7 +114,8 @@ impl Owner {
             && set.inputs.iter().all(|input| holding.inputs.binary_search(input).is_ok());
         if holding.voucher.is_none() && self.summing.is_none() && ready {
             let column = |index| set.inputs.iter().map(|input| self.parts[input][index].clone()).collect();
-            let work = Work::Sum { columns: self.slice.iter().map(column).collect(), divisor: set.divisor };
+            let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
+            let work = Work::Sum { columns: self.slice.iter().map(column).collect(), divisor: set.divisor, stage };
             self.summing = Some((cx.run(work), id, self.slice.clone()));
         }
     }

@@ -343,7 +343,8 @@ impl SwarmHost {
         if self.awaits_stragglers(cx, uplink) {
             self.distant_at = cx.now;
         }
-        let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * uplink.time_for(cx.charter.gradient_bytes());
+        let wedged = cx.since(self.distant_at)
+            > CLOSING_PATIENCE + 8 * uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
         let quorate = 2 * deciders > plan.deciders.len() && self.counts().next().is_some();
         if quorate {
             self.quorate_at = cx.now;

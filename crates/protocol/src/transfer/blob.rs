@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use super::claim::Claim;
 use super::ration::Restraint;
@@ -295,7 +295,7 @@ impl Blob {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
         let claim = if self.catching_up { Claim::default() } else { claim };
         let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
-        let chunk_bytes = cx.charter.chunk_bytes();
+        let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = room > 0 && self.spares_spent(cx);
         for _ in 0..room {

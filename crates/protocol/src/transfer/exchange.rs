@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use super::blob::Blob;
 use super::claim::Claim;
@@ -222,7 +222,7 @@ impl Exchange {
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
         // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
         let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
-        let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes()) as usize);
+        let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
         let mut room = (least + self.arrivals.len()).saturating_sub(on_order);
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
@@ -263,14 +263,15 @@ impl Exchange {
         let Some(blob) = self.blobs.get_mut(&request.root).filter(has_all) else {
             return cx.send(from.into(), Message::Decline(Request { chunks: Vec::new(), ..request }));
         };
+        let Some(chunk) = request.chunks.first().and_then(|&index| blob.chunk(index)) else { return };
+        let chunk_bytes = cx.charter.full_chunk_bytes(chunk.format());
         blob.wanted_at = Some(cx.now);
         if request.catching_up && !request.insists && self.ration.is_spent(cx) {
             return cx.send(from.into(), Message::Spent(request));
         }
         let queue = &mut self.queues[usize::from(request.catching_up)];
         let spare = if uplink.has_room(cx) { 3 } else { usize::from(!busy || request.catching_up) };
-        let room =
-            spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / cx.charter.chunk_bytes()) as usize };
+        let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
         request.chunks.truncate(256);
         let Request { root, urgency, worth, .. } = request;
         let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
@@ -345,7 +346,7 @@ impl Exchange {
             send(uplink, cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
             if catching_up {
                 self.served_state_at = Some(cx.now);
-                self.ration.give(cx);
+                self.ration.give(cx, chunk.format());
             }
         }
         true

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Format;
+
 use crate::context::Context;
 use crate::time::{Time, ms};
 
@@ -27,8 +29,9 @@ pub(super) struct Ration {
 
 impl Ration {
     /// Counts one chunk. The debt is bounded, so that a donor that was insisted on for long still recovers.
-    pub fn give(&mut self, cx: &Context) {
-        let owed = (self.whole_at - cx.now) + RECOVERY / cx.charter.model.state_chunks().max(1);
+    pub fn give(&mut self, cx: &Context, format: Format) {
+        let shrunk = (cx.charter.full_chunk_bytes(Format::F32) / cx.charter.full_chunk_bytes(format)).max(1) as u32;
+        let owed = (self.whole_at - cx.now) + RECOVERY / cx.charter.model.state_chunks().max(1) / shrunk;
         self.whole_at = cx.now + owed.min(RECOVERY * (COPIES + 1));
     }
 

@@ -1,5 +1,7 @@
 //! Measuring an uplink from its acknowledgements.
 
+use swarmstep_tensor::Stage;
+
 use super::speed::Speedometer;
 use super::uplink::Uplink;
 use crate::context::Context;
@@ -91,7 +93,7 @@ fn a_stalled_chunk_that_arrives_just_after_a_new_one_leaves_is_not_taken_for_spe
     uplink.send(&mut cx, peer(2).into(), Label::Filler, chunk);
     cx.set_time(cx.now + ms(1));
     assert!(uplink.acknowledged(&cx, peer(1), Ticket(1)).is_some());
-    assert!(uplink.speed().bytes_in(ms(5000)) <= cx.charter.chunk_bytes(), "{:?}", uplink.speed());
+    assert!(uplink.speed().bytes_in(ms(5000)) <= cx.charter.chunk_bytes(Stage::Update), "{:?}", uplink.speed());
 }
 
 type Send = fn(&mut Uplink, &mut Context, Contact, Label, Payload);
@@ -127,7 +129,7 @@ fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_no
 fn chunks_that_are_very_late_everywhere_lower_the_speed_at_once() {
     let (cx, mut uplink, tickets) = sending_to(4, Uplink::send);
     (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
-    assert!(uplink.speed().bytes_in(ms(3000)) <= 4 * cx.charter.chunk_bytes(), "{:?}", uplink.speed());
+    assert!(uplink.speed().bytes_in(ms(3000)) <= 4 * cx.charter.chunk_bytes(Stage::Update), "{:?}", uplink.speed());
 }
 
 #[test]

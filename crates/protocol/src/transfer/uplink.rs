@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use swarmstep_tensor::Stage;
+
 use super::speed::Speedometer;
 use super::uploads::Uploads;
 use crate::context::Context;
@@ -21,7 +23,7 @@ const MIN_WINDOW_CHUNKS: u64 = 3;
 const MEASURE_EVERY: Duration = ms(60_000);
 /// The same for a peer that is left out, perhaps only because it takes its link for slower than it now is.
 const MEASURE_EVERY_LEFT_OUT: Duration = ms(15_000);
-/// Filler is sent for this long at most, and no more of it than of one gradient.
+/// Filler is sent for this long at most, and no more of it than of one contribution.
 const MEASURE_FOR: Duration = ms(1500);
 /// No link that can take part at all needs this long for a chunk. Its receiver has swallowed it.
 const OVERDUE: Duration = ms(60_000);
@@ -46,15 +48,25 @@ struct Flight {
     ticket: Ticket,
     label: Label,
     bytes: u64,
+    /// What it takes of the window: as much as a full chunk of its kind.
+    room_bytes: u64,
     sent: Time,
     /// Whether its receiver is taken to have a good downlink, so that a delay says something of this link.
     telling: bool,
 }
 
+/// The chunks that one receiver has yet to acknowledge.
+#[derive(Default)]
+struct Flights {
+    /// The oldest first.
+    list: VecDeque<Flight>,
+    room_bytes: u64,
+}
+
 #[derive(Default)]
 pub(crate) struct Uplink {
-    /// Unacknowledged chunks, oldest first. No list is empty.
-    flights: BTreeMap<PeerId, VecDeque<Flight>>,
+    /// No list is empty.
+    flights: BTreeMap<PeerId, Flights>,
     tickets: u64,
     speed: Speedometer,
     uploads: Uploads,
@@ -114,7 +126,10 @@ impl Uplink {
 
     /// How many receivers have had a chunk on its way for longer than `time`.
     fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
-        self.flights.values().filter(|flights| evidence(&flights[0]) && cx.since(flights[0].sent) > time).count()
+        self.flights
+            .values()
+            .filter(|flights| evidence(&flights.list[0]) && cx.since(flights.list[0].sent) > time)
+            .count()
     }
 
     /// How long a chunk should take with the window full.
@@ -153,7 +168,7 @@ impl Uplink {
     }
 
     fn window(&self, cx: &Context) -> u64 {
-        self.speed().bytes_in(self.window_time()).max(MIN_WINDOW_CHUNKS * cx.charter.chunk_bytes())
+        self.speed().bytes_in(self.window_time()).max(MIN_WINDOW_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution))
     }
 
     /// A receiver whose oldest chunk was sent before this has stalled. It gets no more, and holds no window.
@@ -173,14 +188,14 @@ impl Uplink {
             return true;
         }
         let stalled_before = self.stalled_before(cx);
-        let moving = self.flights.values().filter(|flights| flights[0].sent >= stalled_before);
-        moving.map(VecDeque::len).sum::<usize>() as u64 * cx.charter.chunk_bytes() < self.window(cx)
+        let moving = self.flights.values().filter(|flights| flights.list[0].sent >= stalled_before);
+        moving.map(|flights| flights.room_bytes).sum::<u64>() < self.window(cx)
     }
 
     /// How many chunks are on their way to `peer`, or `None` if it has stalled.
     pub fn load_on(&self, cx: &Context, peer: PeerId) -> Option<usize> {
         match self.flights.get(&peer) {
-            Some(flights) => (flights[0].sent >= self.stalled_before(cx)).then_some(flights.len()),
+            Some(flights) => (flights.list[0].sent >= self.stalled_before(cx)).then_some(flights.list.len()),
             None => Some(0),
         }
     }
@@ -196,11 +211,11 @@ impl Uplink {
 
     fn launch(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload, telling: bool) {
         self.tickets += 1;
-        let (ticket, bytes) = (Ticket(self.tickets), (payload.value_count() * size_of::<f32>()) as u64);
+        let (ticket, bytes) = (Ticket(self.tickets), payload.bytes());
         if to.id != cx.me.id {
             let stalled_before = self.stalled_before(cx);
             let busy =
-                |(peer, flights): (&PeerId, &VecDeque<Flight>)| *peer != cx.me.id && flights[0].sent >= stalled_before;
+                |(peer, flights): (&PeerId, &Flights)| *peer != cx.me.id && flights.list[0].sent >= stalled_before;
             if self.acked_at != Some(cx.now) && !self.flights.iter().any(busy) {
                 self.speed.restart(cx.now);
                 self.spell = (cx.now, 0);
@@ -210,19 +225,24 @@ impl Uplink {
         if let Label::Part(Part { level: Level::Group, input, .. }) = label {
             self.uploads.sent(cx.now, input);
         }
-        self.flights.entry(to.id).or_default().push_back(Flight { ticket, label, bytes, sent: cx.now, telling });
+        let (flights, room_bytes) =
+            (self.flights.entry(to.id).or_default(), cx.charter.full_chunk_bytes(payload.format()));
+        flights.list.push_back(Flight { ticket, label, bytes, room_bytes, sent: cx.now, telling });
+        flights.room_bytes += room_bytes;
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
     }
 
     /// Takes an acknowledgement, and gives the label of the chunk that it is for.
     pub fn acknowledged(&mut self, cx: &Context, from: PeerId, ticket: Ticket) -> Option<Label> {
         let flights = self.flights.get_mut(&from)?;
-        let flight = flights.remove(flights.iter().position(|flight| flight.ticket == ticket)?)?;
-        if flights.is_empty() {
+        let flight = flights.list.remove(flights.list.iter().position(|flight| flight.ticket == ticket)?)?;
+        flights.room_bytes -= flight.room_bytes;
+        let contribution_bytes = cx.charter.bytes(Stage::Contribution);
+        if flights.list.is_empty() {
             self.flights.remove(&from);
         }
         if let Label::Part(Part { level: Level::Group, input, .. }) = flight.label {
-            self.uploads.acknowledged(cx.now, input, flight.bytes, cx.charter.gradient_bytes());
+            self.uploads.acknowledged(cx.now, input, flight.bytes, contribution_bytes);
         }
         if cx.since(flight.sent) < cx.now - flight.sent {
             // This process was frozen meanwhile, which says nothing of its link.
@@ -240,14 +260,14 @@ impl Uplink {
             }
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
-                self.speed.delivered(cx.now, flight.bytes, cx.charter.gradient_bytes() / 2);
+                self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }
             self.note_delay(cx, from, &flight);
             self.acked_at = Some(cx.now);
             if self.advertised() < before {
                 self.slowed_at = Some(cx.now);
             }
-            if pushed && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= cx.charter.gradient_bytes() / 2) {
+            if pushed && (cx.now - self.spell.0 >= MEASURE_FOR || self.spell.1 >= contribution_bytes / 2) {
                 self.measured_at = Some(cx.now);
             }
         }
@@ -256,7 +276,7 @@ impl Uplink {
 
     /// A receiver that goes on talking, perhaps, but will never acknowledge its oldest chunk.
     pub fn overdue(&self, cx: &Context) -> Option<PeerId> {
-        self.flights.iter().find(|(_, flights)| cx.since(flights[0].sent) > OVERDUE).map(|(&peer, _)| peer)
+        self.flights.iter().find(|(_, flights)| cx.since(flights.list[0].sent) > OVERDUE).map(|(&peer, _)| peer)
     }
 
     /// Forgets what was on its way to `peer`.
@@ -278,8 +298,9 @@ impl Uplink {
 
     /// Whether it is time to send filler, to learn the link's speed before a contribution depends on it.
     pub fn wants_filler(&self, cx: &Context) -> bool {
-        let in_flight = || self.flights.values().flatten().map(|flight| flight.bytes).sum::<u64>();
+        let in_flight =
+            || self.flights.values().flat_map(|flights| &flights.list).map(|flight| flight.bytes).sum::<u64>();
         let gap = if self.left_out { MEASURE_EVERY_LEFT_OUT } else { MEASURE_EVERY };
-        self.measured_at.is_none_or(|at| cx.now - at > gap) && in_flight() < cx.charter.gradient_bytes()
+        self.measured_at.is_none_or(|at| cx.now - at > gap) && in_flight() < cx.charter.bytes(Stage::Contribution)
     }
 }

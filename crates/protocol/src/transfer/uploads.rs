@@ -26,13 +26,13 @@ impl Uploads {
         }
     }
 
-    pub fn acknowledged(&mut self, now: Time, contribution: Hash, bytes: u64, gradient_bytes: u64) {
+    pub fn acknowledged(&mut self, now: Time, contribution: Hash, bytes: u64, whole_bytes: u64) {
         let Some((_, began, total)) = self.newest.as_mut().filter(|(newest, ..)| *newest == contribution) else {
             return;
         };
-        let was_half_done = 2 * *total >= gradient_bytes;
+        let was_half_done = 2 * *total >= whole_bytes;
         *total += bytes;
-        if 2 * *total >= gradient_bytes {
+        if 2 * *total >= whole_bytes {
             let before = self.paces[usize::from(was_half_done)];
             self.paces = [*total as f64 / (now - *began).max(ms(1)).as_secs_f64(), before];
         }

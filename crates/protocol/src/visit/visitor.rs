@@ -141,7 +141,7 @@ impl Visitor {
     /// The epoch whose state is coming, and how many of its bytes are here.
     pub fn progress(&self) -> Option<(Epoch, u64)> {
         let Download { seal, chunks, .. } = self.download.as_ref()?;
-        Some((seal.epoch, chunks.values().map(|chunk| (chunk.value_count() * size_of::<f32>()) as u64).sum()))
+        Some((seal.epoch, chunks.values().map(Payload::bytes).sum()))
     }
 
     /// Whether peers have picked up, but none has caught up yet, and so none says what it has.

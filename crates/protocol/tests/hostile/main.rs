@@ -13,7 +13,8 @@ use proptest::prelude::*;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
-use swarmstep_protocol::{Message, Refusal, Seal, Traffic, UncheckedSeal};
+use swarmstep_protocol::{Message, Payload, Refusal, Seal, Traffic, UncheckedSeal};
+use swarmstep_tensor::Codec;
 
 use self::forger::{Forger, kind};
 use self::swarm::{CHUNK_LEN, Letter, PEERS, Swarm, charter, filled, id};
@@ -153,6 +154,22 @@ fn an_unsound_part_is_refused_in_both_rounds_of_summing() {
             assert!(swarm.refusals.iter().any(|(_, reason)| *reason == Refusal::UnsoundGradient));
         }
     }
+}
+
+#[test]
+fn a_part_in_another_format_than_the_charters_is_refused() {
+    let mut swarm = running(1);
+    let foreign = Payload::from(Codec::Int8.encode(filled(0.5, CHUNK_LEN).contents(), 0));
+    let mut attacked = 0;
+    strike(&mut swarm, |swarm, letter| {
+        if json!(letter.message)["Chunk"][1]["Part"].is_object() {
+            swarm.inject(Letter { payload: Some(foreign.clone()), ..letter.clone() });
+            attacked += 1;
+        }
+        (attacked == 40).then_some(())
+    });
+    assert!(swarm.closes(2, RECOVERY));
+    assert!(swarm.refusals.iter().any(|(_, reason)| *reason == Refusal::Malformed));
 }
 
 #[test]

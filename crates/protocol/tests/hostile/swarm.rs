@@ -12,7 +12,7 @@ use swarmstep_protocol::{
     Action, Charter, Computed, Contact, Contribution, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId,
     PeerKey, Refusal, Samples, Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
 };
-use swarmstep_tensor::{Chunk, Hash, Model, sum};
+use swarmstep_tensor::{Chunk, Codec, Hash, Model, sum};
 
 pub const PEERS: usize = 4;
 pub const CHUNK_LEN: usize = 16;
@@ -57,6 +57,7 @@ pub fn charter() -> Charter {
         staleness: Staleness::Zero,
         checkpoint_every: 2,
         gradient_limit: 1000.0,
+        codec: Codec::F32,
     }
 }
 
@@ -273,7 +274,7 @@ impl Swarm {
                 assert!(ahead <= 1 + u64::from(self.charter.staleness.epochs()), "a gradient on too old a state");
                 Some(uniform((contribution.samples().0 * (adopted.closed + ahead)) as f32))
             }
-            Work::Sum { columns, divisor } => {
+            Work::Sum { columns, divisor, .. } => {
                 self.widest_sum = columns.iter().map(Vec::len).fold(self.widest_sum, usize::max);
                 let total = |parts: &Vec<Payload>| Payload::new(sum(&chunks(parts), divisor.map(|samples| samples.0)));
                 Some(columns.iter().map(total).collect())

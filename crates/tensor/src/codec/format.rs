@@ -52,6 +52,15 @@ impl Format {
         }
     }
 
+    /// How many times a chunk's [`peak`](super::Coded::peak) may exceed that of the values that were encoded.
+    pub fn peak_slack(self) -> f32 {
+        match self {
+            Self::F32 => 1.0,
+            Self::Bf16 | Self::Int8 => 1.02,
+            Self::Rot(_) => 64.0,
+        }
+    }
+
     /// The size of one block's scale.
     pub(super) fn scale_bytes(self) -> usize {
         match self {

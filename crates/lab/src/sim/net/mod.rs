@@ -285,7 +285,7 @@ impl Network {
 
 impl Letter {
     fn tensor_bytes(&self) -> u64 {
-        self.payload.as_ref().map_or(0, |chunk| chunk.value_count() * size_of::<f32>()) as u64
+        self.payload.as_ref().map_or(0, |chunk| chunk.bytes())
     }
 
     /// What it costs on a link, with its chunk at a real one's size.

@@ -41,7 +41,7 @@ async fn a_chunk_arrives_whole_is_counted_and_can_be_answered_without_an_address
     let counters = sender.counters.clone();
     let (mut a, mut b) = (Host::with(sender).await, Host::new().await);
     a.send(b.contact(), 7, Some(full_chunk()));
-    assert_eq!(b.news().await, Received { from: a.id, body: vec![7, 0, 0, 0], chunk: Some(full_chunk()) });
+    assert_eq!(b.news().await, Received { from: a.id, body: vec![7, 0, 0, 0], chunk: Some(full_chunk().into()) });
     assert_eq!(counters.sent_bytes(Traffic::Gradient), 9 + 4 + 4 * CHUNK_VALUES as u64);
     b.send(a.without_address(), 8, None);
     a.expect(b.id, 8).await;

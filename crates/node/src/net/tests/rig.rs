@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{Charter, Contact, Manifest, PeerId, Samples, Staleness, Traffic};
-use swarmstep_tensor::{Chunk, Hash, Model};
+use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 use swarmstep_trust::{Invitation, Organiser};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -38,6 +38,7 @@ pub fn organiser(run: &str) -> Organiser {
         staleness: Staleness::Zero,
         checkpoint_every: 1,
         gradient_limit: 1.0,
+        codec: Codec::F32,
         rows: None,
     };
     Organiser::with_secret([1; 32], charter)
@@ -146,7 +147,9 @@ impl Host {
     }
 
     pub fn send(&self, to: Contact, number: u32, chunk: Option<Chunk>) {
-        self.order(move |network| network.send(to, number.to_le_bytes().into(), chunk, Traffic::Gradient));
+        self.order(move |network| {
+            network.send(to, number.to_le_bytes().into(), chunk.map(Into::into), Traffic::Gradient)
+        });
     }
 
     pub fn greet(&self, address: SocketAddr) {

@@ -1,0 +1,62 @@
+//! How long a simulated machine's arithmetic takes.
+
+use std::time::Duration;
+
+use swarmstep_node::threads_for;
+use swarmstep_protocol::{Charter, Payload};
+use swarmstep_tensor::{Format, Stage};
+
+/// Stepping, gathering and summing all end in hashing what they give, which in `f32` sets their pace.
+const HASH_BYTES_PER_S: f64 = 1e9;
+
+/// One core's nanoseconds for one value.
+struct Rates {
+    encode_ns: f64,
+    /// For each part of a sum.
+    add_ns: f64,
+    decode_ns: f64,
+}
+
+impl Rates {
+    /// As the tensor crate's `codec_costs` example measures them.
+    fn of(format: Format) -> Self {
+        let (encode_ns, add_ns, decode_ns) = match format {
+            Format::F32 => (0.0, 1.0, 0.0),
+            Format::Bf16 | Format::Int8 => (1.5, 0.5, 1.0),
+            Format::Rot(_) => (3.0, 0.5, 2.0),
+        };
+        Self { encode_ns, add_ns, decode_ns }
+    }
+}
+
+/// Encoding a pile.
+pub fn gather(charter: &Charter) -> Duration {
+    let format = charter.codec.format(Stage::Contribution);
+    shared(charter, encoding_s(format, charter.model.parameters() as usize))
+}
+
+/// Summing each column's parts, and encoding the sums in `format`.
+pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Duration {
+    let Some(parts) = columns.iter().flatten().next().map(|part| Rates::of(part.format())) else {
+        return Duration::ZERO;
+    };
+    let added: usize = columns.iter().flatten().map(|part| part.value_count()).sum();
+    let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
+    shared(charter, (added as f64 * parts.add_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
+}
+
+/// Decoding an update, and stepping.
+pub fn step(charter: &Charter) -> Duration {
+    let decode_s = charter.model.parameters() as f64 * Rates::of(charter.codec.format(Stage::Update)).decode_ns / 1e9;
+    let state_bytes = Format::F32.bytes(charter.model.state_values() as usize);
+    shared(charter, decode_s) + Duration::from_secs_f64(state_bytes as f64 / HASH_BYTES_PER_S)
+}
+
+fn encoding_s(format: Format, values: usize) -> f64 {
+    values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / HASH_BYTES_PER_S
+}
+
+/// A simulated machine has all the cores that a node would use.
+fn shared(charter: &Charter, core_s: f64) -> Duration {
+    Duration::from_secs_f64(core_s / threads_for(&charter.model) as f64)
+}

@@ -1,0 +1,53 @@
+//! Shares out work on a large model's chunks among a few cores.
+
+use std::sync::Mutex;
+use std::thread;
+
+use swarmstep_tensor::Model;
+
+/// The rest of the machine is the trainer's, and its owner's.
+const MAX_THREADS: usize = 4;
+/// One core gets through fewer parameters than this in a few hundredths of a second.
+const PARAMETERS_PER_THREAD: u64 = 16 << 20;
+
+/// The most threads that work on this model's chunks at once.
+pub fn threads_for(model: &Model) -> usize {
+    ((model.parameters() / PARAMETERS_PER_THREAD) as usize).clamp(1, MAX_THREADS)
+}
+
+/// What `work` makes of each item and its index, in order. An item is dropped as soon as it has been worked on.
+pub(super) fn map<T: Send, U: Send>(model: &Model, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {
+    map_on(threads_for(model).min(thread::available_parallelism().map_or(1, usize::from)), items, work)
+}
+
+fn map_on<T: Send, U: Send>(threads: usize, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {
+    let mut results: Vec<Option<U>> = items.iter().map(|_| None).collect();
+    let queue = Mutex::new((0..).zip(items).zip(&mut results));
+    let next = || queue.lock().expect("taking an item cannot panic").next();
+    let drain = || std::iter::from_fn(next).for_each(|((index, item), result)| *result = Some(work(index, item)));
+    thread::scope(|scope| {
+        for _ in 1..threads {
+            // Without a helper it only takes longer.
+            let _ = thread::Builder::new().spawn_scoped(scope, drain);
+        }
+        drain();
+    });
+    results.into_iter().flatten().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn several_threads_work_at_once_and_results_keep_their_order() {
+        let together = Barrier::new(4);
+        let work = |index, item| {
+            together.wait();
+            (index, item)
+        };
+        assert_eq!(map_on(4, (100..140).collect(), work), (0..40).zip(100..140).collect::<Vec<_>>());
+    }
+}
