@@ -70,6 +70,7 @@ that in five of them the swarm could keep the promise only by not sealing. They 
 | --- | --- |
 | 26968, 37643, 37691, 38224 | The only dialable peer served wrong bytes half the time, and was shunned for 4 s after each wrong chunk. A peer now shuns a donor only if it has another. (37691 had stopped failing before that, by chance) |
 | 35737 | A slow update made peers ask for the state as well. When the update did come, that stalled download was all that they lacked, so they gave up the tip. It is now dropped instead |
+| 270, once the charter named a codec and so dealt other roles | A dialable peer moved 3.9 s before a cut, and its new address would only have come with the next roster. A group's host now passes it on at once, and members write it down |
 
 These are not fixed:
 

@@ -105,6 +105,8 @@ pub(crate) struct Lobby {
     probe_at: Time,
     looked_up: Time,
     remembered: Option<Time>,
+    /// The new addresses of which its group's host last told it.
+    moved: Vec<SocketAddr>,
 }
 
 impl Lobby {
@@ -120,6 +122,7 @@ impl Lobby {
             probe_at: cx.now,
             looked_up: cx.now,
             remembered: None,
+            moved: Vec::new(),
         }
     }
 
@@ -243,12 +246,26 @@ impl Lobby {
         if (known.is_empty() || now.len() <= REMEMBERED) && !now.is_subset(known)
             || self.remembered.is_none_or(|at| cx.now - at > REMEMBER_EVERY)
         {
-            self.remembered = Some(cx.now);
-            let mut addresses = now.iter().copied().sample(&mut cx.rng, REMEMBERED);
-            let earlier = self.book.newest(usize::MAX).filter(|address| !now.contains(address));
-            addresses.extend(earlier.take(2 * REMEMBERED - addresses.len()));
-            cx.act(Action::Remember(addresses));
+            self.remember(cx, plan);
         }
+    }
+
+    /// Writes down where mates have moved to. The next roster would say, but a cut may come before it.
+    pub fn on_moved(&mut self, cx: &mut Context, plan: &Plan, moved: &[SocketAddr]) {
+        let moved = &moved[..moved.len().min(HINTS)];
+        if moved.iter().any(|address| !self.moved.contains(address)) {
+            moved.iter().for_each(|&address| self.book.add(cx.now, address, None));
+            self.moved = moved.to_vec();
+            self.remember(cx, plan);
+        }
+    }
+
+    fn remember(&mut self, cx: &mut Context, plan: &Plan) {
+        self.remembered = Some(cx.now);
+        let mut addresses = plan.addresses.iter().copied().sample(&mut cx.rng, REMEMBERED);
+        let earlier = self.book.newest(usize::MAX).filter(|address| !plan.addresses.contains(address));
+        addresses.extend(earlier.take(2 * REMEMBERED - addresses.len()));
+        cx.act(Action::Remember(addresses));
     }
 
     /// Tells a few of the peers that are not in the round, who may be on a worse branch, that there is news.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use swarmstep_node::threads_for;
 use swarmstep_protocol::{Charter, Payload};
-use swarmstep_tensor::{Format, Stage};
+use swarmstep_tensor::{Bits, Format, Stage};
 
 /// Stepping, gathering and summing all end in hashing what they give, which in `f32` sets their pace.
 const HASH_BYTES_PER_S: f64 = 1e9;
@@ -22,8 +22,12 @@ impl Rates {
     fn of(format: Format) -> Self {
         let (encode_ns, add_ns, decode_ns) = match format {
             Format::F32 => (0.0, 1.0, 0.0),
-            Format::Bf16 | Format::Int8 => (1.5, 0.5, 1.0),
-            Format::Rot(_) => (3.0, 0.5, 2.0),
+            Format::Bf16 => (1.5, 0.13, 0.26),
+            Format::Int8 => (1.5, 0.11, 0.28),
+            Format::Rot(Bits::One) => (2.0, 0.17, 1.2),
+            Format::Rot(Bits::Two) => (2.1, 0.24, 1.3),
+            Format::Rot(Bits::Three) => (2.4, 0.35, 1.4),
+            Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
         };
         Self { encode_ns, add_ns, decode_ns }
     }

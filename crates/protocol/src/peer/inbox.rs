@@ -70,6 +70,11 @@ impl Peer {
     fn on_round_message(&mut self, from: PeerId, id: RoundId, message: RoundMessage) {
         match self.round.as_mut().filter(|round| round.plan.id == id) {
             Some(round) => {
+                if let RoundMessage::Notice(notice) = &message
+                    && round.host() == from
+                {
+                    self.lobby.on_moved(&mut self.cx, &round.plan, &notice.moved);
+                }
                 round.on_message(&mut self.cx, from, message);
                 self.cx.wake_soon();
             }

@@ -11,6 +11,7 @@ use crate::context::{Context, Pulse, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
 use crate::ids::{BytesPerSecond, Contact, PeerId, Samples, Seat};
 use crate::layout::Layout;
+use crate::lobby::HINTS;
 use crate::message::{Ask, CheckIn, Counts, GroupTally, Notice, Orders, RoundMessage};
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
@@ -203,6 +204,9 @@ impl GroupHost {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
         let orders = self.reducer.orders();
         let owners = orders.layout.owners();
+        let seated = self.entries.values().filter(|entry| entry.seat.is_some());
+        let addresses = seated.filter_map(|entry| entry.check_in.entry.card.contact.address);
+        let moved: Vec<_> = addresses.filter(|address| !plan.addresses.contains(address)).take(HINTS).collect();
         for (&peer, entry) in &mut self.entries {
             let owns = entry.seat.is_some_and(|seat| owners.contains(&seat));
             let orders = Orders { layout: orders.layout.clone(), set: orders.set.as_ref().filter(|_| owns).cloned() };
@@ -211,7 +215,8 @@ impl GroupHost {
             if entry.pulse.is_due(cx, HEARTBEAT, (orders.clone(), swarm_layout.clone(), word.working.is_some()), news) {
                 entry.told = (cx.now, word.outlook);
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
-                let notice = Notice { view: follower.view, orders, swarm_layout, outlook: word.outlook, working };
+                let (view, outlook, moved) = (follower.view, word.outlook, moved.clone());
+                let notice = Notice { view, orders, swarm_layout, outlook, working, moved };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
             if let Some((root, manifest)) =
