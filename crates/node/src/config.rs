@@ -42,6 +42,9 @@ pub struct Config {
     pub search_patience: Duration,
     /// Whether it keeps a [`Status`](crate::Status) up to date, and the run's history in its folder.
     pub keeps_status: bool,
+    /// Whether it keeps only one state in memory even if that is small, as it does if it is
+    /// [large](swarmstep_protocol::Charter::is_large). All peers of a run must say the same.
+    pub one_state: bool,
     /// Makes the transport beneath encryption. Called inside a tokio runtime.
     pub transport: Box<dyn Fn() -> RawTransport + Send>,
 }
@@ -63,6 +66,7 @@ impl Config {
             slow_link_patience: Some(Duration::from_secs(300)),
             search_patience: Duration::from_secs(60),
             keeps_status: true,
+            one_state: false,
             transport: Box::new(transport::tcp),
         }
     }

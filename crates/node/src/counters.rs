@@ -3,13 +3,26 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use cpu_time::ThreadTime;
 use swarmstep_protocol::{Time, Traffic};
+
+use crate::status::Cpu;
+
+/// The kinds of arithmetic whose processor time is counted.
+#[derive(Clone, Copy)]
+pub(crate) enum Labour {
+    Encode,
+    Sum,
+    Decode,
+    Step,
+}
 
 /// Totals since the node started.
 #[derive(Debug, Default)]
 pub struct Counters {
     sent_bytes: [AtomicU64; Traffic::State as usize + 1],
     dht: Mutex<BusiestSecond>,
+    cpu_ns: [AtomicU64; Labour::Step as usize + 1],
 }
 
 #[derive(Debug, Default)]
@@ -28,6 +41,19 @@ impl Counters {
     /// The most DHT requests, sent and served, in any one second. Kademlia's own requests count too.
     pub fn peak_dht_requests_per_second(&self) -> u64 {
         self.dht.lock().expect("counting cannot panic").most_requests
+    }
+
+    pub(crate) fn cpu(&self) -> Cpu {
+        let [encode_s, sum_s, decode_s, step_s] = self.cpu_ns.each_ref().map(|ns| ns.load(Relaxed) as f64 / 1e9);
+        Cpu { encode_s, sum_s, decode_s, step_s }
+    }
+
+    /// Does some work on this thread, and counts the processor time that it takes.
+    pub(crate) fn charge<T>(&self, labour: Labour, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (ThreadTime::try_now(), work());
+        let took = began.and_then(|began| began.try_elapsed()).unwrap_or_default();
+        self.cpu_ns[labour as usize].fetch_add(took.as_nanos() as u64, Relaxed);
+        result
     }
 
     pub(crate) fn count_sent(&self, traffic: Traffic, bytes: u64) {

@@ -104,7 +104,7 @@ impl Handle {
 
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
     pub fn status(&self) -> Status {
-        self.board.status()
+        Status { cpu: self.counters.cpu(), ..self.board.status() }
     }
 
     /// Whose peer this is.

@@ -67,6 +67,8 @@ pub enum Action {
     Log(Seal),
     /// Delete the stored state of the seal with this hash, after any earlier `Store` has ended.
     Delete(Hash),
+    /// These chunks will not be needed soon, so move their values to the disk if there is room. All handles stay good.
+    Shelve(Vec<Payload>),
     /// Keep these addresses for the next start, in place of the last ones.
     Remember(Vec<SocketAddr>),
     /// Tell the user, before doing anything that follows.
@@ -101,6 +103,26 @@ pub enum Work {
         /// The state before.
         state: Arc<[Payload]>,
         /// The mean gradient, in the run's codec.
+        update: Arc<[Payload]>,
+        /// How many epochs are closed once this step is taken.
+        number: u64,
+    },
+    /// Gives only the hashes of what [`Step`](Self::Step) would, as [`Payload::hollow`] chunks.
+    Rehearse {
+        /// The state before.
+        state: Arc<[Payload]>,
+        /// The mean gradient.
+        update: Arc<[Payload]>,
+        /// How many epochs are closed once this step is taken.
+        number: u64,
+    },
+    /// The same as `Step`, but in the memory of the state before, of which any chunks may be missing. Gives a hollow
+    /// chunk of the default hash in place of each that is in a band with a missing one. Whatever still has a handle
+    /// on the state before finds it [shelved](Action::Shelve).
+    Carry {
+        /// The state before.
+        state: Vec<Option<Payload>>,
+        /// The mean gradient.
         update: Arc<[Payload]>,
         /// How many epochs are closed once this step is taken.
         number: u64,

@@ -6,6 +6,11 @@ use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 use crate::ids::{Epoch, Samples};
 use crate::payload::{Manifest, Payload};
 
+/// A state of this size is too large to have two of.
+const LARGE_STATE_BYTES: u64 = 512_000_000;
+/// A download loses its unfinished bands at every seal, so they must be small.
+const MAX_BAND_CHUNKS: usize = 16;
+
 /// How old a state a gradient may be computed on.
 ///
 /// The default here is the only one: an organiser's file and the lab's scenarios both fall back on it.
@@ -95,6 +100,12 @@ impl Charter {
     /// About the size of one state.
     pub fn state_bytes(&self) -> u64 {
         u64::from(self.model.state_chunks()) * self.full_chunk_bytes(Format::F32)
+    }
+
+    /// Whether its peers keep only one state in memory. With wide bands, such as LAMB's, they cannot.
+    pub fn is_large(&self) -> bool {
+        self.state_bytes() >= LARGE_STATE_BYTES
+            && self.model.bands().iter().all(|band| band.gradient().len() <= MAX_BAND_CHUNKS)
     }
 
     /// The size of a full chunk in some format.

@@ -148,6 +148,9 @@ impl Checkpoints {
         self.serving.iter().for_each(|(seal, _)| exchange.keep(seal.state_root()));
         if let Some(seal) = self.copying.take() {
             exchange.want(cx, seal.state_root(), &seal.state, true);
+            if cx.one_state {
+                exchange.shelve(seal.state_root());
+            }
             match exchange.whole(seal.state_root()) {
                 Some(state) => self.store(cx, &seal, state, true),
                 None if exchange.stalled_for(cx, seal.state_root()) < COPY_PATIENCE => self.copying = Some(seal),

@@ -47,6 +47,8 @@ struct Signs {
 
 pub(crate) struct Context {
     pub charter: Arc<Charter>,
+    /// See [`Start::one_state`].
+    pub one_state: bool,
     pub me: Contact,
     pub signer: Arc<dyn Signer>,
     pub rng: ChaCha8Rng,
@@ -67,6 +69,7 @@ impl Context {
     pub fn new(start: &Start, now: Time) -> Self {
         Self {
             charter: start.charter.clone(),
+            one_state: start.one_state,
             me: Contact { id: start.id, address: None },
             signer: start.signer.clone(),
             rng: ChaCha8Rng::seed_from_u64(start.seed),

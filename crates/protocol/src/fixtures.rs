@@ -73,6 +73,7 @@ pub fn context(id: PeerId) -> Context {
         signer: Arc::new(Pen(id.key)),
         seed: 0,
         trains: false,
+        one_state: false,
         addresses: Vec::new(),
         initial_state: None,
         mark: Epoch(0),

@@ -49,6 +49,23 @@ impl Contents for Coded {
     }
 }
 
+struct Hollow(Hash);
+
+impl Contents for Hollow {
+    fn value_count(&self) -> usize {
+        0
+    }
+    fn format(&self) -> Format {
+        Format::F32
+    }
+    fn hash(&self) -> Hash {
+        self.0
+    }
+    fn peak(&self) -> f32 {
+        0.0
+    }
+}
+
 /// A handle on one chunk. The memory is freed with the last handle, so drivers keep no store of their own.
 #[derive(Clone)]
 pub struct Payload(Arc<dyn Contents>);
@@ -57,6 +74,11 @@ impl Payload {
     /// Wraps a driver's chunk.
     pub fn new(contents: impl Contents) -> Self {
         Self(Arc::new(contents))
+    }
+
+    /// A chunk that has a hash and no values.
+    pub fn hollow(hash: Hash) -> Self {
+        Self::new(Hollow(hash))
     }
 
     /// Gives the chunk back to the driver that wrapped it.

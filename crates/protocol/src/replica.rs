@@ -3,6 +3,7 @@
 //! A state becomes the peer's only if its root is the one that a seal names (promises 3 and 4), and is announced only
 //! as the mark allows (promise 1). Until then all of this is private.
 
+mod carry;
 #[cfg(test)]
 mod model;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
+use self::carry::Carry;
 use crate::action::{Action, JobId, Work};
 use crate::branch::Rank;
 use crate::chain::Chain;
@@ -26,6 +28,8 @@ use crate::transfer::Exchange;
 
 /// Past updates, and past states, are each kept for others up to this size.
 const KEPT_BYTES: u64 = 64_000_000;
+/// Beside a large state, the updates may take one part in so many of its size.
+const KEPT_SHARE: u64 = 16;
 const MAX_KEPT_UPDATES: u64 = 8;
 const MAX_KEPT_STATES: u64 = 3;
 /// The updates that pile up during a download may take this much, or as much as four of them.
@@ -34,6 +38,8 @@ const BACKLOG_BYTES: u64 = 256_000_000;
 const OUTDATED_AFTER: Duration = ms(3000);
 /// A tip of which nothing has arrived for this long is given up: its holders may never return.
 const ABANDON_AFTER: Duration = ms(10_000);
+/// With one state, donors have none to serve while they step. Both of those waits allow for a step at this pace.
+const SLOW_STEP_BYTES_PER_S: f64 = 400e6;
 /// A peer that has just started waits this long to reach the newest epoch, before it announces the one before. If its
 /// disk has lost its mark, its user may well have seen the newest already.
 const LAST_STEP: Duration = ms(3000);
@@ -72,6 +78,11 @@ pub(crate) struct Replica {
     has_arrived: bool,
     logged: Option<Hash>,
     step: Option<Step>,
+    carry: Option<Carry>,
+    /// The seal of the state that a step has used up, until another is held.
+    spent: Option<Seal>,
+    /// Whether the state has made room for a download.
+    shelved: bool,
     /// A seal whose step went wrong here.
     misstep: Option<Hash>,
     /// The seal whose state is being downloaded.
@@ -94,6 +105,9 @@ impl Replica {
             has_arrived: false,
             logged: None,
             step: None,
+            carry: None,
+            spent: None,
+            shelved: false,
             misstep: None,
             target: None,
             current_at: Time::default(),
@@ -109,6 +123,11 @@ impl Replica {
         self.held.as_ref()
     }
 
+    /// The seal of its state, even while that is in a step.
+    pub fn position(&self) -> Option<&Seal> {
+        self.held.as_ref().map(|held| &held.seal).or(self.spent.as_ref().filter(|_| self.is_carrying()))
+    }
+
     /// The state, if it is the one that the user was last told of.
     pub fn shown(&self) -> Option<&Held> {
         self.held.as_ref().filter(|held| self.shown == Some(held.seal.hash()))
@@ -116,7 +135,7 @@ impl Replica {
 
     /// How many seals the state is behind the tip, if it is on the tip's history.
     fn lag(&self) -> Option<usize> {
-        self.chain.after(self.held.as_ref()?.seal.hash()).map(<[Seal]>::len)
+        self.chain.after(self.position()?.hash()).map(<[Seal]>::len)
     }
 
     /// How long the state has not been the tip's, if it is not.
@@ -134,7 +153,7 @@ impl Replica {
     }
 
     pub fn is_stepping(&self) -> bool {
-        self.step.as_ref().is_some_and(|step| step.result.is_none())
+        self.is_carrying() || self.step.as_ref().is_some_and(|step| step.result.is_none())
     }
 
     /// Whether a seal of this rank is worth following. One that was given up is tried again only after a while, and
@@ -159,17 +178,19 @@ impl Replica {
 
     /// Starts from a verified state of this peer's own, unless it already has a better one.
     pub fn resume(&mut self, cx: &mut Context, seal: Seal, state: Arc<[Payload]>) {
-        if self.held.as_ref().is_none_or(|held| held.seal.rank() < seal.rank()) {
+        if self.position().is_none_or(|ours| ours.rank() < seal.rank()) {
             if seal.rank() > self.tip().rank() {
                 self.chain = Chain::new(seal.clone());
             }
-            self.held = None;
+            self.carry.take_if(|carry| carry.applied.is_some());
+            (self.held, self.spent) = (None, None);
             self.hold(cx, Held { seal, state, applied: None });
         }
     }
 
     fn hold(&mut self, cx: &mut Context, held: Held) {
-        let (seal, before) = (&held.seal, self.held.as_ref().map(|before| &before.seal));
+        let spent = self.spent.take();
+        let (seal, before) = (&held.seal, self.held.as_ref().map(|before| &before.seal).or(spent.as_ref()));
         let epochs = before.map_or(0, |before| before.lineage.discarded_for(before.rank(), seal.rank(), &seal.lineage));
         if epochs > 0 {
             cx.note(Note::Discarded { epochs });
@@ -179,21 +200,28 @@ impl Replica {
         history[unlogged..].iter().filter(|seal| seal.epoch.0 > 0).for_each(|seal| cx.act(Action::Log(seal.clone())));
         self.logged = Some(seal.hash());
         self.chain.trim(seal.hash());
-        self.held = Some(held);
+        (self.held, self.shelved) = (Some(held), false);
         cx.wake_soon();
     }
 
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         self.mark.on_finished(cx.now, job, output.is_some());
+        if let Some(carry) = self.carry.as_mut().filter(|carry| carry.job == job) {
+            carry.output = Some(output.unwrap_or_default().to_vec());
+        }
         if let Some(step) = self.step.as_mut().filter(|step| step.job == job) {
             step.result = Some(output.map(|state| (Manifest::of(state), state.into())));
         }
     }
 
     /// Moves the state toward the tip. `rehearse` is an update whose step to take in private if the tip is reached.
-    pub fn advance(&mut self, cx: &mut Context, exchange: &Exchange, rehearse: Option<Hash>) {
+    pub fn advance(&mut self, cx: &mut Context, exchange: &mut Exchange, rehearse: Option<Hash>) {
         if self.lag() == Some(0) {
             self.current_at = cx.now;
+        }
+        if self.carry.is_some() {
+            self.conclude_carry(cx, exchange);
+            return self.announce(cx);
         }
         self.announce(cx);
         // A state waits for its mark to be written, so that each epoch that is applied in time is also announced.
@@ -205,6 +233,9 @@ impl Replica {
         if let Some(seal) = self.target.take_if(|target| exchange.whole(target.state_root()).is_some()) {
             let state = exchange.whole(seal.state_root()).expect("it was just seen").clone();
             self.hold(cx, Held { seal, state, applied: None });
+        } else if cx.one_state && self.target.is_some() {
+            self.make_room(cx, exchange);
+            self.carry_download(cx, exchange);
         } else if let Some(held) = &self.held {
             match self.chain.after(held.seal.hash()) {
                 Some([next, ..]) => self.follow(cx, exchange, next.clone()),
@@ -216,12 +247,15 @@ impl Replica {
     }
 
     /// Takes the seal after the one that is held, once its update is here and has been applied.
-    fn follow(&mut self, cx: &mut Context, exchange: &Exchange, seal: Seal) {
+    fn follow(&mut self, cx: &mut Context, exchange: &mut Exchange, seal: Seal) {
         let Some(held) = &self.held else { return };
         let Some(update) = seal.update_root() else {
             let state = held.state.clone();
             return self.hold(cx, Held { seal, state, applied: None });
         };
+        if cx.one_state {
+            return self.carry_held(cx, exchange, seal);
+        }
         let ours = |step: &mut Step| (step.from, step.update) == (seal.parent, update) && step.result.is_some();
         match self.step.take_if(ours) {
             Some(Step { result: Some(Some((manifest, state))), applied, .. }) if manifest == seal.state => {
@@ -241,9 +275,13 @@ impl Replica {
         let (Some(held), Some(update)) = (&self.held, exchange.whole(root)) else { return };
         let from = held.seal.hash();
         if self.step.as_ref().is_none_or(|step| step.result.is_some() && (step.from, step.update) != (from, root)) {
-            let job =
-                cx.run(Work::Step { state: held.state.clone(), update: update.clone(), number: held.seal.closed + 1 });
-            self.step = Some(Step { from, update: root, job, applied: Manifest::of(update).root(), result: None });
+            let (state, update, number) = (held.state.clone(), update.clone(), held.seal.closed + 1);
+            let applied = Manifest::of(&update).root();
+            let job = cx.run(match cx.one_state {
+                true => Work::Rehearse { state, update, number },
+                false => Work::Step { state, update, number },
+            });
+            self.step = Some(Step { from, update: root, job, applied, result: None });
         }
     }
 
@@ -286,12 +324,14 @@ impl Replica {
         closing: bool,
     ) -> bool {
         let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
-        let kept_updates = (KEPT_BYTES / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
-        self.choose_target(cx, exchange, kept_updates + 1);
+        let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
+        let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
+        if self.carry.is_none() {
+            self.choose_target(cx, exchange, kept_updates + 1);
+        }
 
         // One epoch behind, the update is still looked for beside the state: either will do.
-        let near = self.held.as_ref().filter(|_| self.target.is_none() || self.is_ready());
-        let base = near.map(|held| &held.seal).or(self.target.as_ref());
+        let base = self.position().filter(|_| self.target.is_none() || self.is_ready()).or(self.target.as_ref());
         let mut needed = Vec::new();
         for seal in base.and_then(|base| self.chain.after(base.hash())).unwrap_or_default() {
             if let Some((root, manifest)) = seal.update_root().zip(seal.update_manifest()) {
@@ -305,22 +345,25 @@ impl Replica {
             exchange.want(cx, seal.state_root(), &seal.state, false);
             exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
         }
-        if let Some(target) = &self.target {
+        if let Some(target) = self.target.as_ref().filter(|_| self.carry.is_none()) {
             exchange.want(cx, target.state_root(), &target.state, true);
             needed.push(target.state_root());
         }
         // Only a peer that can be dialled is likely to be asked for what it has finished with. While an epoch
         // is `closing` its parts and its update need the memory, and whoever is still asking keeps the old one alive.
         let updates = self.chain.newest(kept_updates + usize::from(cx.me.address.is_some() && !closing)).iter();
-        let states = self.chain.newest((KEPT_BYTES / state_bytes.max(1)).min(MAX_KEPT_STATES) as usize).iter();
+        let kept_states = if cx.one_state { 0 } else { (KEPT_BYTES / state_bytes.max(1)).min(MAX_KEPT_STATES) };
+        let states = self.chain.newest(kept_states as usize).iter();
         let spare = updates.filter_map(|seal| seal.update_root()).chain(states.map(|seal| seal.state_root()));
         spare.for_each(|root| exchange.keep(root));
 
         let missing = needed.into_iter().filter(|&root| exchange.whole(root).is_none());
-        let hopeless =
-            missing.map(|root| exchange.stalled_for(cx, root)).min().is_some_and(|idle| idle > ABANDON_AFTER);
+        let hopeless = missing
+            .map(|root| exchange.stalled_for(cx, root))
+            .min()
+            .is_some_and(|idle| idle > ABANDON_AFTER + slow_step(cx));
         let fallback = self.held.as_ref().map(|held| held.seal.clone());
-        if !hopeless || self.tip().epoch.0 == 0 {
+        if !hopeless || self.carry.is_some() || self.tip().epoch.0 == 0 {
             return false;
         }
         (self.abandoned, self.target) = (Some((self.tip().rank(), cx.now)), None);
@@ -330,7 +373,9 @@ impl Replica {
 
     /// Replays if no more than `replayable` updates are missing and they are still to be had. Otherwise downloads.
     fn choose_target(&mut self, cx: &Context, exchange: &Exchange, replayable: usize) {
-        let outdated = |root: Hash| exchange.whole(root).is_none() && exchange.stalled_for(cx, root) > OUTDATED_AFTER;
+        let outdated = |root: Hash| {
+            exchange.whole(root).is_none() && exchange.stalled_for(cx, root) > OUTDATED_AFTER + slow_step(cx)
+        };
         let since = self.held.as_ref().and_then(|held| self.chain.after(held.seal.hash()));
         let is_in_hand = |seal: &Seal| {
             self.misstep != Some(seal.hash()) && seal.update_root().is_none_or(|root| exchange.whole(root).is_some())
@@ -343,7 +388,13 @@ impl Replica {
         let download = match (&self.target, since) {
             (Some(target), _) => self.chain.after(target.hash()).is_none_or(|since| {
                 let most = (BACKLOG_BYTES / cx.charter.bytes(Stage::Update).max(1)).max(4);
-                !since.is_empty() && outdated(target.state_root()) || since.len() as u64 > most
+                // What can be carried on needs only the next update.
+                let carries = cx.one_state && exchange.share_of(target.state_root()) > 0.0;
+                let is_stuck = |next: &Seal| match carries {
+                    true => next.update_root().is_some_and(outdated),
+                    false => cx.one_state || outdated(target.state_root()),
+                };
+                since.first().is_some_and(is_stuck) || since.len() as u64 > most
             }),
             (None, Some(since)) => {
                 let mut missing =
@@ -358,4 +409,8 @@ impl Replica {
             self.target = Some(self.tip().clone());
         }
     }
+}
+
+fn slow_step(cx: &Context) -> Duration {
+    Duration::from_secs_f64(if cx.one_state { cx.charter.state_bytes() as f64 / SLOW_STEP_BYTES_PER_S } else { 0.0 })
 }

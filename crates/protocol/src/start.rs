@@ -21,6 +21,8 @@ pub struct Start {
     pub seed: u64,
     /// Whether it has a trainer. One without still reduces, serves and holds checkpoints.
     pub trains: bool,
+    /// Whether it keeps only one state in memory. All peers of a run must say the same: see [`Charter::is_large`].
+    pub one_state: bool,
     /// Where to look for the swarm: the invitation's addresses, then the remembered ones.
     pub addresses: Vec<SocketAddr>,
     /// The state at epoch 0, if this peer has it.

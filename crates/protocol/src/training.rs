@@ -136,6 +136,10 @@ impl Training {
         let at = self.piles.iter().position(|(_, pile)| pile.epoch == batch.epoch);
         let Some(grown) = at.map_or(&empty, |at| &self.piles[at].1).with(computed, batch.state) else { return };
         let at = at.unwrap_or_else(|| {
+            // Beside a large state there is room for one pile. The other is one that its epoch seemed not to need.
+            if cx.one_state {
+                self.piles.drain(..).for_each(|(pile, _)| cx.act(Action::Discard(pile)));
+            }
             self.pile_count += 1;
             self.piles.push((PileId(self.pile_count), empty));
             self.piles.len() - 1

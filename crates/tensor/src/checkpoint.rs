@@ -10,7 +10,7 @@ use std::io::{self, Read, Write};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Dtype, Model, Place};
+use crate::{Chunk, Dtype, Hash, Model, Place};
 
 /// Strings that travel in a checkpoint's header. The keys `swarmstep.root` and `swarmstep.chunk_len` are taken.
 pub type Metadata = BTreeMap<String, String>;
@@ -66,35 +66,62 @@ pub(crate) struct Entry {
 }
 
 /// Writes `state` and flushes. Equal arguments give equal bytes. Syncing and renaming are the caller's business.
-pub fn write(mut writer: impl Write, model: &Model, state: &[Chunk], metadata: &Metadata) -> Result<(), Error> {
+pub fn write(writer: impl Write, model: &Model, state: &[Chunk], metadata: &Metadata) -> Result<(), Error> {
     if !model.fits_state(state) {
         return Err(Error::AnotherModel);
     }
+    write_each(writer, model, Chunk::root(state), state.iter().cloned().map(Ok), metadata)
+}
+
+/// The same, with one chunk in hand at a time. It fails unless they turn out to be a state with this `root`.
+pub fn write_each(
+    mut writer: impl Write,
+    model: &Model,
+    root: Hash,
+    state: impl IntoIterator<Item = io::Result<Chunk>>,
+    metadata: &Metadata,
+) -> Result<(), Error> {
     let mut metadata = metadata.clone();
-    metadata.insert(ROOT_KEY.into(), Chunk::root(state).to_string());
+    metadata.insert(ROOT_KEY.into(), root.to_string());
     metadata.insert(CHUNK_LEN_KEY.into(), model.chunk_len().to_string());
     Header { metadata, entries: entries(model) }.write(&mut writer)?;
+    let mut hashes = Vec::new();
     for chunk in state {
+        let chunk = chunk?;
         writer.write_all(&chunk.bytes())?;
+        hashes.push(chunk.hash());
+    }
+    if Hash::root(&hashes) != root {
+        return Err(Error::Corrupt);
     }
     Ok(writer.flush()?)
 }
 
 /// Reads back what [`write()`] wrote, and checks every byte of the state against the root in the header.
-pub fn read(mut reader: impl Read, model: &Model) -> Result<Checkpoint, Error> {
+pub fn read(reader: impl Read, model: &Model) -> Result<Checkpoint, Error> {
+    let mut state = Vec::new();
+    let metadata = read_each(reader, model, |chunk| state.push(chunk))?;
+    Ok(Checkpoint { state, metadata })
+}
+
+/// The same, with one chunk in hand at a time. They are the end of the file, and are sound only if it succeeds.
+pub fn read_each(mut reader: impl Read, model: &Model, mut take: impl FnMut(Chunk)) -> Result<Metadata, Error> {
     let mut header = Header::read(&mut reader)?;
     let (root, chunk_len) = header.take_own_keys()?;
     if header.entries != entries(model) || chunk_len != model.chunk_len().to_string() {
         return Err(Error::AnotherModel);
     }
-    let state: Vec<Chunk> = (0..model.state_chunks())
-        .map(|index| Chunk::read_from(&mut reader, model.state_chunk_len(index)))
-        .collect::<io::Result<_>>()?;
+    let mut hashes = Vec::new();
+    for index in 0..model.state_chunks() {
+        let chunk = Chunk::read_from(&mut reader, model.state_chunk_len(index))?;
+        hashes.push(chunk.hash());
+        take(chunk);
+    }
     let trailing_bytes = io::copy(&mut reader.take(1), &mut io::sink())?;
-    if trailing_bytes > 0 || Chunk::root(&state).to_string() != root {
+    if trailing_bytes > 0 || Hash::root(&hashes).to_string() != root {
         return Err(Error::Corrupt);
     }
-    Ok(Checkpoint { state, metadata: header.metadata })
+    Ok(header.metadata)
 }
 
 /// Reads the metadata alone. It says nothing of whether the rest of the file is sound.

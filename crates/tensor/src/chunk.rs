@@ -41,6 +41,11 @@ impl Chunk {
         &self.0.values
     }
 
+    /// The values, for editing. They are copied only if the chunk has other handles.
+    pub fn into_values(self) -> Vec<f32> {
+        Arc::try_unwrap(self.0).map_or_else(|shared| shared.values.clone(), |own| own.values)
+    }
+
     /// How many values (not bytes) there are.
     pub fn len(&self) -> usize {
         self.0.values.len()
@@ -77,6 +82,12 @@ impl Chunk {
     /// The root of the state or update that `chunks` make up.
     pub fn root(chunks: &[Chunk]) -> Hash {
         Hash::root(&chunks.iter().map(Chunk::hash).collect::<Vec<_>>())
+    }
+}
+
+impl AsRef<[f32]> for Chunk {
+    fn as_ref(&self) -> &[f32] {
+        self.values()
     }
 }
 

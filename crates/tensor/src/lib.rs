@@ -4,6 +4,7 @@
 //! Those are correctly rounded everywhere. `powf`, `cos` and their kin are not, and Rust never fuses a multiply and
 //! an add unless it is asked to.
 
+mod band;
 pub mod checkpoint;
 mod chunk;
 mod codec;
@@ -20,6 +21,7 @@ mod step;
 mod sum;
 pub mod weights;
 
+pub use band::Band;
 pub use chunk::{Chunk, ChunkBuffer};
 pub use codec::{Bits, Codec, Coded, CodedBuffer, Format, Stage, UnknownCodec, WrongLength};
 pub use dtype::Dtype;

@@ -258,6 +258,10 @@ impl Model {
         0
     }
 
+    pub(crate) fn plane_values(&self, plane: usize) -> u64 {
+        self.plane_lens[plane]
+    }
+
     pub(crate) fn plane_chunks(&self, plane: usize) -> u32 {
         self.plane_lens[plane].div_ceil(self.chunk_len() as u64) as u32
     }

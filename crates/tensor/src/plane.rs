@@ -3,25 +3,29 @@
 use crate::Chunk;
 
 /// A position in a run of chunks, none of them empty.
-#[derive(Clone, Copy)]
-pub(crate) struct Reader<'a> {
-    chunks: &'a [Chunk],
+pub(crate) struct Reader<'a, C = Chunk> {
+    chunks: &'a [C],
     offset: usize,
 }
 
-impl<'a> Reader<'a> {
-    pub(crate) fn new(chunks: &'a [Chunk]) -> Self {
+impl<'a, C: AsRef<[f32]>> Reader<'a, C> {
+    pub(crate) fn new(chunks: &'a [C]) -> Self {
         Self { chunks, offset: 0 }
+    }
+
+    /// Another reader, from here on.
+    pub(crate) fn ahead(&self) -> Self {
+        Self { ..*self }
     }
 
     /// The values from here to the end of the current chunk.
     pub(crate) fn room(&self) -> usize {
-        self.chunks[0].len() - self.offset
+        self.chunks[0].as_ref().len() - self.offset
     }
 
     /// Moves past `len` values, at most [`room`](Self::room), and returns them.
     pub(crate) fn take(&mut self, len: usize) -> &'a [f32] {
-        let values = &self.chunks[0].values()[self.offset..][..len];
+        let values = &self.chunks[0].as_ref()[self.offset..][..len];
         self.offset += len;
         if self.room() == 0 {
             *self = Self::new(&self.chunks[1..]);
@@ -30,34 +34,31 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Makes an edited copy of a run of chunks, from left to right.
-pub(crate) struct Rewriter<'a> {
-    old: Reader<'a>,
-    new: Vec<Vec<f32>>,
+/// Edits a run of chunks from left to right: in place, unless something else holds them.
+pub(crate) struct Editor {
+    chunks: Vec<Vec<f32>>,
+    at: usize,
+    offset: usize,
 }
 
-impl<'a> Rewriter<'a> {
-    pub(crate) fn new(chunks: &'a [Chunk]) -> Self {
-        Self { old: Reader::new(chunks), new: Vec::with_capacity(chunks.len()) }
+impl Editor {
+    pub(crate) fn new(chunks: impl Iterator<Item = Chunk>) -> Self {
+        Self { chunks: chunks.map(Chunk::into_values).collect(), at: 0, offset: 0 }
     }
 
-    /// The values that have not been copied yet.
-    pub(crate) fn ahead(&self) -> Reader<'a> {
-        self.old
+    /// The values that have not been edited yet.
+    pub(crate) fn ahead(&self) -> Reader<'_, Vec<f32>> {
+        Reader { chunks: &self.chunks[self.at..], offset: self.offset }
     }
 
-    /// Copies the next `len` values, which lie in one chunk, and returns the copy for editing.
+    /// Moves past `len` values, which lie in one chunk, and returns them for editing.
     pub(crate) fn edit(&mut self, len: usize) -> &mut [f32] {
-        if self.old.offset == 0 {
-            self.new.push(Vec::with_capacity(self.old.room()));
-        }
-        let copy = self.new.last_mut().expect("the current chunk was begun at its offset 0");
-        let start = copy.len();
-        copy.extend_from_slice(self.old.take(len));
-        &mut copy[start..]
+        let (chunk, start) = (&mut self.chunks[self.at], self.offset);
+        (self.at, self.offset) = if start + len == chunk.len() { (self.at + 1, 0) } else { (self.at, start + len) };
+        &mut chunk[start..][..len]
     }
 
     pub(crate) fn finish(self) -> impl Iterator<Item = Chunk> {
-        self.new.into_iter().map(Chunk::from_values)
+        self.chunks.into_iter().map(Chunk::from_values)
     }
 }

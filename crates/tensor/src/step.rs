@@ -2,11 +2,11 @@
 
 use crate::lookahead::Ahead;
 use crate::model::{FIXED_PLANE, STEPPED_PLANES};
-use crate::plane::{Reader, Rewriter};
+use crate::plane::{Editor, Reader};
 use crate::rule::{Adam, Sgd};
-use crate::{Chunk, Model, Optimizer};
+use crate::{Band, Chunk, Model, Optimizer};
 
-/// The most values worked on at a time, so that a fresh copy is still in the fastest cache when it is edited.
+/// The most values worked on at a time, so that they fit the fastest cache.
 const BLOCK_LEN: usize = 2048;
 
 /// Why there is no next state.
@@ -62,7 +62,7 @@ impl Model {
             (self.gradient_chunks()..self.plane_start(FIXED_PLANE) as u32).map(|index| self.state_chunk_len(index));
         state.extend(slot_lens.map(|len| if len == full.len() { full.clone() } else { zeros(len) }));
         let fixed = fixed.chunks(self.chunk_len()).map(|values| Chunk::from_values(values.to_vec()));
-        Ok(finite(state)?.into_iter().chain(fixed).collect())
+        Ok(finite(0.., state)?.into_iter().chain(fixed).collect())
     }
 
     /// The state after step `number`, given the state before it and the mean gradient. `number` counts closed
@@ -74,19 +74,49 @@ impl Model {
         if !self.fits_gradient(update) {
             return Err(StepError::UpdateLayout);
         }
+        let mut next = state.to_vec();
+        for band in self.bands() {
+            let before = band.state().map(|index| state[index as usize].clone()).collect();
+            let (first, end) = (band.gradient().start as usize, band.gradient().end as usize);
+            let after = self.step_band(&band, before, &update[first..end], number)?;
+            band.state().zip(after).for_each(|(index, chunk)| next[index as usize] = chunk);
+        }
+        Ok(next)
+    }
+
+    /// The same for one of the model's bands, given its chunks of the state and of the update. A chunk of `state` that
+    /// has no other handle is edited in place, so a whole step needs no room for a second state.
+    pub fn step_band(
+        &self,
+        band: &Band,
+        state: Vec<Chunk>,
+        update: &[Chunk],
+        number: u64,
+    ) -> Result<Vec<Chunk>, StepError> {
+        if !state.iter().map(Chunk::len).eq(band.state().map(|index| self.state_chunk_len(index))) {
+            return Err(StepError::StateLayout);
+        }
+        if !update.iter().map(Chunk::len).eq(band.gradient().map(|index| self.gradient_chunk_len(index))) {
+            return Err(StepError::UpdateLayout);
+        }
         if number == 0 {
             return Err(StepError::NumberZero);
         }
-        let (stepped, fixed) = state.split_at(self.plane_start(FIXED_PLANE));
-        let (weights, slots) = stepped.split_at(self.plane_chunks(0) as usize);
-        let (first, second) = slots.split_at(self.plane_chunks(1) as usize);
-        let mut walk = Walk { update: Reader::new(update), planes: [weights, first, second].map(Rewriter::new) };
+        let mut state = state.into_iter();
+        let planes = band.planes.each_ref().map(|plane| Editor::new(state.by_ref().take(plane.len())));
+        let mut walk = Walk { update: Reader::new(update), planes };
+        let ((first_tensor, mut skip), mut left) =
+            (band.start, update.iter().map(|chunk| chunk.len() as u64).sum::<u64>());
 
-        for tensor in self.tensors() {
+        for tensor in &self.tensors()[first_tensor..] {
+            if left == 0 {
+                break;
+            }
             let group = self.groups()[tensor.group];
             let rate_of = |number| self.schedule().rate(number) * group.rate_scale;
             let rate = rate_of(number);
-            let len = tensor.parameters();
+            let len = (tensor.parameters() - std::mem::take(&mut skip)).min(left);
+            left -= len;
             match group.optimizer {
                 Optimizer::Sgd { momentum } => {
                     let rule =
@@ -103,28 +133,27 @@ impl Model {
                 }
             }
         }
-        let stepped = finite(walk.planes.into_iter().flat_map(Rewriter::finish).collect())?;
-        Ok([stepped, fixed.to_vec()].concat())
+        finite(band.state(), walk.planes.into_iter().flat_map(Editor::finish).collect())
     }
 }
 
-fn finite(state: Vec<Chunk>) -> Result<Vec<Chunk>, StepError> {
-    match state.iter().position(|chunk| chunk.peak().is_infinite()) {
-        Some(index) => Err(StepError::NotFinite(index as u32)),
-        None => Ok(state),
+fn finite(indices: impl Iterator<Item = u32>, chunks: Vec<Chunk>) -> Result<Vec<Chunk>, StepError> {
+    match chunks.iter().zip(indices).find(|(chunk, _)| chunk.peak().is_infinite()) {
+        Some((_, index)) => Err(StepError::NotFinite(index)),
+        None => Ok(chunks),
     }
 }
 
 /// One pass over the update and the state's planes together. Each method deals with the next tensor, of `left` values.
 struct Walk<'a> {
     update: Reader<'a>,
-    planes: [Rewriter<'a>; STEPPED_PLANES],
+    planes: [Editor; STEPPED_PLANES],
 }
 
 impl Walk<'_> {
     fn sgd(&mut self, rule: &Sgd, has_slot: bool, mut left: u64) {
         while left > 0 {
-            let len = next_block(&mut left, self.planes[..1 + usize::from(has_slot)].iter().map(Rewriter::ahead));
+            let len = next_block(&mut left, self.planes[..1 + usize::from(has_slot)].iter().map(Editor::ahead));
             let [weights, velocity, _] = &mut self.planes;
             if has_slot {
                 rule.with_momentum(weights.edit(len), velocity.edit(len), self.update.take(len));
@@ -136,7 +165,7 @@ impl Walk<'_> {
 
     fn adam(&mut self, rule: &Adam, rate: f64, mut left: u64) {
         while left > 0 {
-            let len = next_block(&mut left, self.planes.iter().map(Rewriter::ahead));
+            let len = next_block(&mut left, self.planes.iter().map(Editor::ahead));
             let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
             rule.apply(rate as f32, weights, means, squares, self.update.take(len));
         }
@@ -144,7 +173,7 @@ impl Walk<'_> {
 
     fn ahead(&mut self, rule: &Ahead, mut left: u64) {
         while left > 0 {
-            let len = next_block(&mut left, self.planes.iter().map(Rewriter::ahead));
+            let len = next_block(&mut left, self.planes.iter().map(Editor::ahead));
             let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
             rule.apply(weights, means, squares, self.update.take(len));
         }
@@ -153,11 +182,11 @@ impl Walk<'_> {
     /// LAMB's length of the weights over length of the direction, or 1 if either is zero. It looks ahead and works
     /// the direction out an extra time, which saves holding a tensor's worth of it.
     fn trust_ratio(&self, rule: &Adam, mut left: u64) -> f64 {
-        let mut update = self.update;
-        let mut planes = self.planes.each_ref().map(Rewriter::ahead);
+        let mut update = self.update.ahead();
+        let mut planes = self.planes.each_ref().map(Editor::ahead);
         let (mut weight_squares, mut direction_squares) = (0.0, 0.0);
         while left > 0 {
-            let len = next_block(&mut left, planes);
+            let len = next_block(&mut left, planes.iter().map(Reader::ahead));
             let [weights, means, squares] = planes.each_mut().map(|plane| plane.take(len));
             for (i, &gradient) in update.take(len).iter().enumerate() {
                 let (mut mean, mut square) = (means[i], squares[i]);
@@ -171,7 +200,7 @@ impl Walk<'_> {
 }
 
 /// Takes off `left` a number of values that crosses no chunk's end in any of `planes`.
-fn next_block<'a>(left: &mut u64, planes: impl IntoIterator<Item = Reader<'a>>) -> usize {
+fn next_block<'a>(left: &mut u64, planes: impl IntoIterator<Item = Reader<'a, Vec<f32>>>) -> usize {
     let room = planes.into_iter().map(|plane| plane.room()).fold(BLOCK_LEN, usize::min);
     let len = (room as u64).min(*left);
     *left -= len;

@@ -27,6 +27,9 @@ pub struct Fuzz {
     /// Stop at the first seed that fails by breaking this promise
     #[arg(long, value_name = "1-5", value_parser = clap::value_parser!(u8).range(1..=5))]
     until_promise: Option<u8>,
+    /// Have peers keep only one state in memory, as those of a large model do
+    #[arg(long)]
+    one_state: bool,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -58,6 +61,7 @@ impl Fuzz {
             played_count.fetch_add(1, Relaxed);
             let mut case = Case::draw(seed);
             (case.options.talks, case.options.trace) = (count == 1, self.tracing.trace());
+            case.options.one_state = self.one_state;
             let (played, failure) = case.play();
             let (coverage, failures, written) = &mut *totals.lock().expect("adding up cannot panic");
             coverage.add(&played);
@@ -69,7 +73,8 @@ impl Fuzz {
                 }
                 let (peers, zero_s) = (case.scenario.enrol().len(), played.lines.first().map_or(0.0, |line| -line.t));
                 say(format_args!("seed {seed} ({peers} peers, t = 0 at {zero_s:.1} s): {failure}"));
-                say(format_args!("    swarmstep lab fuzz --seeds {seed}"));
+                let flag = if self.one_state { " --one-state" } else { "" };
+                say(format_args!("    swarmstep lab fuzz --seeds {seed}{flag}"));
             }
             if let Some(out) = self.out.as_ref().filter(|_| written.is_ok() && (count == 1 || failure.is_some())) {
                 *written = write(&out.join(seed.to_string()), &case, &played);

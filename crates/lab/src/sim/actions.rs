@@ -27,6 +27,8 @@ impl Shift<'_> {
             Action::Adopt { seal, state } => self.commons.audit.taken(charter, seal.hash(), &state)?,
             // Only `swarmstep audit` reads the chain on a disk.
             Action::Log(_) => {}
+            // A symbol takes no memory, and shelving holds nothing up.
+            Action::Shelve(_) => {}
             Action::Delete(seal) => process.delete(now, seal),
             Action::Remember(_) if machine.disk.full => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,

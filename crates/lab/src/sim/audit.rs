@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use swarmstep_protocol::{Charter, Payload, Seal};
 use swarmstep_tensor::{Hash, Stage};
 
-use super::symbol::{Lineage, Makeup, Meaning, Symbol};
+use super::symbol::{self, Lineage, Makeup, Meaning, Symbol};
 
 /// Something that the protocol must never do to tensor data, or ask of its driver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -102,6 +102,27 @@ pub fn step(charter: &Charter, state: &[Payload], update: &[Payload], number: u6
         return Err(Breach::WrongNumber { number, steps: lineage.steps });
     }
     Ok(lineage.after(makeup))
+}
+
+/// What a step makes of the bands of `state` that are whole. All that is there must fit into one whole state.
+pub fn carry(
+    charter: &Charter,
+    state: &[Option<Payload>],
+    update: &[Payload],
+    number: u64,
+) -> Result<Vec<Payload>, Breach> {
+    let Some(Meaning::State(lineage)) = state.iter().flatten().next().map(|chunk| Symbol::of(chunk).meaning) else {
+        return Err(Breach::Misplaced(0));
+    };
+    let filled =
+        state.iter().zip(symbol::state(&charter.model, lineage)).map(|(ours, due)| ours.clone().unwrap_or(due));
+    let mut next = symbol::state(&charter.model, step(charter, &filled.collect::<Vec<_>>(), update, number)?);
+    for band in charter.model.bands() {
+        if band.state().any(|index| state[index as usize].is_none()) {
+            band.state().for_each(|index| next[index as usize] = Payload::hollow(Hash::default()));
+        }
+    }
+    Ok(next)
 }
 
 /// The lineage that all chunks of a state share.

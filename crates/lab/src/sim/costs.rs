@@ -53,7 +53,7 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
 pub fn step(charter: &Charter) -> Duration {
     let decode_s = charter.model.parameters() as f64 * Rates::of(charter.codec.format(Stage::Update)).decode_ns / 1e9;
     let state_bytes = Format::F32.bytes(charter.model.state_values() as usize);
-    shared(charter, decode_s) + Duration::from_secs_f64(state_bytes as f64 / HASH_BYTES_PER_S)
+    shared(charter, decode_s + state_bytes as f64 / HASH_BYTES_PER_S)
 }
 
 fn encoding_s(format: Format, values: usize) -> f64 {

@@ -22,6 +22,7 @@ pub struct Invitation {
     pub charter: Arc<Charter>,
     pub initial_state: Arc<[Payload]>,
     pub addresses: Vec<SocketAddr>,
+    pub one_state: bool,
 }
 
 pub struct Machine {
@@ -78,6 +79,7 @@ impl Machine {
             signer: Arc::new(Stamp(self.key)),
             seed: self.rng.random(),
             trains: true,
+            one_state: invitation.one_state,
             addresses: [&invitation.addresses[..], &self.disk.remembered].concat(),
             initial_state: Some(invitation.initial_state.clone()),
             mark: self.disk.mark,

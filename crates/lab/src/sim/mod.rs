@@ -43,6 +43,8 @@ pub struct Options {
     pub mischief: Vec<Mischief>,
     /// Whether messages are encoded and decoded, and so share nothing with their sender. It is much slower.
     pub encodes: bool,
+    /// Whether peers keep only one state in memory even if it is small, as they do if it is large.
+    pub one_state: bool,
     /// How long the director takes to notice what a peer does, and so how far into a `during` its events strike.
     pub notice_lag: Duration,
     /// When the faults are over, for a run that is to end as soon as the swarm has recovered.
@@ -60,6 +62,7 @@ impl Default for Options {
         Self {
             mischief: Vec::new(),
             encodes: false,
+            one_state: false,
             notice_lag: Duration::from_millis(2),
             calm: None,
             talks: false,

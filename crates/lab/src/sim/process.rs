@@ -144,6 +144,13 @@ impl Process {
                 Some(symbol::state(&charter.model, audit::step(charter, &state, &update, number)?)),
                 costs::step(charter),
             ),
+            Work::Rehearse { state, update, number } => {
+                let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
+                (Some(next.iter().map(|chunk| Payload::hollow(chunk.hash())).collect()), costs::step(charter))
+            }
+            Work::Carry { state, update, number } => {
+                (Some(audit::carry(charter, &state, &update, number)?), costs::step(charter))
+            }
             Work::Mark(epoch) => {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Mark(epoch)));
                 return Ok(());

@@ -75,7 +75,12 @@ impl<'a> World<'a> {
             now: Duration::ZERO,
             names: keys.iter().copied().zip(enrolled.iter().map(|peer| peer.name.clone())).collect(),
             audit: Audit::new(Seal::genesis(&charter).hash()),
-            invitation: Invitation { charter: Arc::new(charter), initial_state, addresses },
+            invitation: Invitation {
+                one_state: options.one_state || charter.is_large(),
+                charter: Arc::new(charter),
+                initial_state,
+                addresses,
+            },
             trickster: Trickster::new(options.mischief.clone(), scenario.stream("mischief", 0)),
             tracer: options.trace.clone().map(|trace| Tracer::new(trace, &enrolled, &keys)),
             director: Director::new(scenario),

@@ -25,6 +25,7 @@ mod home;
 mod jotting;
 pub(crate) mod last_epoch;
 mod mark;
+mod page;
 mod seal_log;
 mod states;
 #[cfg(test)]
@@ -44,6 +45,7 @@ pub use folder::{
 pub use home::{HOME_VARIABLE, HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
+pub(crate) use page::{Page, Shelf};
 pub use seal_log::{SEALS_FILE, read_seals};
 pub(crate) use states::best_state;
 pub use states::state_files;

@@ -3,14 +3,16 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
-use swarmstep_protocol::{Charter, Seal, StoredState, UncheckedSeal};
+use swarmstep_protocol::{Charter, Contents, Seal, StoredState, UncheckedSeal};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::{Chunk, Hash, Model};
 use tracing::warn;
 
 use super::error::FolderError;
 use super::file;
+use super::page::{Page, Spot};
 use crate::Ed25519Verifier;
 
 const FOLDER: &str = "states";
@@ -74,22 +76,39 @@ impl States {
         self.0.join(format!("{:012}-{}.{EXTENSION}", seal.epoch.0, seal.hash()))
     }
 
+    /// Lets go of each page as soon as it is written, so that the next step finds few of them held.
     pub(crate) fn store(
         &self,
         model: &Model,
         seal: &Seal,
-        state: &[Chunk],
+        state: Vec<Page>,
         checkpoint: bool,
     ) -> Result<(), checkpoint::Error> {
         let metadata = Metadata::from([
             (EPOCH_KEY.into(), seal.epoch.to_string()),
             (SEAL_KEY.into(), hex::encode(file::checksummed(&(seal.unchecked(), checkpoint)))),
         ]);
-        file::replace(&self.path(seal), |file| checkpoint::write(file, model, state, &metadata))
+        let root = Hash::root(&state.iter().map(Contents::hash).collect::<Vec<_>>());
+        let chunks = state.into_iter().map(|page| Ok(page.read()?.decode()));
+        file::replace(&self.path(seal), |file| checkpoint::write_each(file, model, root, chunks, &metadata))
     }
 
     pub(crate) fn load(&self, model: &Model, seal: &Seal) -> Result<Vec<Chunk>, checkpoint::Error> {
         Ok(checkpoint::read(File::open(self.path(seal))?, model)?.state)
+    }
+
+    /// Reads a state through, and gives pages that lie in its file. They are in memory as well if it is to be `kept`.
+    pub(crate) fn open_state(&self, model: &Model, seal: &Seal, kept: bool) -> Result<Vec<Page>, checkpoint::Error> {
+        let reader = File::open(self.path(seal))?;
+        let header_bytes = reader.metadata()?.len().checked_sub(model.state_values() * size_of::<f32>() as u64);
+        let mut offset = header_bytes.ok_or(checkpoint::Error::Torn)?;
+        let (file, mut pages) = (Arc::new(Mutex::new(reader.try_clone()?)), Vec::new());
+        checkpoint::read_each(reader, model, |chunk| {
+            let spot = Spot::new(file.clone(), offset, &chunk);
+            offset += size_of_val(chunk.values()) as u64;
+            pages.push(Page::stored(spot, kept.then_some(chunk)));
+        })?;
+        Ok(pages)
     }
 
     pub(crate) fn delete(&self, seal: Hash) -> io::Result<()> {

@@ -138,7 +138,7 @@ fn a_stored_state_is_listed_loaded_and_deleted() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let seal = Seal::genesis(&charter);
     for checkpoint in [false, true] {
-        open(home.path()).unwrap().states.store(&charter.model, &seal, &state(), checkpoint).unwrap();
+        open(home.path()).unwrap().states.store(&charter.model, &seal, pages(), checkpoint).unwrap();
         let folder = open(home.path()).unwrap();
         let listed: Vec<_> = folder.stored.iter().map(|state| (state.seal.proposal.hash(), state.checkpoint)).collect();
         assert_eq!(listed, [(seal.hash(), checkpoint)]);
@@ -152,7 +152,7 @@ fn a_stored_state_is_listed_loaded_and_deleted() {
 fn a_damaged_body_fails_to_load_and_a_damaged_header_is_cleared_away() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let seal = Seal::genesis(&charter);
-    open(home.path()).unwrap().states.store(&charter.model, &seal, &state(), true).unwrap();
+    open(home.path()).unwrap().states.store(&charter.model, &seal, pages(), true).unwrap();
     let file = state_files(home.path()).unwrap().remove(0);
     edit(&file, |bytes| *bytes.last_mut().unwrap() ^= 1);
     assert!(open(home.path()).unwrap().states.load(&charter.model, &seal).is_err());
@@ -225,4 +225,8 @@ fn a_file_that_a_scanner_holds_for_a_moment_is_replaced_all_the_same() {
     };
     file::patiently(rename).unwrap();
     assert_eq!((attempts, fs::read(&path).unwrap()), (2, b"new".to_vec()));
+}
+
+fn pages() -> Vec<Page> {
+    state().into_iter().map(Page::new).collect()
 }

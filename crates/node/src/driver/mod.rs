@@ -2,12 +2,14 @@
 
 mod arithmetic;
 mod cores;
+mod stepping;
 mod storage;
 #[cfg(test)]
 mod tests;
 mod training;
 mod worker;
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +21,12 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 pub use self::cores::threads_for;
+use self::stepping::{Manner, Step};
 use self::storage::Storage;
 use self::worker::{Reports, Worker};
 use crate::admission::Admission;
 use crate::clock::Clock;
-use crate::disk::{self, Dossier, Survey};
+use crate::disk::{self, Dossier, Page, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
 use crate::{Batch, Config, Counters, JoinError, Observer, StartError, StopError, Trainer, join, places};
@@ -85,7 +88,8 @@ impl Driver {
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
         let (invitation, signed) = join::papers(&mut config).await?;
-        let Config { folder, initial_state, listen, public_address, upnp, bootstrap, transport, .. } = config;
+        let Config { folder, initial_state, listen, public_address, upnp, bootstrap, one_state, transport, .. } =
+            config;
         let charter = signed.charter().clone();
         charter.model.validate().map_err(StartError::Model)?;
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
@@ -124,20 +128,23 @@ impl Driver {
         let mut folder = survey.occupy(&signed, &invitation)?;
         folder.addresses.keep_port(network.listen_address().port());
         let remembered = folder.addresses.read().into_iter().filter(|address| !bootstrap.contains(address));
+        let (shelf, resumes) = (Arc::new(Shelf::new(folder.path.clone())), !folder.stored.is_empty());
         let start = Start {
             charter: charter.clone(),
             id,
             signer: Arc::new(identity),
             seed: rand::random(),
             trains: trainer.is_some(),
+            one_state: one_state || charter.is_large(),
             addresses: bootstrap.iter().copied().chain(remembered).collect(),
-            initial_state: initial_state.map(|state| state.into_iter().map(Payload::new).collect()),
+            initial_state: initial_state.map(|state| state.into_iter().map(payload).collect()),
             mark: folder.marked,
             stored: std::mem::take(&mut folder.stored),
         };
         let (sender, reports) = mpsc::unbounded_channel();
         let outlet = Reports(sender);
-        let training = trainer.map(|trainer| training::spawn(trainer, charter.clone(), &outlet)).transpose();
+        let training =
+            trainer.map(|trainer| training::spawn(trainer, charter.clone(), counters.clone(), &outlet)).transpose();
         Ok(Self {
             id,
             network,
@@ -145,13 +152,14 @@ impl Driver {
             peer: Peer::new(start, clock.now()),
             clock,
             observer,
-            counters,
+            counters: counters.clone(),
             wishes,
             granted: Wishes::default(),
             reports,
             training: training.map_err(StartError::Threads)?,
-            arithmetic: arithmetic::spawn(charter.clone(), &outlet).map_err(StartError::Threads)?,
-            storage: Storage::spawn(folder, charter, &outlet).map_err(StartError::Threads)?,
+            arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
+                .map_err(StartError::Threads)?,
+            storage: Storage::spawn(folder, charter, shelf, resumes, &outlet).map_err(StartError::Threads)?,
             has_first_weights,
             watcher,
             cause: None,
@@ -264,7 +272,7 @@ impl Driver {
                 });
                 let message = decoded.ok()?;
                 self.count(message.traffic());
-                Event::Received { from, message, payload: chunk.map(Payload::from) }
+                Event::Received { from, message, payload: chunk.map(payload) }
             }
             NetEvent::Barred(error) => {
                 self.cause = Some(error.into());
@@ -286,32 +294,43 @@ impl Driver {
 
     fn perform_actions(&mut self) {
         while let Some(action) = self.peer.poll() {
-            self.perform(action);
+            if let Err(error) = self.perform(action) {
+                (self.cause, self.stopped) = (Some(StopError::Unreadable(error.kind())), true);
+                return;
+            }
         }
     }
 
-    fn perform(&mut self, action: Action) {
+    /// Fails if the peer's own state was shelved, and does not read back.
+    fn perform(&mut self, action: Action) -> io::Result<()> {
         match action {
             Action::Send { to, message, payload } => {
                 self.count(message.traffic());
-                self.network.send(to, message.encode(), payload.as_ref().map(Payload::coded), message.traffic());
+                match payload.map(|payload| page(&payload).read()).transpose() {
+                    Ok(chunk) => self.network.send(to, message.encode(), chunk, message.traffic()),
+                    Err(error) => {
+                        warn!("cannot send a chunk from the disk: {error}");
+                        self.network.hang_up(to.id);
+                    }
+                }
             }
             Action::Greet(address) => self.network.greet(address),
             Action::Hangup(peer) => self.network.hang_up(peer),
             Action::Lookup(key) => self.network.look_up(key),
             Action::Compute { epoch, first_sample, state } => {
                 let seating = self.peer.seating();
-                self.train(training::Task::Compute(Batch { epoch, first_sample, seating, state: chunks(&state) }));
+                self.train(training::Task::Compute(Batch { epoch, first_sample, seating, state: chunks(&state)? }));
             }
             Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
             Action::Discard(pile) => self.train(training::Task::Discard(pile)),
-            Action::Run(job, work) => self.begin(job, work),
+            Action::Run(job, work) => self.begin(job, work)?,
             Action::Adopt { seal, state } => {
+                let state = chunks(&state)?;
                 if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
-                    self.storage.files.submit(storage::Task::KeepFirstWeights(chunks(&state)));
+                    self.storage.files.submit(storage::Task::KeepFirstWeights(state.clone()));
                 }
                 self.watcher.announce(seal.epoch);
-                self.observer.adopt(&seal, &chunks(&state));
+                self.observer.adopt(&seal, &state);
             }
             Action::Log(seal) => {
                 self.watcher.enter(self.clock.now(), &self.peer, &seal, &self.admission);
@@ -330,27 +349,48 @@ impl Driver {
                 }
                 self.observer.note(&note);
             }
+            Action::Shelve(chunks) => {
+                self.storage.files.submit(storage::Task::Shelve(chunks.iter().map(page).collect()))
+            }
             Action::Stop => self.stopped = true,
         }
+        Ok(())
     }
 
-    fn begin(&self, job: JobId, work: Work) {
+    fn begin(&self, job: JobId, work: Work) -> io::Result<()> {
         match work {
             Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
             Work::Sum { columns, divisor, stage } => {
-                let columns = columns.iter().map(|parts| coded(parts)).collect();
+                let columns = columns.iter().map(|parts| coded(parts)).collect::<io::Result<_>>()?;
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
-            Work::Step { state, update, number } => {
-                let (state, update) = (chunks(&state), coded(&update));
-                self.arithmetic.submit(arithmetic::Task::Step { job, state, update, number });
+            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), &update, number)?,
+            Work::Rehearse { state, update, number } => {
+                self.step(job, Manner::Rehearse, all(&state), &update, number)?
             }
+            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, &update, number)?,
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {
-                self.storage.files.submit(storage::Task::Store { job, seal, state: chunks(&state), checkpoint });
+                let state = state.iter().map(page).collect();
+                self.storage.files.submit(storage::Task::Store { job, seal, state, checkpoint });
             }
             Work::Load(seal) => self.storage.files.submit(storage::Task::Load(job, seal)),
         }
+        Ok(())
+    }
+
+    fn step(
+        &self,
+        job: JobId,
+        manner: Manner,
+        state: Vec<Option<Payload>>,
+        update: &[Payload],
+        number: u64,
+    ) -> io::Result<()> {
+        // The payloads go before the step begins, or it would take them for holders of the state.
+        let state = state.into_iter().map(|payload| payload.as_ref().map(page)).collect();
+        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update: coded(update)?, number }));
+        Ok(())
     }
 
     fn train(&self, task: training::Task) {
@@ -358,14 +398,23 @@ impl Driver {
     }
 }
 
-fn chunk(payload: &Payload) -> Chunk {
-    payload.coded().decode()
+fn payload(chunk: impl Into<Coded>) -> Payload {
+    Payload::new(Page::new(chunk))
 }
 
-fn coded(payloads: &[Payload]) -> Vec<Coded> {
-    payloads.iter().map(Payload::coded).collect()
+fn page(payload: &Payload) -> Page {
+    payload.contents::<Page>().clone()
 }
 
-fn chunks(payloads: &[Payload]) -> Vec<Chunk> {
-    payloads.iter().map(chunk).collect()
+/// Only a state that has made room for a download in vain is read from the disk here, and holds up this thread.
+fn coded(payloads: &[Payload]) -> io::Result<Vec<Coded>> {
+    payloads.iter().map(|payload| page(payload).recall()).collect()
+}
+
+fn chunks(payloads: &[Payload]) -> io::Result<Vec<Chunk>> {
+    Ok(coded(payloads)?.iter().map(Coded::decode).collect())
+}
+
+fn all(payloads: &[Payload]) -> Vec<Option<Payload>> {
+    payloads.iter().cloned().map(Some).collect()
 }

@@ -5,18 +5,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, Epoch, JobId, Seal};
+use swarmstep_protocol::{Charter, Epoch, JobId, Payload, Seal};
 use swarmstep_tensor::{Chunk, Hash};
 use tracing::warn;
 
 use super::worker::{Reports, Worker};
-use crate::disk::{self, Folder};
+use crate::disk::{self, Folder, Page, Shelf};
 use crate::status::Paperwork;
 
 pub(super) enum Task {
-    Store { job: JobId, seal: Seal, state: Vec<Chunk>, checkpoint: bool },
+    Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
     KeepFirstWeights(Vec<Chunk>),
+    Shelve(Vec<Page>),
     Delete(Hash),
     Log(Seal),
     Remember(Vec<SocketAddr>),
@@ -30,22 +31,36 @@ pub(super) struct Storage {
 }
 
 impl Storage {
-    pub(super) fn spawn(folder: Folder, charter: Arc<Charter>, reports: &Reports) -> io::Result<Self> {
+    /// `resumes` says that the first state to be loaded is the one that the peer goes on from.
+    pub(super) fn spawn(
+        folder: Folder,
+        charter: Arc<Charter>,
+        shelf: Arc<Shelf>,
+        mut resumes: bool,
+        reports: &Reports,
+    ) -> io::Result<Self> {
         let Folder { lock, path, mark, mut seals, addresses, states, .. } = folder;
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
             reports.finish(job, format_args!("mark epoch {epoch}"), mark.write(epoch).map(|()| Vec::new()));
         })?;
         let files = Worker::spawn("disk", reports, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
-                let stored = states.store(&charter.model, &seal, &state, checkpoint).map(|()| Vec::new());
+                let stored = states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
                 reports.finish(job, format_args!("store the state of epoch {}", seal.epoch), stored);
             }
             Task::Load(job, seal) => {
-                let state = states.load(&charter.model, &seal);
-                reports.finish(job, format_args!("load the state of epoch {}", seal.epoch), state);
+                // Any other is only checked or served, which can be done from its file.
+                let pages = states.open_state(&charter.model, &seal, resumes);
+                resumes &= pages.is_err();
+                let state = pages.map(|pages| pages.into_iter().map(Payload::new).collect());
+                reports.finish_with(job, format_args!("load the state of epoch {}", seal.epoch), state);
             }
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
+            Task::Shelve(pages) => pages
+                .into_iter()
+                .try_for_each(|page| shelf.put(&page))
+                .unwrap_or_else(|error| warn!("cannot move a state to the disk, so it stays in memory: {error}")),
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
             Task::Log(seal) => seals.append(&seal.unchecked()).unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),

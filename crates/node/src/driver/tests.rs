@@ -70,11 +70,11 @@ async fn lie(mut driver: Driver) {
         driver.peer.tick(driver.clock.now());
         while let Some(mut action) = driver.peer.poll() {
             if let Action::Send { payload: Some(payload), .. } = &mut action {
-                let mut values = chunk(payload).values().to_vec();
+                let mut values = page(payload).read().unwrap().decode().values().to_vec();
                 values[0] += 1.0;
-                *payload = Payload::new(Chunk::from_values(values));
+                *payload = super::payload(Chunk::from_values(values));
             }
-            driver.perform(action);
+            driver.perform(action).unwrap();
         }
     }
 }

@@ -13,7 +13,8 @@ use swarmstep_tensor::Chunk;
 
 use super::cores;
 use super::worker::{Reports, Worker, measured};
-use crate::{Batch, Gradient, Trainer};
+use crate::counters::Labour;
+use crate::{Batch, Counters, Gradient, Trainer};
 
 pub(super) enum Task {
     Compute(Batch),
@@ -30,7 +31,12 @@ enum GatherError {
     Shape,
 }
 
-pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: &Reports) -> io::Result<Worker<Task>> {
+pub(super) fn spawn<T: Trainer>(
+    mut trainer: T,
+    charter: Arc<Charter>,
+    counters: Arc<Counters>,
+    reports: &Reports,
+) -> io::Result<Worker<Task>> {
     // One batch is under way at a time, so this holds one gradient at most.
     let (computed, latest) = mpsc::channel();
     let trainer = Worker::spawn("trainer", reports, move |batch, reports| {
@@ -54,7 +60,9 @@ pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: 
         Task::Discard(pile) => _ = piles.remove(&pile),
         Task::Gather(job, pile, contribution) => {
             let chunks = match piles.remove(&pile).map(Gradient::into_chunks) {
-                Some(chunks) if charter.model.fits_gradient(&chunks) => Ok(encode(&charter, &contribution, chunks)),
+                Some(chunks) if charter.model.fits_gradient(&chunks) => {
+                    Ok(encode(&charter, &counters, &contribution, chunks))
+                }
                 Some(_) => Err(GatherError::Shape),
                 None => Err(GatherError::Empty),
             };
@@ -64,10 +72,12 @@ pub(super) fn spawn<T: Trainer>(mut trainer: T, charter: Arc<Charter>, reports: 
 }
 
 /// Frees each chunk as it goes. One that is unsound stays as it is, for the protocol to refuse.
-fn encode(charter: &Charter, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
+fn encode(charter: &Charter, counters: &Counters, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
     let limit = charter.limit_for(contribution.samples());
-    cores::map(&charter.model, chunks, |index, chunk| match chunk.peak() <= limit {
-        true => measured(charter.codec.encode(&chunk, Charter::codec_seed(contribution.epoch, index))),
-        false => measured(chunk),
+    cores::map(&charter.model, chunks, |index, chunk| {
+        counters.charge(Labour::Encode, || match chunk.peak() <= limit {
+            true => measured(charter.codec.encode(&chunk, Charter::codec_seed(contribution.epoch, index))),
+            false => measured(chunk),
+        })
     })
 }

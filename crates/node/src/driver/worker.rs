@@ -12,6 +12,7 @@ use swarmstep_tensor::{Chunk, Coded};
 use tracing::warn;
 
 use crate::StopError;
+use crate::disk::Page;
 
 /// Far more than the protocol ever has under way, unless the thread is stuck.
 const MAX_BACKLOG: usize = 1 << 16;
@@ -40,7 +41,7 @@ impl Reports {
 
 /// The chunk, with its hash and its peak worked out.
 pub(super) fn measured(chunk: impl Into<Coded>) -> Payload {
-    let payload = Payload::from(chunk.into());
+    let payload = Payload::new(Page::new(chunk));
     payload.hash();
     payload.peak();
     payload

@@ -15,6 +15,8 @@ mod tests;
 mod watcher;
 
 pub(crate) use board::Board;
-pub use report::{CatchUp, Contributor, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning};
+pub use report::{
+    CatchUp, Contributor, Cpu, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning,
+};
 pub use slow_link::SlowLink;
 pub(crate) use watcher::{Paperwork, Settings, Watcher};

@@ -38,6 +38,8 @@ pub struct Status {
     pub samples_counted: u64,
     /// The bytes that it moves.
     pub traffic: Traffic,
+    /// What its arithmetic has cost since it started.
+    pub cpu: Cpu,
     /// What its user should know, for as long as that holds.
     pub warnings: Vec<Warning>,
     /// How many updates lead to `swarm_epoch`.
@@ -139,6 +141,19 @@ pub struct CatchUp {
     pub done_bytes: u64,
     /// That, and what it lacks.
     pub total_bytes: u64,
+}
+
+/// Seconds of processor time, summed over threads. Each includes hashing what the work gives.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cpu {
+    /// Encoding its own gradients.
+    pub encode_s: f64,
+    /// Summing the parts that it owns.
+    pub sum_s: f64,
+    /// Decoding updates.
+    pub decode_s: f64,
+    /// The optimizer's steps, a decider's private ones too.
+    pub step_s: f64,
 }
 
 /// Bytes on the sockets: encryption is included, and TCP's and IP's headers are not.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use swarmstep_node::disk::{read_seals, state_files};
-use swarmstep_node::{Batch, Ed25519Verifier, Node, StopError, Trainer};
+use swarmstep_node::{Batch, Config, Ed25519Verifier, Node, StopError, Trainer};
 use swarmstep_protocol::{Note, Seal};
 use tempfile::tempdir;
 
@@ -92,6 +92,23 @@ fn a_peer_that_returns_with_damaged_states_catches_up_from_the_others() {
     peers[0].until(|seal| contributors(seal) == 2);
     // It is given no address, so it must remember where the swarm was.
     peers.push(Volunteer::start(config(&folder)));
+    agree(&mut peers);
+    peers.into_iter().for_each(Volunteer::leave);
+}
+
+#[test]
+fn peers_with_room_for_one_state_step_it_in_place_and_one_that_was_away_catches_up() {
+    let home = tempdir().unwrap();
+    let start = |config| Volunteer::start(Config { one_state: true, ..config });
+    let mut peers = vec![start(founder(&home.path().join("0")))];
+    let address = peers[0].node.listen_address();
+    peers.extend(["1", "2"].map(|name| start(newcomer(&home.path().join(name), address))));
+    agree(&mut peers);
+    peers.pop().unwrap().leave();
+    // For longer than anyone keeps the updates.
+    let left_at = peers[0].until(|seal| contributors(seal) == 2).0.closed;
+    peers[0].until(|seal| seal.closed >= left_at + 12);
+    peers.push(start(config(&home.path().join("2"))));
     agree(&mut peers);
     peers.into_iter().for_each(Volunteer::leave);
 }

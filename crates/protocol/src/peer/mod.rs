@@ -119,6 +119,7 @@ impl Peer {
             }
             Event::Leave => {
                 (self.life, self.round) = (Life::Leaving, None);
+                self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
                 self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
             }
         }
@@ -160,6 +161,10 @@ impl Peer {
         let cx = &mut self.cx;
         self.training.on_finished(cx, job, output);
         self.replica.on_finished(cx, job, output);
+        if self.life == Life::Leaving && self.replica.is_carrying() {
+            self.replica.conclude_carry(cx, &mut self.exchange);
+            self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(cx, held));
+        }
         self.checkpoints.on_finished(cx, &mut self.replica, &mut self.exchange, job, output);
         self.lender.on_finished(cx, &mut self.checkpoints, job, output);
         self.round.iter_mut().for_each(|round| round.on_finished(cx, job, output));
@@ -184,7 +189,7 @@ impl Peer {
     fn advance(&mut self) {
         self.round.take_if(|round| round.parent.hash() != self.replica.tip().hash());
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.exchange));
-        self.replica.advance(&mut self.cx, &self.exchange, rehearse);
+        self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
         let closing =
             self.round.as_ref().is_some_and(|round| round.outlook(self.cx.now).within() == Some(Duration::ZERO));
@@ -250,7 +255,7 @@ impl Peer {
 
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.
     fn settle(&mut self) {
-        if self.life == Life::Leaving && !self.checkpoints.is_writing() {
+        if self.life == Life::Leaving && !self.checkpoints.is_writing() && !self.replica.is_carrying() {
             self.life = Life::Left;
             self.cx.act(Action::Stop);
         }

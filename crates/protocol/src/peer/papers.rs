@@ -64,7 +64,7 @@ impl Peer {
     }
 
     fn standing(&self) -> Standing {
-        let held = self.replica.held().filter(|_| !self.checkpoints.is_reading()).map(|held| held.seal.rank());
+        let held = self.replica.position().filter(|_| !self.checkpoints.is_reading()).map(|seal| seal.rank());
         Standing { card: self.card(), tip: self.replica.tip().rank(), held, round: self.turnout() }
     }
 
@@ -123,7 +123,7 @@ impl Peer {
         if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
             self.lobby.greet(&mut self.cx, &hail.hints);
         }
-        if *held > self.replica.held().map(|held| held.seal.rank()) {
+        if *held > self.replica.position().map(|seal| seal.rank()) {
             self.exchange.suggest(&self.cx, card.contact);
         }
     }

@@ -61,7 +61,7 @@ impl Peer {
         });
         Snapshot {
             tip: self.replica.tip().clone(),
-            held: self.replica.held().map(|held| held.seal.clone()),
+            held: self.replica.position().cloned(),
             cannot_mark: self.replica.mark.is_failing(),
             round,
             download: self.exchange.download(self.cx.now),

@@ -120,9 +120,9 @@ impl State {
         if let Some(target) = &machine.replica.target {
             exchange.seed(&cx, target.state_root(), (0..).zip(&self.seals[&target.hash()].1));
         }
-        machine.replica.advance(&mut cx, &exchange, None);
+        machine.replica.advance(&mut cx, &mut exchange, None);
         while let Some(action) = cx.actions.pop_front() {
-            self.act(&mut machine, &mut cx, &exchange, action);
+            self.act(&mut machine, &mut cx, &mut exchange, action);
         }
         let after = machine.held();
         let shared =
@@ -133,7 +133,7 @@ impl State {
         self.machines[who] = Arc::new(machine);
     }
 
-    fn act(&mut self, machine: &mut Machine, cx: &mut Context, exchange: &Exchange, action: Action) {
+    fn act(&mut self, machine: &mut Machine, cx: &mut Context, exchange: &mut Exchange, action: Action) {
         match action {
             Action::Run(job, Work::Mark(epoch)) => machine.writing = Some((job, epoch)),
             Action::Run(job, Work::Step { .. }) => {

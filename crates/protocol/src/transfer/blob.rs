@@ -73,6 +73,10 @@ pub(super) struct Blob {
     /// Whether no neighbour is owed any news, now or later.
     all_told: bool,
     pub catching_up: bool,
+    /// If it is a state that may be carried through a step, where each chunk's band comes in the order of fetching.
+    turns: Vec<u32>,
+    /// Whether its chunks go to the disk as they arrive.
+    pub shelves: bool,
     pub restraint: Restraint,
     pub progress_at: Time,
     /// When it last had no more than half of the chunks.
@@ -103,6 +107,8 @@ impl Blob {
             neighbours: BTreeMap::new(),
             all_told: false,
             catching_up: false,
+            turns: Vec::new(),
+            shelves: false,
             restraint: Restraint::new(now),
             progress_at: now,
             half_at: now,
@@ -116,6 +122,19 @@ impl Blob {
 
     pub fn chunk(&self, index: u32) -> Option<&Payload> {
         self.chunks.get(index as usize)?.as_ref()
+    }
+
+    /// Has it fetch band after band, in an order of this peer's own, so that stragglers have something to trade.
+    pub fn fetch_by_bands(&mut self, cx: &Context) {
+        self.turns = vec![0; self.chunks.len()];
+        for band in cx.charter.model.bands() {
+            let turn = Hash::of_value("band", &(cx.me.id, band.gradient().start)).prefix() as u32;
+            band.state().for_each(|index| self.turns[index as usize] = turn);
+        }
+    }
+
+    pub fn into_chunks(self) -> Vec<Option<Payload>> {
+        self.chunks
     }
 
     pub fn is_partial(&self) -> bool {
@@ -312,7 +331,8 @@ impl Blob {
             // Ties are broken at random, so that peers with the same view do not all order the same chunk.
             let salt = cx.rng.random::<u32>() | 1;
             let rarity = |&index: &u32| {
-                (!claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
+                let turn = self.turns.get(index as usize);
+                (turn, !claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
             };
             let Some(index) = has.without(covered).min_by_key(rarity) else { break };
             orders.push((index, now));

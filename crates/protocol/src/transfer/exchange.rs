@@ -19,6 +19,7 @@ use super::claim::Claim;
 use super::download::Download;
 use super::ration::{Arrears, Ration};
 use super::uplink::Uplink;
+use crate::action::Action;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
 use crate::message::{Have, Label, Message, Request, Urgency};
@@ -88,6 +89,9 @@ impl Exchange {
         if new {
             let mut blob = Blob::new(root, manifest.clone(), cx.now);
             self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
+            if cx.one_state && catching_up && manifest.0.len() > cx.charter.model.gradient_chunks() as usize {
+                blob.fetch_by_bands(cx);
+            }
             self.blobs.insert(root, blob);
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");
@@ -108,6 +112,16 @@ impl Exchange {
         if self.whole(root).is_some() {
             self.wanted.push(root);
         }
+    }
+
+    /// Stops serving and fetching `root` at once, and gives what was here of it.
+    pub fn withdraw(&mut self, root: Hash) -> Vec<Option<Payload>> {
+        self.blobs.remove(&root).map(Blob::into_chunks).unwrap_or_default()
+    }
+
+    /// Has the chunks of `root` go to the disk as they arrive.
+    pub fn shelve(&mut self, root: Hash) {
+        self.blobs.get_mut(&root).into_iter().for_each(|blob| blob.shelves = true);
     }
 
     /// Adds chunks that this peer made or loaded itself.
@@ -139,6 +153,11 @@ impl Exchange {
 
     pub fn is_partial(&self, root: Hash) -> bool {
         self.blobs.get(&root).is_some_and(Blob::is_partial)
+    }
+
+    /// How much of `root` is here, from 0 to 1.
+    pub fn share_of(&self, root: Hash) -> f64 {
+        self.blobs.get(&root).map(Blob::progress).map_or(0.0, |(here, chunks)| here as f64 / chunks as f64)
     }
 
     /// The progress of all that is wanted and not yet whole.
@@ -311,6 +330,9 @@ impl Exchange {
         let Some(blob) = self.blobs.get_mut(&root).filter(|blob| blob.whole.is_none()) else { return };
         if blob.on_piece(cx, from, index, chunk) {
             self.arrivals.push_back(cx.now);
+            if blob.shelves {
+                cx.act(Action::Shelve(vec![chunk.clone()]));
+            }
         } else {
             cx.refuse(Some(from), Refusal::WrongChunk);
         }

@@ -200,9 +200,9 @@ fn say(cx: &mut Context, to: PeerId, visit: Visit) {
 
 fn catalogue(replica: &Replica, checkpoints: &Checkpoints, plan: &Plan) -> Catalogue {
     let tip = replica.tip();
-    let holdings = replica.held().filter(|_| replica.has_announced()).map(|held| Holdings {
+    let holdings = replica.position().filter(|_| replica.has_announced()).map(|held| Holdings {
         tip: tip.rank(),
-        held: held.seal.rank(),
+        held: held.rank(),
         checkpoints: checkpoints.listed(tip),
         peers: plan.roster.0.len() as u32,
     });

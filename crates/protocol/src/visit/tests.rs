@@ -182,7 +182,7 @@ impl Holder {
     }
 
     fn catch_up(&mut self) {
-        self.1.advance(&mut self.0, &Exchange::default(), None);
+        self.1.advance(&mut self.0, &mut Exchange::default(), None);
     }
 
     fn wait(&mut self, seconds: u64) {

@@ -131,6 +131,7 @@ impl Swarm {
                 signer: Arc::new(Pen(id(index).key)),
                 seed: seed * peers as u64 + index as u64,
                 trains: true,
+                one_state: false,
                 addresses: (0..PEERS).map(address).collect(),
                 initial_state: Some(uniform(0.0).into()),
                 mark: Epoch(0),
@@ -283,6 +284,7 @@ impl Swarm {
                 let next = self.charter.model.step(&chunks(&state), &chunks(&update), number).ok()?;
                 Some(next.into_iter().map(Payload::new).collect())
             }
+            Work::Rehearse { .. } | Work::Carry { .. } => unreachable!("these peers have room for two states"),
             Work::Mark(_) => Some(Vec::new()),
             Work::Store { seal, state, .. } => {
                 stored.insert(seal.hash(), state);

@@ -1,0 +1,163 @@
+//! A chunk whose values may be in memory or on the disk, and the shelf: nameless files for those that must make room.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+
+use swarmstep_protocol::Contents;
+use swarmstep_tensor::{Chunk, Coded, Format, Hash};
+
+/// A file of the shelf is freed only with its last chunk, so each holds no more than this.
+const SHELF_FILE_BYTES: u64 = 256 << 20;
+
+/// A handle on a chunk. All clones see it move.
+#[derive(Clone)]
+pub(crate) struct Page(Arc<Mutex<Whereabouts>>);
+
+#[derive(Clone)]
+enum Whereabouts {
+    /// With where a copy is, if there is one.
+    Memory(Coded, Option<Spot>),
+    Disk(Spot),
+}
+
+/// Where a chunk was written, and what it was then.
+#[derive(Clone)]
+pub(super) struct Spot {
+    file: Arc<Mutex<File>>,
+    offset: u64,
+    len: usize,
+    hash: Hash,
+    peak: f32,
+}
+
+impl Spot {
+    pub(super) fn new(file: Arc<Mutex<File>>, offset: u64, chunk: &Chunk) -> Self {
+        Self { file, offset, len: chunk.len(), hash: chunk.hash(), peak: chunk.peak() }
+    }
+
+    fn read(&self) -> io::Result<Coded> {
+        let mut file = lock(&self.file);
+        file.seek(SeekFrom::Start(self.offset))?;
+        let chunk = Chunk::read_from(&mut *file, self.len)?;
+        drop(file);
+        let changed = || io::Error::new(io::ErrorKind::InvalidData, "a chunk has changed on the disk");
+        (chunk.hash() == self.hash).then(|| chunk.into()).ok_or_else(changed)
+    }
+}
+
+impl Page {
+    pub(crate) fn new(chunk: impl Into<Coded>) -> Self {
+        Self(Arc::new(Mutex::new(Whereabouts::Memory(chunk.into(), None))))
+    }
+
+    /// One that is on the disk, and in memory as well if `chunk` is given.
+    pub(super) fn stored(spot: Spot, chunk: Option<Chunk>) -> Self {
+        let whereabouts =
+            chunk.map_or(Whereabouts::Disk(spot.clone()), |chunk| Whereabouts::Memory(chunk.into(), Some(spot)));
+        Self(Arc::new(Mutex::new(whereabouts)))
+    }
+
+    /// Its values. What comes from the disk is checked against its hash, and stays there.
+    pub(crate) fn read(&self) -> io::Result<Coded> {
+        match self.whereabouts() {
+            Whereabouts::Memory(chunk, _) => Ok(chunk),
+            Whereabouts::Disk(spot) => spot.read(),
+        }
+    }
+
+    /// The same, but they are in memory from now on.
+    pub(crate) fn recall(&self) -> io::Result<Coded> {
+        match self.whereabouts() {
+            Whereabouts::Memory(chunk, _) => Ok(chunk),
+            Whereabouts::Disk(spot) => {
+                spot.read().inspect(|chunk| *lock(&self.0) = Whereabouts::Memory(chunk.clone(), Some(spot)))
+            }
+        }
+    }
+
+    /// The same, for editing in place: other handles are left with a copy on the shelf, if it has room.
+    pub(crate) fn take(self, shelf: &Shelf) -> io::Result<Chunk> {
+        let chunk = self.read()?.decode();
+        if Arc::strong_count(&self.0) > 1 {
+            // If not, the chunk has two handles, and editing copies it.
+            let _ = shelf.put(&self);
+        }
+        Ok(chunk)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn is_in_memory(&self) -> bool {
+        matches!(self.whereabouts(), Whereabouts::Memory(..))
+    }
+
+    fn whereabouts(&self) -> Whereabouts {
+        lock(&self.0).clone()
+    }
+
+    fn ask<T>(&self, in_memory: impl Fn(&Coded) -> T, on_disk: impl Fn(&Spot) -> T) -> T {
+        match &*lock(&self.0) {
+            Whereabouts::Memory(chunk, _) => in_memory(chunk),
+            Whereabouts::Disk(spot) => on_disk(spot),
+        }
+    }
+}
+
+impl Contents for Page {
+    fn value_count(&self) -> usize {
+        self.ask(Coded::value_count, |spot| spot.len)
+    }
+    fn format(&self) -> Format {
+        self.ask(Coded::format, |_| Format::F32)
+    }
+    fn hash(&self) -> Hash {
+        self.ask(Coded::hash, |spot| spot.hash)
+    }
+    fn peak(&self) -> f32 {
+        self.ask(Coded::peak, |spot| spot.peak)
+    }
+}
+
+/// Its files have no names and are never synced: they end with their last chunk, or with the process.
+pub(crate) struct Shelf {
+    folder: PathBuf,
+    /// The file that is being filled, and its length.
+    open: Mutex<(Weak<Mutex<File>>, u64)>,
+}
+
+impl Shelf {
+    pub(crate) fn new(folder: PathBuf) -> Self {
+        Self { folder, open: Mutex::default() }
+    }
+
+    /// Takes a page's values out of memory, unless they are encoded, and so small. After a failure they are still there.
+    pub(crate) fn put(&self, page: &Page) -> io::Result<()> {
+        if let Whereabouts::Memory(chunk, copy) = page.whereabouts()
+            && chunk.format() == Format::F32
+        {
+            let spot = copy.map_or_else(|| self.write(&chunk.decode()), Ok)?;
+            *lock(&page.0) = Whereabouts::Disk(spot);
+        }
+        Ok(())
+    }
+
+    fn write(&self, chunk: &Chunk) -> io::Result<Spot> {
+        let (bytes, mut open) = (chunk.bytes(), lock(&self.open));
+        let (file, offset) = match open.0.upgrade().filter(|_| open.1 < SHELF_FILE_BYTES) {
+            Some(file) => (file, open.1),
+            None => (Arc::new(Mutex::new(tempfile::tempfile_in(&self.folder)?)), 0),
+        };
+        let mut writer = lock(&file);
+        writer.seek(SeekFrom::Start(offset))?;
+        writer.write_all(&bytes)?;
+        *open = (Arc::downgrade(&file), offset + bytes.len() as u64);
+        drop((writer, open));
+        Ok(Spot::new(file, offset, chunk))
+    }
+}
+
+/// No panic can leave any of these half changed.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

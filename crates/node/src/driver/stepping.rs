@@ -1,0 +1,150 @@
+//! A step, taken band by band on a few threads, which hash each chunk while it is still in their cache.
+
+use std::io;
+
+use swarmstep_protocol::Payload;
+use swarmstep_tensor::{Band, Chunk, Coded, Hash, Model, StepError};
+
+use super::cores;
+use crate::Counters;
+use crate::counters::Labour;
+use crate::disk::{Page, Shelf};
+
+/// What becomes of the states before and after: [`Work`](swarmstep_protocol::Work)'s three kinds of step.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Manner {
+    Copy,
+    Rehearse,
+    Carry,
+}
+
+pub(super) struct Step {
+    pub manner: Manner,
+    pub state: Vec<Option<Page>>,
+    pub update: Vec<Coded>,
+    pub number: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Error {
+    #[error(transparent)]
+    Step(#[from] StepError),
+    #[error("the state cannot be read back from the disk: {0}")]
+    Read(#[from] io::Error),
+}
+
+impl Step {
+    pub(super) fn take(mut self, model: &Model, shelf: &Shelf, counters: &Counters) -> Result<Vec<Payload>, Error> {
+        if self.state.len() != model.state_chunks() as usize {
+            return Err(StepError::StateLayout.into());
+        }
+        if self.update.len() != model.gradient_chunks() as usize {
+            return Err(StepError::UpdateLayout.into());
+        }
+        let whole = |band: Band| {
+            let pages: Vec<_> = band.state().map(|index| self.state[index as usize].take()).collect();
+            Some((band, pages.into_iter().collect::<Option<Vec<Page>>>()?))
+        };
+        let bands = model.bands().into_iter().filter_map(whole).collect();
+        let stepped = cores::map(model, bands, |_, (band, pages)| {
+            let update = &self.update[band.gradient().start as usize..band.gradient().end as usize];
+            let update: Vec<Chunk> = counters.charge(Labour::Decode, || update.iter().map(Coded::decode).collect());
+            let after = counters.charge(Labour::Step, || self.take_band(model, shelf, &band, pages, &update))?;
+            Ok(band.state().zip(after))
+        });
+        // What is left of the state is the fixed tensors.
+        let left = |page: Option<Page>| page.map_or_else(|| Payload::hollow(Hash::default()), Payload::new);
+        let mut next: Vec<Payload> = self.state.into_iter().map(left).collect();
+        for (index, chunk) in stepped.into_iter().collect::<Result<Vec<_>, Error>>()?.into_iter().flatten() {
+            next[index as usize] = chunk;
+        }
+        Ok(next)
+    }
+
+    fn take_band(
+        &self,
+        model: &Model,
+        shelf: &Shelf,
+        band: &Band,
+        pages: Vec<Page>,
+        update: &[Chunk],
+    ) -> Result<Vec<Payload>, Error> {
+        let fetch =
+            |page: Page| if self.manner == Manner::Carry { page.take(shelf) } else { Ok(page.read()?.decode()) };
+        let before = pages.into_iter().map(fetch).collect::<io::Result<_>>()?;
+        let hashed = |chunk: Chunk| match (chunk.hash(), self.manner) {
+            (hash, Manner::Rehearse) => Payload::hollow(hash),
+            _ => Payload::new(Page::new(chunk)),
+        };
+        Ok(model.step_band(band, before, update, self.number)?.into_iter().map(hashed).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_tensor::{Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+
+    use super::*;
+
+    /// Three bands, each of chunks `i`, `3 + i` and `6 + i`, with a state in which no two chunks share memory.
+    fn example() -> (Model, Vec<Chunk>, Vec<Chunk>) {
+        let groups = vec![ParameterGroup::new(Optimizer::AdamW(Moments::default()))];
+        let model = Model::new(vec![Tensor::new("w", &[5], 0)], groups, Schedule::constant(0.1)).with_chunk_len(2);
+        let update = model.cut(&[1.0, -2.0, 3.0, -4.0, 5.0]);
+        let state = model.step(&model.initial_state(update.clone()).unwrap(), &update, 1).unwrap();
+        (model, state, update)
+    }
+
+    fn pages(state: Vec<Chunk>) -> Vec<Option<Page>> {
+        state.into_iter().map(|chunk| Some(Page::new(chunk))).collect()
+    }
+
+    fn take(manner: Manner, state: Vec<Option<Page>>) -> Vec<Payload> {
+        let ((model, _, update), folder) = (example(), tempfile::tempdir().unwrap());
+        let step = Step { manner, state, update: update.into_iter().map(Coded::from).collect(), number: 2 };
+        step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()
+    }
+
+    fn hashes(state: &[Payload]) -> Vec<Hash> {
+        state.iter().map(|chunk| chunk.hash()).collect()
+    }
+
+    fn due() -> Vec<Hash> {
+        let (model, state, update) = example();
+        model.step(&state, &update, 2).unwrap().iter().map(Chunk::hash).collect()
+    }
+
+    #[test]
+    fn a_carried_state_is_stepped_in_its_own_memory() {
+        let (_, state, _) = example();
+        let before: Vec<_> = state.iter().map(|chunk| chunk.values().as_ptr()).collect();
+        let next = take(Manner::Carry, pages(state));
+        let after: Vec<_> =
+            next.iter().map(|chunk| chunk.contents::<Page>().read().unwrap().decode().values().as_ptr()).collect();
+        assert_eq!((hashes(&next), after), (due(), before));
+    }
+
+    #[test]
+    fn whoever_still_holds_a_carried_state_finds_it_unchanged_on_the_disk() {
+        let held = pages(example().1);
+        assert_eq!(hashes(&take(Manner::Carry, held.clone())), due());
+        assert!(!held.iter().flatten().any(Page::is_in_memory));
+        assert_eq!(held.iter().flatten().map(|page| page.read().unwrap().decode()).collect::<Vec<_>>(), example().1);
+    }
+
+    #[test]
+    fn a_missing_chunk_costs_only_its_own_band() {
+        let (mut state, mut due) = (pages(example().1), due());
+        state[4] = None;
+        [1, 4, 7].into_iter().for_each(|index| due[index] = Hash::default());
+        assert_eq!(hashes(&take(Manner::Carry, state)), due);
+    }
+
+    #[test]
+    fn a_rehearsal_gives_only_hashes_and_leaves_the_state_in_memory() {
+        let held = pages(example().1);
+        let next = take(Manner::Rehearse, held.clone());
+        assert_eq!(hashes(&next), due());
+        assert!(next.iter().all(|chunk| chunk.value_count() == 0) && held.iter().flatten().all(Page::is_in_memory));
+    }
+}

@@ -1,0 +1,89 @@
+//! How a peer with room for only one state moves it on: each step uses up the state before it.
+//!
+//! So donors have only the newest state, and a download that outlasts an epoch cannot be finished. Instead the bands
+//! that have arrived take the same step as everyone's, and the download goes on with the rest of the next state.
+//! Whether it was whole or not, a chunk that comes out of a step is kept only if the seal names it.
+
+use swarmstep_tensor::Hash;
+
+use super::{Held, Replica};
+use crate::action::{Action, JobId, Work};
+use crate::context::Context;
+use crate::note::Refusal;
+use crate::payload::{Manifest, Payload};
+use crate::seal::Seal;
+use crate::transfer::Exchange;
+
+/// A step that has been given all that this peer had of a state.
+#[cfg_attr(test, derive(Clone))]
+pub(super) struct Carry {
+    pub job: JobId,
+    /// The seal that it leads to.
+    to: Seal,
+    /// If the state was the peer's own and not a download, the root of the chunks of the update.
+    pub applied: Option<Hash>,
+    pub output: Option<Vec<Payload>>,
+}
+
+impl Replica {
+    /// Whether its own state is in a step, and so not to be had.
+    pub fn is_carrying(&self) -> bool {
+        self.carry.as_ref().is_some_and(|carry| carry.applied.is_some())
+    }
+
+    /// Gives its own state to the step that leads to `to`.
+    pub(super) fn carry_held(&mut self, cx: &mut Context, exchange: &mut Exchange, to: Seal) {
+        let Some(update) = to.update_root().and_then(|root| exchange.whole(root)).cloned() else { return };
+        // A rehearsal still reads the state.
+        let Some(Held { seal, state, .. }) = self.held.take_if(|_| self.step.iter().all(|step| step.result.is_some()))
+        else {
+            return;
+        };
+        exchange.withdraw(seal.state_root());
+        let applied = Some(Manifest::of(&update).root());
+        let job = cx.run(Work::Carry { state: state.iter().cloned().map(Some).collect(), update, number: to.closed });
+        (self.carry, self.spent, self.step) = (Some(Carry { job, to, applied, output: None }), Some(seal), None);
+    }
+
+    /// Moves a download on by one seal, once that seal's update is here.
+    pub(super) fn carry_download(&mut self, cx: &mut Context, exchange: &mut Exchange) {
+        let Some(target) = &self.target else { return };
+        let Some([to, ..]) = self.chain.after(target.hash()) else { return };
+        let Some(root) = to.update_root() else { return self.target = Some(to.clone()) };
+        let Some(update) = exchange.whole(root).cloned() else { return };
+        let state = exchange.withdraw(target.state_root());
+        if state.iter().any(Option::is_some) {
+            let job = cx.run(Work::Carry { state, update, number: to.closed });
+            self.carry = Some(Carry { job, to: to.clone(), applied: None, output: None });
+        }
+        self.target = Some(to.clone());
+    }
+
+    /// Takes what a step has given, if it has ended.
+    pub fn conclude_carry(&mut self, cx: &mut Context, exchange: &mut Exchange) {
+        let Some(Carry { to, applied, output: Some(output), .. }) = self.carry.take_if(|carry| carry.output.is_some())
+        else {
+            return;
+        };
+        if applied.is_some() {
+            if Manifest::of(&output) == to.state {
+                return self.hold(cx, Held { seal: to, state: output.into(), applied });
+            }
+            // The deciders got another result, so the fault is here. What is wrong is fetched.
+            cx.refuse(None, Refusal::WrongStep);
+            self.target = Some(to.clone());
+        }
+        exchange.want(cx, to.state_root(), &to.state, true);
+        exchange.seed(cx, to.state_root(), (0..).zip(&output));
+        cx.wake_soon();
+    }
+
+    /// Moves its own state to the disk once the download that is to replace it begins to need the memory.
+    pub(super) fn make_room(&mut self, cx: &mut Context, exchange: &Exchange) {
+        let Some((held, target)) = self.held.as_ref().zip(self.target.as_ref()) else { return self.shelved = false };
+        let is_under_way = exchange.share_of(target.state_root()) > 1.0 / 64.0;
+        if is_under_way && held.seal.state != target.state && !std::mem::replace(&mut self.shelved, true) {
+            cx.act(Action::Shelve(held.state.to_vec()));
+        }
+    }
+}
