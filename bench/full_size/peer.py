@@ -17,7 +17,7 @@ from examples.gpt.model import GPT, PRESETS
 
 BATCH_ROWS = 2
 ROW_BYTES = 17
-BATCHES_ALONE = 4
+BATCHES_ALONE = 24
 
 
 def bits(tensors: Iterable[torch.Tensor]) -> str:
