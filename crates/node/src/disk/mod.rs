@@ -45,7 +45,7 @@ pub use folder::{
 pub use home::{HOME_VARIABLE, HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
-pub(crate) use page::{Page, Shelf};
+pub(crate) use page::{Page, Shelf, WeakPage};
 pub use seal_log::{SEALS_FILE, read_seals};
 pub(crate) use states::best_state;
 pub use states::state_files;

@@ -15,6 +15,15 @@ const SHELF_FILE_BYTES: u64 = 256 << 20;
 #[derive(Clone)]
 pub(crate) struct Page(Arc<Mutex<Whereabouts>>);
 
+/// A handle that does not keep the chunk.
+pub(crate) struct WeakPage(Weak<Mutex<Whereabouts>>);
+
+impl WeakPage {
+    pub(crate) fn upgrade(&self) -> Option<Page> {
+        self.0.upgrade().map(Page)
+    }
+}
+
 #[derive(Clone)]
 enum Whereabouts {
     /// With where a copy is, if there is one.
@@ -85,6 +94,10 @@ impl Page {
             let _ = shelf.put(&self);
         }
         Ok(chunk)
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakPage {
+        WeakPage(Arc::downgrade(&self.0))
     }
 
     #[cfg(test)]

@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 
-use swarmstep_protocol::{Charter, Manifest, Refusal, Samples, Seal, Staleness};
+use swarmstep_protocol::{Action, Charter, Manifest, Note, Refusal, Samples, Seal, Staleness};
 use swarmstep_tensor::{Codec, Model};
 use swarmstep_trust::Organiser;
 
+use super::actions::page;
 use super::*;
 use crate::{NoTrainer, Node};
 

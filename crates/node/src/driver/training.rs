@@ -14,10 +14,12 @@ use swarmstep_tensor::Chunk;
 use super::cores;
 use super::worker::{Reports, Worker, measured};
 use crate::counters::Labour;
-use crate::{Batch, Counters, Gradient, Trainer};
+use crate::disk::WeakPage;
+use crate::{Batch, Computed, Counters, Gradient, StopError, Trainer};
 
 pub(super) enum Task {
-    Compute(Batch),
+    /// The batch is given its state only when it is begun, lest it keep one from being stepped in place while it waits.
+    Compute(Batch, Vec<WeakPage>),
     Accumulate(PileId),
     Discard(PileId),
     Gather(JobId, PileId, Contribution),
@@ -39,16 +41,23 @@ pub(super) fn spawn<T: Trainer>(
 ) -> io::Result<Worker<Task>> {
     // One batch is under way at a time, so this holds one gradient at most.
     let (computed, latest) = mpsc::channel();
-    let trainer = Worker::spawn("trainer", reports, move |batch, reports| {
-        let (batch, gradient) = trainer.compute(batch);
+    let trainer = Worker::spawn("trainer", reports, move |(batch, pages): (Batch, Vec<WeakPage>), reports| {
+        let recalled = pages.iter().map(|page| Some(page.upgrade()?.recall().map(|chunk| chunk.decode())));
+        let state = match recalled.collect::<Option<io::Result<_>>>() {
+            Some(Ok(state)) => state,
+            Some(Err(error)) => return reports.send(Err(StopError::Unreadable(error.kind()))),
+            // The peer has moved on, and will ask again.
+            None => return reports.send(Ok(Event::Computed(Computed::default()))),
+        };
+        let (batch, gradient) = trainer.compute(Batch { state, ..batch });
         let _ = computed.send(gradient);
         reports.send(Ok(Event::Computed(batch)));
     })?;
     let mut piles = HashMap::<PileId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
-        Task::Compute(batch) => {
+        Task::Compute(batch, state) => {
             drop(latest.try_recv());
-            trainer.submit(batch);
+            trainer.submit((batch, state));
         }
         Task::Accumulate(pile) => {
             let gradient = latest.try_recv().expect("the protocol accumulates a batch once, after it is computed");

@@ -1,0 +1,140 @@
+//! Carries out the protocol's actions, mostly by handing them to the network or to a thread.
+
+use std::io;
+
+use swarmstep_protocol::{Action, JobId, Note, Payload, Work};
+use swarmstep_tensor::{Chunk, Coded};
+use tracing::{debug, warn};
+
+use super::stepping::{Manner, Step};
+use super::{Driver, arithmetic, storage, training};
+use crate::disk::Page;
+use crate::{Batch, StopError};
+
+impl Driver {
+    pub(super) fn perform_actions(&mut self) {
+        while let Some(action) = self.peer.poll() {
+            if let Err(error) = self.perform(action) {
+                (self.cause, self.stopped) = (Some(StopError::Unreadable(error.kind())), true);
+                return;
+            }
+        }
+    }
+
+    /// Fails if the peer's own state was shelved, and does not read back.
+    pub(super) fn perform(&mut self, action: Action) -> io::Result<()> {
+        match action {
+            Action::Send { to, message, payload } => {
+                self.count(message.traffic());
+                match payload.map(|payload| page(&payload).read()).transpose() {
+                    Ok(chunk) => self.network.send(to, message.encode(), chunk, message.traffic()),
+                    Err(error) => {
+                        warn!("cannot send a chunk from the disk: {error}");
+                        self.network.hang_up(to.id);
+                    }
+                }
+            }
+            Action::Greet(address) => self.network.greet(address),
+            Action::Hangup(peer) => self.network.hang_up(peer),
+            Action::Lookup(key) => self.network.look_up(key),
+            Action::Compute { epoch, first_sample, state } => {
+                let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
+                self.train(training::Task::Compute(batch, state.iter().map(|chunk| page(chunk).downgrade()).collect()));
+            }
+            Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
+            Action::Discard(pile) => self.train(training::Task::Discard(pile)),
+            Action::Run(job, work) => self.begin(job, work)?,
+            Action::Adopt { seal, state } => {
+                let state = chunks(&state)?;
+                if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
+                    self.storage.files.submit(storage::Task::KeepFirstWeights(state.clone()));
+                }
+                self.watcher.announce(seal.epoch);
+                self.observer.adopt(&seal, &state);
+            }
+            Action::Log(seal) => {
+                self.watcher.enter(self.clock.now(), &self.peer, &seal, &self.admission);
+                self.storage.files.submit(storage::Task::Log(seal));
+            }
+            Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),
+            Action::Remember(addresses) => self.storage.files.submit(storage::Task::Remember(addresses)),
+            Action::Note(note) => {
+                match &note {
+                    // A whole seal would fill pages.
+                    Note::Sealed(seal) => debug!("Sealed({:?})", seal.rank()),
+                    other => debug!("{other:?}"),
+                }
+                if let Note::Discarded { epochs } = note {
+                    self.watcher.discard(self.clock.now(), epochs);
+                }
+                self.observer.note(&note);
+            }
+            Action::Shelve(chunks) => {
+                self.storage.files.submit(storage::Task::Shelve(chunks.iter().map(page).collect()))
+            }
+            Action::Stop => self.stopped = true,
+        }
+        Ok(())
+    }
+
+    fn begin(&self, job: JobId, work: Work) -> io::Result<()> {
+        match work {
+            Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
+            Work::Sum { columns, divisor, stage } => {
+                let columns = columns.iter().map(|parts| coded(parts)).collect::<io::Result<_>>()?;
+                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
+            }
+            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), &update, number)?,
+            Work::Rehearse { state, update, number } => {
+                self.step(job, Manner::Rehearse, all(&state), &update, number)?
+            }
+            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, &update, number)?,
+            Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
+            Work::Store { seal, state, checkpoint } => {
+                let state = state.iter().map(page).collect();
+                self.storage.files.submit(storage::Task::Store { job, seal, state, checkpoint });
+            }
+            Work::Load(seal) => self.storage.files.submit(storage::Task::Load(job, seal)),
+        }
+        Ok(())
+    }
+
+    fn step(
+        &self,
+        job: JobId,
+        manner: Manner,
+        state: Vec<Option<Payload>>,
+        update: &[Payload],
+        number: u64,
+    ) -> io::Result<()> {
+        // The payloads go before the step begins, or it would take them for holders of the state.
+        let state = state.into_iter().map(|payload| payload.as_ref().map(page)).collect();
+        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update: coded(update)?, number }));
+        Ok(())
+    }
+
+    fn train(&self, task: training::Task) {
+        self.training.as_ref().expect("the protocol was told that this peer does not train").submit(task);
+    }
+}
+
+pub(super) fn payload(chunk: impl Into<Coded>) -> Payload {
+    Payload::new(Page::new(chunk))
+}
+
+pub(super) fn page(payload: &Payload) -> Page {
+    payload.contents::<Page>().clone()
+}
+
+/// Only a state that has made room for a download in vain is read from the disk here, and holds up this thread.
+fn coded(payloads: &[Payload]) -> io::Result<Vec<Coded>> {
+    payloads.iter().map(|payload| page(payload).recall()).collect()
+}
+
+fn chunks(payloads: &[Payload]) -> io::Result<Vec<Chunk>> {
+    Ok(coded(payloads)?.iter().map(Coded::decode).collect())
+}
+
+fn all(payloads: &[Payload]) -> Vec<Option<Payload>> {
+    payloads.iter().cloned().map(Some).collect()
+}
