@@ -7,20 +7,28 @@ use swarmstep_lab::fuzz::{self, Case, FIRST_CODED_SEED};
 
 #[test]
 fn three_hundred_storms_break_no_promise_and_every_swarm_recovers() {
-    weather(0..300);
+    weather(0..300, false);
 }
 
 #[test]
 fn the_same_holds_for_forty_storms_with_codecs() {
-    weather(FIRST_CODED_SEED..FIRST_CODED_SEED + 40);
+    weather(FIRST_CODED_SEED..FIRST_CODED_SEED + 40, false);
 }
 
-fn weather(seeds: Range<u64>) {
+#[test]
+fn the_same_holds_for_sixty_storms_in_which_peers_have_room_for_one_state() {
+    weather(FIRST_CODED_SEED - 30..FIRST_CODED_SEED + 30, true);
+}
+
+fn weather(seeds: Range<u64>, one_state: bool) {
     let failures = Mutex::new(Vec::new());
     let jobs = std::thread::available_parallelism().map_or(1, usize::from).min(8);
     fuzz::for_each_seed(seeds, jobs, |seed| {
-        if let (_, Some(failure)) = Case::draw(seed).play() {
-            failures.lock().unwrap().push(format!("swarmstep lab fuzz --seeds {seed}: {failure}"));
+        let mut case = Case::draw(seed);
+        case.options.one_state = one_state;
+        if let (_, Some(failure)) = case.play() {
+            let flag = if one_state { " --one-state" } else { "" };
+            failures.lock().unwrap().push(format!("swarmstep lab fuzz --seeds {seed}{flag}: {failure}"));
         }
     });
     let failures = failures.into_inner().unwrap();

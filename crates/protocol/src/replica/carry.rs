@@ -87,3 +87,54 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
+    use crate::mark::Mark;
+    use crate::{Epoch, Note};
+
+    /// A peer whose first state is in the step toward a seal that names `chunks(5.0)`.
+    fn stepping() -> (Context, Replica, Exchange, Seal, JobId) {
+        let (mut cx, mut exchange, genesis) = (context(peer(0)), Exchange::default(), Seal::genesis(&CHARTER));
+        let (mut replica, seal) =
+            (Replica::new(genesis.clone(), Mark::new(Epoch(0))), sealed(closing(&genesis, 1, &chunks(5.0))));
+        cx.one_state = true;
+        replica.resume(&mut cx, genesis.clone(), chunks(0.0).into());
+        replica.chain.extend(vec![seal.clone()], CHARTER.staleness).unwrap();
+        replica.fetch(&mut cx, &mut exchange, &[], false, false);
+        exchange.seed(&cx, seal.update_root().unwrap(), (0..).zip(&chunks(1.0)));
+        replica.advance(&mut cx, &mut exchange, None);
+        assert!(replica.held().is_none() && exchange.whole(genesis.state_root()).is_none() && replica.is_ready());
+        let job = replica.carry.as_ref().unwrap().job;
+        (cx, replica, exchange, seal, job)
+    }
+
+    #[test]
+    fn a_state_that_a_step_has_used_up_is_replaced_by_the_one_that_the_seal_names() {
+        let (mut cx, mut replica, mut exchange, seal, job) = stepping();
+        replica.on_finished(&cx, job, Some(&chunks(5.0)));
+        replica.advance(&mut cx, &mut exchange, None);
+        assert_eq!(replica.held().unwrap().seal.hash(), seal.hash());
+    }
+
+    #[test]
+    fn after_a_wrong_step_the_peer_has_no_state_until_it_has_fetched_the_chunks_that_were_wrong() {
+        let (mut cx, mut replica, mut exchange, seal, job) = stepping();
+        let (right, root) = (chunks(5.0), seal.state_root());
+        replica.on_finished(&cx, job, Some(&[right[0].clone(), chunks(6.0)[1].clone()]));
+        for _ in 0..2 {
+            replica.advance(&mut cx, &mut exchange, None);
+            replica.fetch(&mut cx, &mut exchange, &[], false, false);
+        }
+        let refused =
+            |action: &Action| matches!(action, Action::Note(Note::Refused { reason: Refusal::WrongStep, .. }));
+        assert!(cx.actions.iter().any(refused) && replica.position().is_none() && !replica.is_ready());
+        assert_eq!([exchange.has(root, 0), exchange.has(root, 1)], [true, false]);
+
+        exchange.seed(&cx, root, [(1, &right[1])]);
+        replica.advance(&mut cx, &mut exchange, None);
+        assert_eq!(Manifest::of(&replica.held().unwrap().state), seal.state);
+    }
+}
