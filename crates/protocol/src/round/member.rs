@@ -20,6 +20,8 @@ use crate::transfer::Uplink;
 
 /// A guest is expected to catch up by itself within this long.
 const CATCH_UP_GRACE: Duration = ms(15_000);
+/// A larger state takes minutes on any home link. Somebody is then always fetching it, and no seal waits for them.
+const AWAITED_STATE_BYTES: u64 = 1_000_000_000;
 
 /// What the rest of the peer has to say to its round.
 pub(crate) struct Status<'a> {
@@ -98,11 +100,12 @@ impl Member {
         let Key::Group(group) = self.follower.key else { return };
         let paused = self.outlook.1 == Outlook::Drafted;
         let stuck = |feeder: &Feeder| if paused { Vec::new() } else { feeder.stuck(cx, plan, status.uplink) };
+        let is_awaited = |time| time > CATCH_UP_GRACE && cx.charter.state_bytes() <= AWAITED_STATE_BYTES;
         let entry = Entry {
             card: status.card.clone(),
             seated: seat.is_some(),
             ready: status.ready,
-            lagging: status.behind_for.is_some_and(|time| seat.is_some() || time > CATCH_UP_GRACE),
+            lagging: status.behind_for.is_some_and(|time| seat.is_some() || is_awaited(time)),
             may_own: status.announced && !self.owner.is_relieved(),
             mark: status.mark,
             offered: offers.iter().map(|offer| offer.contribution.clone()).collect(),
