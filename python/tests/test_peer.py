@@ -75,6 +75,16 @@ def test_a_loop_with_data_of_its_own_gives_only_the_number_of_samples(office):
     assert peer.state_hash == peer.seals()[-1].state
 
 
+def test_a_lossy_codecs_noise_averages_out_over_epochs_and_trips_no_limit(office):
+    office.init(SIZE, codec="rot2-4", gradient_limit=1.01)
+    peer, truth = office.first(), np.cos(np.arange(SIZE))
+    while peer.epoch < 8:
+        peer.step(truth, 16)
+    error = peer.parameters / -peer.epoch - truth
+    # One epoch's is 0.14.
+    assert 0.001 < np.sum(error**2) / np.sum(truth**2) < 0.04
+
+
 def test_a_batch_that_is_handed_in_twice_counts_once(office):
     office.init(1, rows=64)
     peer = office.first()
