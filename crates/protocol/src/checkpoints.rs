@@ -141,7 +141,9 @@ impl Checkpoints {
         }
         if self.loading.is_none() {
             let unread = self.stored.values().rfind(|stored| stored.condition == Condition::Unread);
-            let next = unread.or_else(|| self.stored.get(&self.passing.as_ref()?.0));
+            let rescue =
+                self.stored.values().rfind(|stored| replica.is_bereft() && stored.condition == Condition::Verified);
+            let next = unread.or(rescue).or_else(|| self.stored.get(&self.passing.as_ref()?.0));
             self.loading = next.map(|stored| (cx.run(Work::Load(stored.seal.clone())), stored.seal.rank()));
         }
         self.serving.take_if(|(_, since)| cx.since(*since) > COPY_PATIENCE);
@@ -261,6 +263,8 @@ impl Checkpoints {
             if stored.checkpoint {
                 cx.note(Note::Stored { epoch: rank.epoch, state: seal.state_root() });
             }
+            replica.resume(cx, seal.clone(), state.into());
+        } else if replica.is_bereft() {
             replica.resume(cx, seal.clone(), state.into());
         }
         if let Some(recruits) = recruits {

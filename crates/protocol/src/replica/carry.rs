@@ -31,6 +31,11 @@ impl Replica {
         self.carry.as_ref().is_some_and(|carry| carry.applied.is_some())
     }
 
+    /// Whether a wrong step has cost it its state, and it has given up on getting that from others.
+    pub fn is_bereft(&self) -> bool {
+        self.spent.is_some() && self.carry.is_none() && self.tip().epoch.0 == 0
+    }
+
     /// Gives its own state to the step that leads to `to`.
     pub(super) fn carry_held(&mut self, cx: &mut Context, exchange: &mut Exchange, to: Seal) {
         let Some(update) = to.update_root().and_then(|root| exchange.whole(root)).cloned() else { return };
@@ -91,9 +96,12 @@ impl Replica {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::checkpoints::Checkpoints;
     use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
     use crate::mark::Mark;
-    use crate::{Epoch, Note};
+    use crate::time::ms;
+    use crate::transfer::Uplink;
+    use crate::{Epoch, Note, StoredState, Time};
 
     /// A peer whose first state is in the step toward a seal that names `chunks(5.0)`.
     fn stepping() -> (Context, Replica, Exchange, Seal, JobId) {
@@ -116,6 +124,35 @@ mod tests {
         let (mut cx, mut replica, mut exchange, seal, job) = stepping();
         replica.on_finished(&cx, job, Some(&chunks(5.0)));
         replica.advance(&mut cx, &mut exchange, None);
+        assert_eq!(replica.held().unwrap().seal.hash(), seal.hash());
+    }
+
+    #[test]
+    fn after_a_wrong_step_that_nobody_can_put_right_the_peer_goes_back_to_its_disk() {
+        let (mut cx, mut replica, mut exchange, seal, job) = stepping();
+        let stored = StoredState { seal: seal.unchecked(), checkpoint: true };
+        let mut checkpoints = Checkpoints::new(&mut cx, vec![stored]);
+        let mut turn = |cx: &mut Context, replica: &mut Replica, exchange: &mut Exchange, resumes: bool| {
+            checkpoints.advance(cx, replica, exchange);
+            while let Some(action) = cx.actions.pop_front() {
+                if let Action::Run(job, Work::Load(_)) = action {
+                    let mut other = Replica::new(seal.clone(), Mark::new(Epoch(0)));
+                    let replica = if resumes { &mut *replica } else { &mut other };
+                    checkpoints.on_finished(cx, replica, exchange, job, Some(&chunks(5.0)));
+                }
+            }
+        };
+        // As if it had been read long ago.
+        turn(&mut cx, &mut replica, &mut exchange, false);
+        replica.on_finished(&cx, job, None);
+        for seconds in 0..=11 {
+            assert!(replica.held().is_none());
+            cx.set_time(Time(ms(1000 * seconds)));
+            replica.advance(&mut cx, &mut exchange, None);
+            replica.fetch(&mut cx, &mut exchange, &[], false, false);
+            turn(&mut cx, &mut replica, &mut exchange, true);
+            exchange.sweep(&mut cx, &Uplink::default(), |_| None);
+        }
         assert_eq!(replica.held().unwrap().seal.hash(), seal.hash());
     }
 
