@@ -131,10 +131,8 @@ def report(peers: Peers, everyone: range, alone_gb: float) -> None:
     print(f"The loss went from {losses[0]:.2f} to {losses[-1]:.2f}. By itself the trainer peaks at {alone_gb:.2f} GB.")
     print(f"peer  peak GB  beside the trainer  CPU s an epoch: {'  '.join(f'{kind:>6}' for kind in KINDS)}   epoch s")
     for peer in everyone:
-        notes = peers.notes(peer, "epoch")
-        # Of its last life, from its first state on.
-        start = max(at for at, note in enumerate(notes) if at == 0 or note["epoch"] > notes[at - 1]["epoch"] + 4)
-        first, last, peak_gb = notes[start], notes[-1], max(note["peak_gb"] for note in peers.notes(peer, "peak_gb"))
+        notes, peak_gb = peers.notes(peer, "epoch"), max(note["peak_gb"] for note in peers.notes(peer, "peak_gb"))
+        first, last = next(note for note in notes if note["life"] == notes[-1]["life"]), notes[-1]
         epochs = max(last["epoch"] - first["epoch"], 1)
         cpu = "  ".join(f"{(last['cpu'][f'{kind}_s'] - first['cpu'][f'{kind}_s']) / epochs:6.2f}" for kind in KINDS)
         epoch_s = (last["at_s"] - first["at_s"]) / epochs
@@ -148,7 +146,7 @@ def main() -> None:
     parser.add_argument("--layers", type=int, default=PRESETS["400M"].layers, help="8 make 100M parameters")
     parser.add_argument("--peers", type=int, default=4)
     parser.add_argument("--threads", type=int, default=2, help="PyTorch's, in each peer")
-    parser.add_argument("--codec", default="rot2")
+    parser.add_argument("--codec", default="rot2-2")
     parser.add_argument("--target", type=int, default=24)
     parser.add_argument("--checkpoint-at", type=int, default=16, help="late, so that the disk need hold only one")
     args = parser.parse_args()

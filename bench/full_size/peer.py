@@ -3,6 +3,7 @@
 import argparse
 import hashlib
 import json
+import os
 import resource
 import time
 from collections.abc import Iterable
@@ -29,7 +30,7 @@ def bits(tensors: Iterable[torch.Tensor]) -> str:
 
 def note(**facts: object) -> None:
     peak_gb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024 / 1e9
-    print(json.dumps(facts | {"peak_gb": peak_gb, "at_s": time.time()}), flush=True)
+    print(json.dumps(facts | {"life": os.getpid(), "peak_gb": peak_gb, "at_s": time.time()}), flush=True)
 
 
 def main() -> None:
@@ -59,7 +60,7 @@ def main() -> None:
             note(sealed=seal.epoch, counted=counted, saved=seal.saved, loss=seal.loss)
         if noted != optimizer.state_hash:
             noted, status = optimizer.state_hash, optimizer.status()
-            note(epoch=optimizer.epoch, bits=bits(model.parameters()), cpu=status["cpu"], traffic=status["traffic"])
+            note(epoch=optimizer.epoch, bits=bits(model.parameters()), cpu=status["cpu"])
         loss = model.loss(rows[:, :ROW_BYTES])
         loss.backward()
         optimizer.step(loss=loss)

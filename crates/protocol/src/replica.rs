@@ -4,13 +4,14 @@
 //! as the mark allows (promise 1). Until then all of this is private.
 
 mod carry;
+mod fetch;
 #[cfg(test)]
 mod model;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::Hash;
 
 use self::carry::Carry;
 use crate::action::{Action, JobId, Work};
@@ -18,7 +19,6 @@ use crate::branch::Rank;
 use crate::chain::Chain;
 use crate::charter::Staleness;
 use crate::context::Context;
-use crate::ids::Contact;
 use crate::mark::Mark;
 use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
@@ -26,20 +26,8 @@ use crate::seal::Seal;
 use crate::time::{Time, ms};
 use crate::transfer::Exchange;
 
-/// Past updates, and past states, are each kept for others up to this size.
-const KEPT_BYTES: u64 = 64_000_000;
-/// Beside a large state, the updates may take one part in so many of its size.
-const KEPT_SHARE: u64 = 16;
-const MAX_KEPT_UPDATES: u64 = 8;
-const MAX_KEPT_STATES: u64 = 3;
-/// The updates that pile up during a download may take this much, or as much as four of them.
-const BACKLOG_BYTES: u64 = 256_000_000;
-/// Something old that nobody has served for this long is given up for the newest state.
-const OUTDATED_AFTER: Duration = ms(3000);
 /// A tip of which nothing has arrived for this long is given up: its holders may never return.
 const ABANDON_AFTER: Duration = ms(10_000);
-/// With one state, donors have none to serve while they step. Both of those waits allow for a step at this pace.
-const SLOW_STEP_BYTES_PER_S: f64 = 400e6;
 /// A peer that has just started waits this long to reach the newest epoch, before it announces the one before. If its
 /// disk has lost its mark, its user may well have seen the newest already.
 const LAST_STEP: Duration = ms(3000);
@@ -313,104 +301,4 @@ impl Replica {
         cx.act(Action::Adopt { seal: seal.clone(), state: state.clone() });
         self.shown = Some(seal.hash());
     }
-
-    /// Says what to fetch and what to keep for others. True if it has given up the tip and gone back to its own state.
-    pub fn fetch(
-        &mut self,
-        cx: &mut Context,
-        exchange: &mut Exchange,
-        mates: &[Contact],
-        guest: bool,
-        closing: bool,
-    ) -> bool {
-        let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
-        let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
-        let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
-        if self.carry.is_none() {
-            self.choose_target(cx, exchange, kept_updates + 1);
-        }
-
-        // One epoch behind, the update is still looked for beside the state: either will do.
-        let base = self.position().filter(|_| self.target.is_none() || self.is_ready()).or(self.target.as_ref());
-        let mut needed = Vec::new();
-        for seal in base.and_then(|base| self.chain.after(base.hash())).unwrap_or_default() {
-            if let Some((root, manifest)) = seal.update_root().zip(seal.update_manifest()) {
-                if exchange.want(cx, root, manifest, guest) {
-                    exchange.introduce(cx, root, mates.iter().copied());
-                }
-                needed.push(root);
-            }
-        }
-        if let Some(Held { seal, state, .. }) = &self.held {
-            exchange.want(cx, seal.state_root(), &seal.state, false);
-            exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
-        }
-        if let Some(target) = self.target.as_ref().filter(|_| self.carry.is_none()) {
-            exchange.want(cx, target.state_root(), &target.state, true);
-            needed.push(target.state_root());
-        }
-        // Only a peer that can be dialled is likely to be asked for what it has finished with. While an epoch
-        // is `closing` its parts and its update need the memory, and whoever is still asking keeps the old one alive.
-        let updates = self.chain.newest(kept_updates + usize::from(cx.me.address.is_some() && !closing)).iter();
-        let kept_states = if cx.one_state { 0 } else { (KEPT_BYTES / state_bytes.max(1)).min(MAX_KEPT_STATES) };
-        let states = self.chain.newest(kept_states as usize).iter();
-        let spare = updates.filter_map(|seal| seal.update_root()).chain(states.map(|seal| seal.state_root()));
-        spare.for_each(|root| exchange.keep(root));
-
-        let missing = needed.into_iter().filter(|&root| exchange.whole(root).is_none());
-        let hopeless = missing
-            .map(|root| exchange.stalled_for(cx, root))
-            .min()
-            .is_some_and(|idle| idle > ABANDON_AFTER + slow_step(cx));
-        let fallback = self.held.as_ref().map(|held| held.seal.clone());
-        if !hopeless || self.carry.is_some() || self.tip().epoch.0 == 0 {
-            return false;
-        }
-        (self.abandoned, self.target) = (Some((self.tip().rank(), cx.now)), None);
-        self.chain.go_back_to(&fallback.unwrap_or_else(|| Seal::genesis(&cx.charter)));
-        true
-    }
-
-    /// Replays if no more than `replayable` updates are missing and they are still to be had. Otherwise downloads.
-    fn choose_target(&mut self, cx: &Context, exchange: &Exchange, replayable: usize) {
-        let outdated = |root: Hash| {
-            exchange.whole(root).is_none() && exchange.stalled_for(cx, root) > OUTDATED_AFTER + slow_step(cx)
-        };
-        let since = self.held.as_ref().and_then(|held| self.chain.after(held.seal.hash()));
-        let is_in_hand = |seal: &Seal| {
-            self.misstep != Some(seal.hash()) && seal.update_root().is_none_or(|root| exchange.whole(root).is_some())
-        };
-        if since.is_some_and(|since| since.iter().all(is_in_hand)) {
-            // The updates came after all. A download that has stalled beside them must not count against the tip.
-            self.target = None;
-            return;
-        }
-        let download = match (&self.target, since) {
-            (Some(target), _) => self.chain.after(target.hash()).is_none_or(|since| {
-                let most = (BACKLOG_BYTES / cx.charter.bytes(Stage::Update).max(1)).max(4);
-                // What can be carried on needs only the next update.
-                let carries = cx.one_state && exchange.share_of(target.state_root()) > 0.0;
-                let is_stuck = |next: &Seal| match carries {
-                    true => next.update_root().is_some_and(outdated),
-                    false => cx.one_state || outdated(target.state_root()),
-                };
-                since.first().is_some_and(is_stuck) || since.len() as u64 > most
-            }),
-            (None, Some(since)) => {
-                let mut missing =
-                    since.iter().filter_map(|seal| seal.update_root()).filter(|&root| exchange.whole(root).is_none());
-                missing.clone().count() > replayable
-                    || missing.next().is_some_and(outdated)
-                    || since.first().is_some_and(|next| self.misstep == Some(next.hash()))
-            }
-            (None, None) => true,
-        };
-        if download {
-            self.target = Some(self.tip().clone());
-        }
-    }
-}
-
-fn slow_step(cx: &Context) -> Duration {
-    Duration::from_secs_f64(if cx.one_state { cx.charter.state_bytes() as f64 / SLOW_STEP_BYTES_PER_S } else { 0.0 })
 }
