@@ -1,11 +1,12 @@
 """Trains the example's GPT in one process with AdamW or a variant, on gradients as stale as a swarm's would be."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import torch
+from torch import Tensor
 from torch.nn.utils import parameters_to_vector, vector_to_parameters
 
 from examples.gpt import text
@@ -15,6 +16,9 @@ from .rules import RULES
 
 ROWS_AT_ONCE = 64
 HELD_OUT_ROWS = 2048
+
+Work = list[tuple[Tensor, Tensor]]
+"""An epoch's rows, each lot after the parameters that it is computed on."""
 
 
 @dataclass(frozen=True)
@@ -49,7 +53,19 @@ def held_out_loss(model: GPT, held_out: text.Rows) -> float:
     return torch.stack([model.loss(rows) for rows in held_out.spread(HELD_OUT_ROWS).split(ROWS_AT_ONCE)]).mean().item()
 
 
-def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, float]]:
+def exact_mean(model: GPT, work: Work) -> Tensor:
+    model.zero_grad()
+    count = sum(len(rows) for _, rows in work)
+    for state, rows in work:
+        vector_to_parameters(state, model.parameters())
+        for batch in rows.split(ROWS_AT_ONCE) if len(rows) else ():
+            (model.loss(batch) * len(batch) / count).backward()
+    return parameters_to_vector(parameter.grad for parameter in model.parameters())
+
+
+def train(
+    trial: Trial, path: Path, measure_every: int, mean_gradient: Callable[[GPT, Work], Tensor] = exact_mean
+) -> Iterator[tuple[int, float]]:
     """Yields epochs and their held-out losses. The seed fixes the first weights and the rows."""
     torch.manual_seed(trial.seed)
     model = GPT(PRESETS[trial.preset])
@@ -61,12 +77,7 @@ def train(trial: Trial, path: Path, measure_every: int) -> Iterator[tuple[int, f
 
     for epoch in range(1, trial.epochs + 1):
         rows = data[torch.randint(len(data), (trial.rows_an_epoch,))]
-        model.zero_grad()
-        for state, part in (before, rows[:stale_rows]), (newest, rows[stale_rows:]):
-            vector_to_parameters(state, model.parameters())
-            for batch in part.split(ROWS_AT_ONCE) if len(part) else ():
-                (model.loss(batch) * len(batch) / len(rows)).backward()
-        stepped.grad = parameters_to_vector(parameter.grad for parameter in model.parameters())
+        stepped.grad = mean_gradient(model, [(before, rows[:stale_rows]), (newest, rows[stale_rows:])])
         optimizer.param_groups[0]["lr"] = trial.rate(epoch)
         last = stepped.clone()
         optimizer.step()

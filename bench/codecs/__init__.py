@@ -1,0 +1,1 @@
+"""What each codec costs in held-out loss. See journal/codec-quality.md."""
