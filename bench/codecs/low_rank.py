@@ -53,7 +53,9 @@ class Subspace:
         for at, (basis, _) in bases.items():
             sent[at] = basis.T @ wide(sent[at])
         update = torch.empty_like(self.moment)
-        for at, (into, mean) in enumerate(zip(split(update, self.shapes), average(self.exchange, sent, samples), strict=True)):
+        for at, (into, mean) in enumerate(
+            zip(split(update, self.shapes), average(self.exchange, sent, samples), strict=True)
+        ):
             if at in bases:
                 basis, weights = bases[at]
                 into, mean = wide(into), basis * weights @ mean

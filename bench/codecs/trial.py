@@ -36,7 +36,9 @@ class Trial:
     def training(self) -> one_process.Trial:
         """The default rule at the default staleness, with the best settings of journal/staleness.md."""
         rule = dict(stale_share=0.8, rule="cautious", lookahead=1, beta1=0.9, beta2=0.9, warmup_epochs=self.epochs // 3)
-        return one_process.Trial(self.epochs, self.rows_an_epoch, self.peak_rate, preset=self.preset, seed=self.seed, **rule)
+        return one_process.Trial(
+            self.epochs, self.rows_an_epoch, self.peak_rate, preset=self.preset, seed=self.seed, **rule
+        )
 
     def averager(self, exchange: Exchange, shapes: list[torch.Size]) -> Exchange | Subspace | PowerSgd:
         if self.rival == "none":

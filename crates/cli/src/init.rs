@@ -7,17 +7,14 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use clap::Args;
 use swarmstep_node::trust::Place;
-use swarmstep_organiser::{Founded, init};
+use swarmstep_organiser::{Estimate, Founded, init};
 use swarmstep_protocol::Charter;
-use swarmstep_tensor::Stage;
+use swarmstep_tensor::Codec;
 
 use crate::Failure;
 
 /// The port in the advice, if the organiser has named no peer.
 const EXAMPLE_PORT: &str = "4001";
-/// A modest home uplink, for the estimate of the most that a run can cost.
-const UPLINK_BITS_PER_S: u64 = 20_000_000;
-const MONTH_S: u64 = 30 * 24 * 3600;
 
 #[derive(Args)]
 pub struct Command {
@@ -36,7 +33,7 @@ impl Command {
         let founded = init(&self.file, &self.dir, &self.peers)?;
         let mut out = io::stdout().lock();
         describe(&mut out, &founded.charter)?;
-        estimate_traffic(&mut out, &founded.charter)?;
+        estimate(&mut out, &founded.charter)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
         Ok(ExitCode::SUCCESS)
     }
@@ -56,40 +53,38 @@ fn describe(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
         0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
         epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,
     }
+    match charter.codec {
+        Codec::F32 => writeln!(out, "  codec     f32: gradients travel exactly")?,
+        codec => {
+            writeln!(out, "  codec     {codec}: gradients travel rounded, but unbiased (`codec = \"f32\"` is exact)")?
+        }
+    }
     if let Some(fixed) = model.fixed().iter().find(|fixed| fixed.name.ends_with("running_mean")) {
         writeln!(out, "Note: buffers never change, so recompute statistics such as {} after the export.", fixed.name)?;
     }
     Ok(())
 }
 
-/// Every peer sends its contribution and receives the update. Between them, peers receive those contributions and
-/// send those updates too, which makes two payloads each way on average.
-fn estimate_traffic(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
+fn estimate(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
     let size = |bytes| ByteSize(bytes).display().si();
-    let payload = (charter.bytes(Stage::Contribution) + charter.bytes(Stage::Update)) / 2;
-    let epoch_s = (2 * payload * 8) as f64 / UPLINK_BITS_PER_S as f64;
-    let (megabits, monthly) = (UPLINK_BITS_PER_S / 1_000_000, size(2 * UPLINK_BITS_PER_S / 8 * MONTH_S));
-    writeln!(out, "\nTell your volunteers to expect, roughly:")?;
-    writeln!(out, "  {} to download on joining", size(charter.model.state_values() * size_of::<f32>() as u64))?;
+    let estimate = Estimate::of(&charter.model, charter.codec);
+    let (own, mean, epoch_s) = (estimate.own_bytes, estimate.mean_bytes(), estimate.epoch.as_secs_f64());
+    let (own_monthly, mean_monthly) = (size(estimate.monthly(own)), size(estimate.monthly(mean)));
+    let (state, own, mean) = (size(charter.model.state_values() * size_of::<f32>() as u64), size(own), size(mean));
+    let computing = match charter.staleness.epochs() {
+        0 => "plus the time that volunteers need to compute its samples",
+        _ => "unless volunteers need longer to compute its samples",
+    };
     writeln!(
         out,
-        "  {} up and as much down in each epoch; several times that on the fastest links",
-        size(2 * payload)
-    )?;
-    writeln!(out, "  {} a month for each epoch an hour, if they are always on", size(4 * payload * MONTH_S / 3600))?;
-    if epoch_s >= 1.0 {
-        writeln!(
-            out,
-            "  {monthly} a month if epochs fill a {megabits} Mbit/s uplink, as one every {epoch_s:.0} s would"
-        )?;
-    } else {
-        writeln!(
-            out,
-            "  {} a month for each epoch a second, which a model this small can reach",
-            size(4 * payload * MONTH_S)
-        )?;
-    }
-    writeln!(out, "They can set caps with --max-upload and --max-monthly.")
+        "
+On a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:
+  an epoch every {epoch_s:.0} s, {computing}
+  {state} for a volunteer to download on joining
+  {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
+  {mean_monthly} a month at that pace if always on (at least {own_monthly}), and less if epochs are slower
+Tell your volunteers. They can set caps with --max-upload and --max-monthly."
+    )
 }
 
 fn advise(out: &mut impl Write, founded: &Founded, dir: &Path, first: Option<&Place>) -> io::Result<()> {

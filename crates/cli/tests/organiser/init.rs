@@ -19,10 +19,14 @@ fn a_mistake_in_the_file_is_named_by_its_line_and_nothing_is_made() {
 fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces_it() {
     let run = Run::describe(RECIPE);
     let said = run.succeed("init run.toml --dir office --peer peer.example.org:4555");
-    for words in ["262144 parameters", "head is embed", "2.1 MB up", "--dir office/first-peer --listen 0.0.0.0:4555"] {
+    for words in
+        ["262144 parameters", "head is embed", "4.2 MB an epoch", "--dir office/first-peer --listen 0.0.0.0:4555"]
+    {
         assert!(said.contains(words), "no {words:?} in:\n{said}");
     }
-    assert!(said.contains("staleness 0: every") && said.contains("10.9 TB a month for each epoch a second"), "{said}");
+    for words in ["staleness 0: every", "codec     f32", "an epoch every 2 s, plus the time", "4.8 TB a month"] {
+        assert!(said.contains(words), "no {words:?} in:\n{said}");
+    }
     let key = fs::read(run.path("office/organiser.key")).unwrap();
     for file in
         fs::read_dir(run.path("office/first-peer")).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok())

@@ -17,6 +17,7 @@ use toml::Spanned;
 pub use self::error::{Flaw, RecipeError};
 use self::error::{Mistake, checked};
 use self::settings::{Group, OptimizerTable, ScheduleTable};
+use crate::estimate::codec_for;
 
 const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
 /// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
@@ -95,6 +96,7 @@ impl Recipe {
         model.validate().map_err(|cause| in_weights(Flaw::Model(cause)))?;
         let initial_state = weights.initial_state(&model).map_err(unusable)?;
 
+        let codec = file.codec.unwrap_or_else(|| codec_for(&model));
         let charter = Charter {
             name: file.name.into_inner(),
             model,
@@ -104,7 +106,7 @@ impl Recipe {
             staleness,
             checkpoint_every: every.unwrap_or(DEFAULT_CHECKPOINT_EVERY),
             gradient_limit: limit.unwrap_or(DEFAULT_GRADIENT_LIMIT) as f32,
-            codec: file.codec.unwrap_or_default(),
+            codec,
         };
         Ok(Self { charter, initial_state })
     }

@@ -1,0 +1,26 @@
+//! The codec that a run gets if it names none, and what its organiser is told to expect.
+
+use swarmstep_organiser::{Estimate, codec_for};
+use swarmstep_tensor::{Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+
+fn model(parameters: u64) -> Model {
+    let group = ParameterGroup::new(Optimizer::AdamW(Moments::default()));
+    Model::new(vec![Tensor::new("weight", &[parameters], 0)], vec![group], Schedule::constant(1e-3))
+}
+
+#[test]
+fn small_models_stay_exact_and_larger_ones_get_coarser_codecs() {
+    let chosen = [1_000, 5_000_000, 10_000_000, 30_000_000, 400_000_000, 10_000_000_000]
+        .map(|parameters| codec_for(&model(parameters)).to_string());
+    assert_eq!(chosen, ["f32", "f32", "int8", "rot4-4", "rot2-4", "rot2-4"]);
+}
+
+#[test]
+fn the_estimate_is_within_an_eighth_of_the_simulated_pace_at_400m() {
+    // Epochs an hour, from docs/capacity.md.
+    for (codec, simulated) in [("rot2-4", 80.3), ("rot1-4", 91.4), ("rot2-2", 103.2), ("rot1-2", 135.8)] {
+        let epoch = Estimate::of(&model(400_000_000), codec.parse().unwrap()).epoch;
+        let ratio = 3600.0 / epoch.as_secs_f64() / simulated;
+        assert!((ratio - 1.0).abs() < 0.125, "{codec}: {ratio}");
+    }
+}
