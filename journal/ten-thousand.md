@@ -46,7 +46,9 @@ relayed, kept a reserve, handed on and turned newcomers away: 400 seeds before 5
 - At 3,200 on seed 32 the second epoch took 41 s. It has 712 lines that say an owner was replaced, though few peers left. They
   begin 4 s after the first seal, with owners taken for gone. We did not find the cause. At f0debd0, which mends a bug in
   dealing chunks, the same seed had no epoch over 20.6 s in its first three. That proves little, since the roles were drawn differently.
-- The slowest newcomer to a swarm of 10,000 took 57 s to catch up on seed 32, though 99% took 17 s or less. We did not trace it.
+- **A few newcomers to 10,000 are slow to catch up**: 146, 144 and 72 s among 275 on seed 33, 57 and 51 s among 418 on seed 32, and 87 s
+  with the old code. The median is 3 to 5 s. All but one had arrived 34 to 38 s after the first close, so it may be a
+  leftover of the launch. We did not trace it. The checker says nothing, since promise 4 binds only after 60 s without churn.
 
 ## Wrong guesses
 
