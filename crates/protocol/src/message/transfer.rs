@@ -90,8 +90,8 @@ pub struct Request {
     pub chunks: Vec<u32>,
     /// Where it goes in the queue.
     pub urgency: Urgency,
-    /// The asker's samples a minute. Among the equally urgent the fastest is served first, and whole: shared
-    /// evenly, an uplink would keep them all waiting to the end.
+    /// The asker's samples a minute, or how far it has come with a large state. Among the equally urgent the highest
+    /// is served first, and whole: shared evenly, an uplink would keep them all waiting to the end.
     pub worth: u32,
     /// Whether a running round should go first.
     pub catching_up: bool,

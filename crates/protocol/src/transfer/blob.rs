@@ -133,6 +133,11 @@ impl Blob {
         }
     }
 
+    /// How many thousandths are here, while it is being fetched by bands.
+    pub fn headway(&self) -> Option<u32> {
+        (self.catching_up && !self.turns.is_empty()).then(|| (1000 * self.count / self.chunks.len()) as u32)
+    }
+
     pub fn into_chunks(self) -> Vec<Option<Payload>> {
         self.chunks
     }
@@ -312,7 +317,7 @@ impl Blob {
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
     pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
-        let claim = if self.catching_up { Claim::default() } else { claim };
+
         let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
         let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);

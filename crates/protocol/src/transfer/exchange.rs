@@ -71,6 +71,9 @@ pub(crate) struct Exchange {
     /// Orders to serve: from the round, and from peers that are catching up.
     queues: [VecDeque<Order>; 2],
     turn: u64,
+    /// The thousandths that it last had of a state that outlasts epochs. Donors serve the furthest first: each such
+    /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
+    headway: u32,
     ration: Ration,
     arrears: Arrears,
     served_state_at: Option<Time>,
@@ -243,11 +246,14 @@ impl Exchange {
         let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
         let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
         let mut room = (least + self.arrivals.len()).saturating_sub(on_order);
+        self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
+        let straggling = Claim { worth: self.headway, ..Claim::default() };
         for root in &self.kept {
             if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
                 // Each gets a trickle at least, so that its donors keep it.
                 let trickle = usize::from(blob.on_order() == 0 && cx.now - blob.ordered_at > LINGER / 2);
-                room = room.saturating_sub(blob.order(cx, room.max(trickle), self.claim));
+                let claim = if blob.catching_up { straggling } else { self.claim };
+                room = room.saturating_sub(blob.order(cx, room.max(trickle), claim));
                 // Where donors are scarce, what is less urgent would only take their time from this.
                 if blob.declined_at.is_some_and(|at| cx.now - at < LINGER / 3) {
                     room = 0;
