@@ -74,3 +74,6 @@ Five new tests in `check/tests/hosts.rs` plant the first three rows' breaches, a
 No scenario and no rule of the fuzzer changed. On many hosts some things still go unchecked: who held a checkpoint whose
 `saved` line is lost, whether a lost peer computed what a seal says it did, and the recomputation past the first lost offer.
 A launcher that is starved for 3 s counts as a sleep, which starts promise 4's minute anew.
+
+A second reader went through those tightenings (a10f3cb, 9c5d259, f994618) and found each rule at least as strict as before, no
+test's limit eased or seed dropped, and no honest run that they would blame; the `listing` alone does not show a lost offer that names no state.

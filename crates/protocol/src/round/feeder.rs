@@ -117,7 +117,7 @@ impl Feeder {
     /// Sends one part, to the owner that has the most of its share still to get.
     pub fn feed(&mut self, cx: &mut Context, plan: &Plan, uplink: &mut Uplink) -> bool {
         let open = self.lanes.iter_mut().filter(|(_, lane)| !lane.queue.is_empty() && lane.rests_until <= cx.now);
-        let taking = open.filter(|(seat, _)| uplink.load_on(cx, plan.contact(**seat).id).is_some());
+        let taking = open.filter(|(seat, _)| uplink.is_open_to(cx, plan.contact(**seat).id));
         let need = |lane: &Lane| (lane.queue.len() << 16) / lane.length.max(1);
         // Members break ties differently, so that they do not all start with the same owner.
         let turn = |seat: &Seat| u64::from(seat.0 + 1).wrapping_mul(cx.me.id.incarnation | 1);
@@ -202,7 +202,7 @@ impl Feeder {
 
     /// The owners that take nothing, or far too little.
     pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
-        let slack = uplink.time_for(4 * cx.charter.chunk_bytes(self.level.parts()));
+        let slack = uplink.slack(cx.charter.chunk_bytes(self.level.parts()));
         let allowed = LAGGING + slack;
         let pace = self.usual_pace(cx);
         let lagging = |lane: &Lane| {

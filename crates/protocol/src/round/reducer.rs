@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, PeerId, Seat};
@@ -20,6 +20,9 @@ const MAX_HELD: usize = 1 << 16;
 const COLLAPSE: f64 = 3.0;
 /// After each owner that is relieved, the next waits this much longer.
 const RELIEF_GAP: Duration = ms(1000);
+/// An owner must seem slow for as long as the median one takes to send this many chunks, less the first time and at most
+/// the second. A slow swarm's speeds are read from a handful of chunks, and it pays the most for a wrong replacement.
+const DOUBT: (u64, Duration, Duration) = (24, ms(1500), ms(8000));
 
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Reducer {
@@ -34,6 +37,10 @@ pub(super) struct Reducer {
     pub barred: BTreeMap<Seat, Failing>,
     /// The best speed that each candidate has had on its card.
     best: BTreeMap<Seat, BytesPerSecond>,
+    /// Since when each owner has seemed to have collapsed.
+    faltering: BTreeMap<Seat, Time>,
+    /// The owner that others find too slow, and since when.
+    suspect: Option<(Seat, Time)>,
     /// How many owners were relieved, and when the last was.
     relieved: (u32, Time),
     holdings: BTreeMap<Seat, Holding>,
@@ -51,6 +58,8 @@ impl Reducer {
             dealt: inherited.is_some(),
             barred: BTreeMap::new(),
             best: BTreeMap::new(),
+            faltering: BTreeMap::new(),
+            suspect: None,
             relieved: (0, cx.now),
             holdings: BTreeMap::new(),
         }
@@ -78,7 +87,7 @@ impl Reducer {
     /// lacks any of it. Gives the failing of each owner that is replaced in mid-round.
     pub fn staff(&mut self, cx: &Context, own: Seat, mut candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
         let mut failings = Vec::new();
-        self.bar_collapsed(&candidates);
+        self.bar_collapsed(cx, &candidates);
         candidates.retain(|(seat, _)| !self.barred.contains_key(seat));
         if candidates.is_empty() {
             candidates.push((own, BytesPerSecond(0)));
@@ -103,6 +112,9 @@ impl Reducer {
     /// Takes the chunks from an owner that others find too slow, unless another was relieved just now. Each one makes
     /// the rest busier, so a swarm that is slow all round would otherwise be left with its worst.
     pub fn relieve(&mut self, cx: &Context, suspect: Option<Seat>) {
+        let since = |seat| self.suspect.filter(|(before, _)| *before == seat).map_or(cx.now, |(_, at)| at);
+        self.suspect = suspect.map(|seat| (seat, since(seat)));
+        let suspect = self.suspect.filter(|(_, at)| cx.now - *at >= self.doubt(cx)).map(|(seat, _)| seat);
         let (count, at) = self.relieved;
         if cx.now - at >= RELIEF_GAP * count
             && suspect.is_some_and(|seat| self.barred.insert(seat, Failing::Stuck).is_none())
@@ -112,7 +124,7 @@ impl Reducer {
     }
 
     /// Takes the chunks from an owner whose uplink has fallen far more than the others', since it was dealt them.
-    fn bar_collapsed(&mut self, candidates: &[(Seat, BytesPerSecond)]) {
+    fn bar_collapsed(&mut self, cx: &Context, candidates: &[(Seat, BytesPerSecond)]) {
         let mut left = Vec::new();
         for &(seat, uplink) in candidates {
             let best = self.best.entry(seat).or_default();
@@ -123,9 +135,25 @@ impl Reducer {
         let Some(&(usual, _)) = left.get(left.len() / 2).filter(|_| self.fixed) else { return };
         // Where links falter one after another, the cause is shared, and each owner less would make it worse.
         let room = left.len().div_ceil(3).saturating_sub(self.barred.len());
-        let collapsed = left.iter().filter(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
-        let collapsed: Vec<Seat> = collapsed.take(room).map(|(_, seat)| *seat).collect();
-        self.barred.extend(collapsed.into_iter().map(|seat| (seat, Failing::Collapsed)));
+        left.retain(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
+        let since = |seat| self.faltering.get(&seat).copied().unwrap_or(cx.now);
+        self.faltering = left.iter().map(|&(_, seat)| (seat, since(seat))).collect();
+        let doubt = self.doubt(cx);
+        let collapsed = left.iter().filter(|(_, seat)| cx.now - self.faltering[seat] >= doubt);
+        self.barred.extend(collapsed.take(room).map(|&(_, seat)| (seat, Failing::Collapsed)));
+    }
+
+    /// How long an owner must seem slow before it is replaced. That is no time at all where most have 35 Mbit/s.
+    fn doubt(&self, cx: &Context) -> Duration {
+        let mut uplinks: Vec<_> = self.candidates.iter().map(|(_, uplink)| *uplink).filter(|it| it.0 > 0).collect();
+        uplinks.sort_unstable();
+        let (chunks, less, most) = DOUBT;
+        let time = uplinks
+            .get(uplinks.len() / 2)
+            .map(|median| median.time_for(chunks * cx.charter.chunk_bytes(Stage::Contribution)));
+        // Some owner is always the slowest, and each one less leaves fewer connections to carry the same bytes.
+        let thinned = 2 * self.barred.len() >= self.candidates.len();
+        time.unwrap_or_default().saturating_sub(less).min(most) * if thinned { 3 } else { 1 }
     }
 
     /// Each owner's report, or `None` where it is missing or about another slice.
@@ -162,5 +190,25 @@ mod tests {
         reducer.fixed = true;
         reducer.staff(&cx, Seat(0), vec![(Seat(0), BytesPerSecond(1000)), (Seat(1), BytesPerSecond(1000))]);
         assert_eq!(reducer.orders().layout.owners().len(), 2);
+    }
+
+    /// After how many seconds one of nine owners is replaced, if its uplink falls tenfold for `seconds`.
+    fn replaced_after(chunks_per_s: u32, seconds: u32) -> Option<u32> {
+        let mut cx = context(peer(0));
+        let usual = chunks_per_s * cx.charter.chunk_bytes(Stage::Contribution) as u32;
+        let owners = |first| (0..9).map(|at| (Seat(at), BytesPerSecond(if at == 0 { first } else { usual }))).collect();
+        let mut reducer = Reducer::new(&cx, Seat(1), None);
+        reducer.staff(&cx, Seat(1), owners(usual));
+        reducer.fixed = true;
+        (0..60).find(|&second| {
+            cx.now = cx.now + ms(1000);
+            reducer.staff(&cx, Seat(1), owners(if second % 30 < seconds { usual / 10 } else { usual }));
+            reducer.barred.contains_key(&Seat(0))
+        })
+    }
+
+    #[test]
+    fn a_quick_swarm_replaces_a_collapsed_owner_at_once_and_a_slow_one_only_if_it_stays_so() {
+        assert_eq!([replaced_after(20, 4), replaced_after(4, 4), replaced_after(4, 30)], [Some(0), None, Some(5)]);
     }
 }

@@ -366,7 +366,7 @@ impl Exchange {
     /// Sends one ordered chunk, if there is one whose receiver is taking them.
     pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
-        let taking = (0..queue.len()).filter(|&at| uplink.load_on(cx, queue[at].from).is_some());
+        let taking = (0..queue.len()).filter(|&at| uplink.is_open_to(cx, queue[at].from));
         let next = taking.min_by_key(|&at| queue[at].rank());
         let Some(Order { from, root, index, urgency, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
         if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {

@@ -1,6 +1,7 @@
 //! Moving chunks: pacing the uplink, and fetching states and updates from whoever has them.
 
 mod blob;
+mod breadth;
 mod claim;
 mod download;
 mod exchange;

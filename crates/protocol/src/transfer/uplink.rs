@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Stage;
 
+use super::breadth::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
 use crate::context::Context;
@@ -18,7 +19,8 @@ use crate::time::{Time, ms};
 
 /// The window holds this much of the link's time, beyond the quickest round trip seen.
 const WINDOW_TIME: Duration = ms(350);
-const MIN_WINDOW_CHUNKS: u64 = 3;
+/// Where each connection is slow, more than this on one would only keep its messages waiting.
+const CHUNKS_PER_SLOW_CONNECTION: usize = 2;
 /// A link that has carried no real load for this long is measured with filler.
 const MEASURE_EVERY: Duration = ms(60_000);
 /// The same for a peer that is left out, perhaps only because it takes its link for slower than it now is.
@@ -70,6 +72,7 @@ pub(crate) struct Uplink {
     tickets: u64,
     speed: Speedometer,
     uploads: Uploads,
+    breadth: Breadth,
     quickest: Option<Duration>,
     /// When this busy spell began, and what it has sent.
     spell: (Time, u64),
@@ -114,6 +117,7 @@ impl Uplink {
         }
         self.speed.collapse(cx.now - ms(1000), cx.now, (self.advertised().0 / CHOKED).into());
         self.speed.interrupt();
+        self.breadth.narrow();
         (self.measured_at, self.slowed_at) = (None, Some(cx.now));
         self.flights.keys().copied().collect()
     }
@@ -137,6 +141,11 @@ impl Uplink {
         self.window_time().max(self.speed().time_for(self.window(cx)))
     }
 
+    /// How long a chunk may take without having met a queue.
+    fn prompt_time(&self, cx: &Context) -> Duration {
+        if self.breadth.is_wide() { self.expected(cx) } else { self.window_time() }
+    }
+
     /// Lowers the speed at once if the link has collapsed. Its chunks have then all stalled, and time no busy spell.
     fn note_delay(&mut self, cx: &Context, from: PeerId, flight: &Flight) {
         let (took, expected) = (cx.now - flight.sent, self.expected(cx));
@@ -150,6 +159,7 @@ impl Uplink {
             if let Some(Delays { bytes, since, .. }) = self.delays.take_if(|delays| delays.receivers.len() >= WITNESSES)
             {
                 self.speed.collapse(since, cx.now, bytes);
+                self.breadth.narrow();
                 self.spell = (flight.sent.min(since), 0);
             }
         }
@@ -163,12 +173,18 @@ impl Uplink {
         }
     }
 
+    /// How long a receiver may keep this peer waiting only because of the chunks that are sent beside its own.
+    pub fn slack(&self, chunk_bytes: u64) -> Duration {
+        self.time_for((self.breadth.chunks() + 1) * chunk_bytes)
+    }
+
     fn window_time(&self) -> Duration {
         WINDOW_TIME + self.quickest.unwrap_or_default().min(ms(1000))
     }
 
     fn window(&self, cx: &Context) -> u64 {
-        self.speed().bytes_in(self.window_time()).max(MIN_WINDOW_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution))
+        let least = self.breadth.chunks() * cx.charter.chunk_bytes(Stage::Contribution);
+        self.speed().bytes_in(self.window_time()).max(least)
     }
 
     /// A receiver whose oldest chunk was sent before this has stalled. It gets no more, and holds no window.
@@ -198,6 +214,12 @@ impl Uplink {
             Some(flights) => (flights.list[0].sent >= self.stalled_before(cx)).then_some(flights.list.len()),
             None => Some(0),
         }
+    }
+
+    /// Whether `peer` may be sent another chunk.
+    pub fn is_open_to(&self, cx: &Context, peer: PeerId) -> bool {
+        let is_each_slow = self.breadth.is_wide() && self.expected(cx) > self.window_time();
+        self.load_on(cx, peer).is_some_and(|load| !is_each_slow || load < CHUNKS_PER_SLOW_CONNECTION)
     }
 
     pub fn send(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload) {
@@ -247,6 +269,7 @@ impl Uplink {
         if cx.since(flight.sent) < cx.now - flight.sent {
             // This process was frozen meanwhile, which says nothing of its link.
             self.speed.interrupt();
+            self.breadth.had_slack();
         } else if from != cx.me.id {
             let (took, before) = (cx.now - flight.sent, self.advertised());
             // Pieces go at the pace at which they are asked for, which is no measure of this link.
@@ -255,13 +278,14 @@ impl Uplink {
                 self.speed.had_slack(cx.now);
             }
             self.quickest = Some(self.quickest.map_or(took, |quickest| quickest.min(took)));
-            if took <= self.window_time() {
+            if took <= self.prompt_time(cx) {
                 self.prompt_at = cx.now;
             }
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
                 self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }
+            self.breadth.delivered(cx.now);
             self.note_delay(cx, from, &flight);
             self.acked_at = Some(cx.now);
             if self.advertised() < before {
@@ -290,9 +314,12 @@ impl Uplink {
     pub fn rest(&mut self, cx: &Context) {
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
         // either, but when none of several is prompt, this link is the likelier cause.
-        let queueing = self.flights.len() >= 2 && cx.now - self.prompt_at.max(self.spell.0) > 2 * self.window_time();
-        if self.has_room(cx) && !queueing {
-            self.speed.had_slack(cx.now);
+        let queueing = self.flights.len() >= 2 && cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx);
+        if self.has_room(cx) {
+            self.breadth.had_slack();
+            if !queueing {
+                self.speed.had_slack(cx.now);
+            }
         }
     }
 
