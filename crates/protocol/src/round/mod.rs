@@ -176,7 +176,7 @@ impl Round {
         }
         if delegate.follower.is_hosted_by(plan, self.seat) {
             let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
-            self.swarm_host.get_or_insert_with(|| SwarmHost::new(cx, plan, seat, failed, layout));
+            self.swarm_host.get_or_insert_with(|| SwarmHost::new(cx, plan, &self.parent, seat, failed, layout));
         } else {
             self.swarm_host = None;
         }

@@ -23,7 +23,7 @@ use crate::plan::Plan;
 use crate::progress::Outlook;
 use crate::receipt::{self, Receipt, Set, Terms};
 use crate::roster::Card;
-use crate::seal::Update;
+use crate::seal::{Seal, Update};
 use crate::time::{Time, ms};
 use crate::transfer::{Exchange, Uplink};
 
@@ -36,6 +36,9 @@ const CLOSING_PATIENCE: Duration = ms(25_000);
 /// A seal may wait, for this long at most, while there is a straggler for every so many peers that could serve it.
 const SERVERS_PER_STRAGGLER: usize = 16;
 const STRAGGLER_PATIENCE: Duration = ms(45_000);
+/// A mustered round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
+/// soon, since peers have computed ahead all the while.
+const GRACE_AFTER_MUSTER: Duration = ms(9000);
 /// How many in line keep a draft's evidence. The first is this host, for which the draft may yet arrive after it has
 /// given up an owner.
 const HEIRS: usize = 3;
@@ -72,6 +75,8 @@ pub(super) struct SwarmHost {
     since: Time,
     /// How many of the roster can be dialled.
     servers: usize,
+    /// How long a seal waits for a seated peer that lacks the state before it.
+    grace: Duration,
     entries: BTreeMap<PeerId, Entry>,
     accounted: BTreeSet<Seat>,
     pub register: Register,
@@ -98,11 +103,12 @@ pub(super) struct SwarmHost {
 }
 
 impl SwarmHost {
-    pub fn new(cx: &Context, plan: &Plan, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
+    pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
         Self {
             seat,
             since: cx.now,
             servers: plan.servers.len(),
+            grace: if parent.lineage.branch() == parent.round { GRACE_AFTER_MUSTER } else { SILENCE },
             entries: BTreeMap::new(),
             accounted: failed.iter().copied().collect(),
             register: Register::default(),
@@ -385,7 +391,7 @@ impl SwarmHost {
         // An uplink that has only one peer to send to looks full whichever end is slow.
         let many = lagging + self.register.heads() > 2 && lagging * SERVERS_PER_STRAGGLER >= self.servers;
         let waited = cx.since(self.open_at);
-        waited < SILENCE && self.counts().any(|counts| counts.lagging.1)
+        waited < self.grace && self.counts().any(|counts| counts.lagging.1)
             || waited < STRAGGLER_PATIENCE && many && uplink.is_busy(cx)
     }
 
