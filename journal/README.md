@@ -33,5 +33,6 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
+| [one-state](one-state.md) | how a 400M model's peer makes do with one state, and a newcomer with a swarm that moves on |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |

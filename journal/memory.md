@@ -3,6 +3,8 @@
 The targets on `village` are 340 MB for the median peer, 700 MB for the largest, and a tenth of a core for the median. The
 largest had been 650 to 730 MB, and 1,018 MB in one run on an overloaded machine.
 
+A large model's peers work differently: see [one-state](one-state.md).
+
 Real runs here used `village`'s mix and 50 MB at a smaller size, for 130 s with a checkpoint every 4 epochs: 29 peers
 (one group, target 1,200) or 64 (two groups, target 2,621). One run each, on a shared machine with a load average of 50 to
 150, so their times say little.
