@@ -42,3 +42,13 @@ fn a_crowd_leaves_the_same_record_on_one_thread_and_on_several() {
     let [alone, together] = [1, 3].map(|threads| play(&scenario, &Options { threads, ..Options::default() }));
     assert!(alone.report.passed() && alone.lines == together.lines && alone.report == together.report);
 }
+
+#[test]
+fn slow_downlinks_are_not_left_two_epochs_behind_at_the_start_of_a_run() {
+    for seed in [3, 40] {
+        let settings = [format!("seed={seed}"), "duration_s=25".into(), "event.0.at_s=24".into()];
+        let lexicon = Scenario::parse(include_str!("../../../scenarios/open-lexicon.toml"), &settings).unwrap();
+        let report = play(&lexicon.scaled_to(200).unwrap(), &Options::default()).report;
+        assert!(report.passed() && report.epochs >= 1, "{report}");
+    }
+}

@@ -299,11 +299,12 @@ impl Round {
         }
         let upload = status.uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
-        let update = host.draft.as_ref().filter(|_| !host.awaits_stragglers(cx, status.uplink)).and_then(|draft| {
-            let state = replica.outcome(parent, Some(draft.contents.0)).or_else(|| host.rehearsed(plan));
-            let state = state.filter(|_| decider.is_free())?;
-            Some(Ending::Update(draft.update.clone(), state.clone()))
-        });
+        let update =
+            host.draft.as_ref().filter(|_| !host.awaits_stragglers(cx, plan, status.uplink)).and_then(|draft| {
+                let state = replica.outcome(parent, Some(draft.contents.0)).or_else(|| host.rehearsed(plan));
+                let state = state.filter(|_| decider.is_free())?;
+                Some(Ending::Update(draft.update.clone(), state.clone()))
+            });
         if host.lacks_quorum_for(cx) > QUORUM_PATIENCE && verdict::speaks_for_survivors(host, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }

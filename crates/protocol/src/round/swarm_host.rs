@@ -346,7 +346,7 @@ impl SwarmHost {
         let deciders = plan.deciders.iter().filter(|&&seat| self.entries.contains_key(&plan.contact(seat).id)).count();
         // A count that is still filling up would make the round look smaller than it is.
         let presumed = if cx.since(self.since) < SILENCE { plan.roster.0.len() } else { 0 };
-        if self.awaits_stragglers(cx, uplink) {
+        if self.awaits_stragglers(cx, plan, uplink) {
             self.distant_at = cx.now;
         }
         let wedged = cx.since(self.distant_at)
@@ -386,12 +386,15 @@ impl SwarmHost {
     ///
     /// Any seated peer gets a moment, as one epoch can come hard on the last. The swarm waits longer only when too few
     /// uplinks serve its stragglers, and this strong one is then full too. A peer that is slow by itself sets no pace.
-    pub fn awaits_stragglers(&self, cx: &Context, uplink: &Uplink) -> bool {
+    pub fn awaits_stragglers(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> bool {
         let lagging: usize = self.counts().map(|counts| counts.lagging.0 as usize).sum();
         // An uplink that has only one peer to send to looks full whichever end is slow.
         let many = lagging + self.register.heads() > 2 && lagging * SERVERS_PER_STRAGGLER >= self.servers;
         let waited = cx.since(self.open_at);
-        waited < self.grace && self.counts().any(|counts| counts.lagging.1)
+        // A round can have its samples before those who are behind have had the time to say so.
+        let unheard = self.age(cx) < HEARTBEAT && self.register.heads() < plan.roster.0.len();
+        unheard
+            || waited < self.grace && self.counts().any(|counts| counts.lagging.1)
             || waited < STRAGGLER_PATIENCE && many && uplink.is_busy(cx)
     }
 
