@@ -36,4 +36,5 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [one-state](one-state.md) | how a 400M model's peer makes do with one state, and a newcomer with a swarm that moves on |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [big-model](big-model.md) | how fast the 400M model trains with each codec, and what that leaves for newcomers |
+| [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |

@@ -53,21 +53,21 @@ def tabulate(results: dict[Trial, Result]) -> None:
 
 
 def draw(results: dict[Trial, Result], rates: dict[str, str], picture: Path) -> None:
-    figure, (by_epoch, by_hour, by_bits) = plt.subplots(1, 3, figsize=(15, 4.6), layout="constrained")
+    figure, (by_epoch, by_hour, by_bits) = plt.subplots(1, 3, figsize=(16, 6.4), layout="constrained")
     epochs = np.linspace(0, DRAWN.epochs, MEASURES + 1)[1:]
     settings = by_seed(results)
     for setting, trials in settings.items():
         if exact(setting) != DRAWN:
             continue
         losses = np.mean([results[it].losses for it in trials], axis=0)
-        is_rival = setting.rival != "none"
-        [line] = by_epoch.plot(epochs, losses, ":" if is_rival else "-", label=name(setting))
+        look = dict(color="black") if setting == DRAWN else dict(linestyle="-" if setting.rival == "none" else ":")
+        [line] = by_epoch.plot(epochs, losses, label=name(setting), **look)
         if rate := rates.get(name(setting)):
             style, source = ("--", "worked out") if rate.startswith("~") else ("-", "simulated")
             label = f"{setting.codec}, {rate.lstrip('~')} an hour, {source}"
             by_hour.semilogx(epochs / float(rate.lstrip("~")), losses, style, color=line.get_color(), label=label)
     by_epoch.set(xlabel="epochs", title=shape(DRAWN), xlim=(epochs[3], epochs[-1]), ylim=(1.55, 2.1))
-    by_hour.set(xlabel="hours", title="the same, at the pace of 400M parameters on open-lexicon", ylim=(1.55, 2.1))
+    by_hour.set(xlabel="hours", title="the same, at open-lexicon's pace for 400M", xlim=(0.7, 50), ylim=(1.55, 2.1))
     by_hour.set_xticks([1, 2, 5, 10, 20, 50], ["1", "2", "5", "10", "20", "50"])
     for panel in by_epoch, by_hour:
         panel.set_ylabel("held-out loss, nats a byte")
@@ -85,7 +85,9 @@ def draw(results: dict[Trial, Result], rates: dict[str, str], picture: Path) -> 
     by_bits.set_xticks(range(len(codecs)), codecs, fontsize="small")
     for panel in figure.axes:
         panel.grid(alpha=0.3)
-        panel.legend(fontsize="x-small")
+        panel.legend(
+            fontsize="small", loc="upper center", bbox_to_anchor=(0.5, -0.12), ncols=1 + (panel is not by_bits)
+        )
     figure.savefig(picture, dpi=100)
 
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_tensor::{Bits, Codec, Model, Stage};
 
 const MBIT: f64 = 1e6 / 8.0;
-/// An epoch cannot do without cable's samples, and does not wait for DSL's.
+/// An epoch is taken to need cable's samples, and not to wait for DSL's.
 const CABLE_UP_BYTES_PER_S: f64 = 35.0 * MBIT;
 /// Deciders, and the owners of the most chunks, are on fibre.
 const FIBRE_DOWN_BYTES_PER_S: f64 = 500.0 * MBIT;
@@ -19,7 +19,7 @@ const STEP_VALUES_PER_S: f64 = 250e6;
 const MESSAGES: Duration = Duration::from_secs(2);
 const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// From the exact to the coarsest that kept the loss within 2% of it (journal/codec-quality.md).
+/// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
 const LADDER: [Codec; 4] = [
     Codec::F32,
     Codec::Int8,
@@ -32,7 +32,7 @@ const SHORT_EPOCH: Duration = Duration::from_secs(10);
 /// The pace that links allow, and the traffic at that pace.
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
-    /// An epoch takes at least about this long. At staleness 1 computing overlaps it, and at 0 comes on top.
+    /// About what an epoch takes on the links. At staleness 1 computing overlaps it, and at 0 comes on top.
     pub epoch: Duration,
     /// One contribution and one update, which is the least that a trainer moves in an epoch.
     pub own_bytes: u64,

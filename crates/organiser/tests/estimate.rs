@@ -18,7 +18,9 @@ fn small_models_stay_exact_and_larger_ones_get_coarser_codecs() {
 #[test]
 fn the_estimate_is_within_an_eighth_of_the_simulated_pace_at_400m() {
     // Epochs an hour, from docs/capacity.md.
-    for (codec, simulated) in [("rot2-4", 80.3), ("rot1-4", 91.4), ("rot2-2", 103.2), ("rot1-2", 135.8)] {
+    for (codec, simulated) in
+        [("rot2-4", 81.7), ("rot2-3", 94.5), ("rot1-4", 91.4), ("rot2-2", 103.2), ("rot1-2", 135.8)]
+    {
         let epoch = Estimate::of(&model(400_000_000), codec.parse().unwrap()).epoch;
         let ratio = 3600.0 / epoch.as_secs_f64() / simulated;
         assert!((ratio - 1.0).abs() < 0.125, "{codec}: {ratio}");
