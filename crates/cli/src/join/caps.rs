@@ -25,7 +25,7 @@ pub struct Caps {
 struct Cap(Option<NonZeroU64>);
 
 /// The caps in force.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Limits {
     /// Over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
@@ -64,8 +64,11 @@ impl Limits {
         }
     }
 
-    /// Has the folder remember these.
+    /// Has the folder remember these. If it does already nothing is written, so that a peer can start on a full disk.
     pub fn keep_in(&self, folder: &Path) -> Result<(), swarmstep_node::disk::FolderError> {
+        if Self::kept_in(folder).is_ok_and(|kept| kept == *self) {
+            return Ok(());
+        }
         let json = serde_json::to_vec(self).expect("plain data always encodes");
         swarmstep_node::disk::write_secret(&folder.join(CAPS_FILE), &json)
     }
@@ -110,6 +113,19 @@ fn bytes(text: &str, divisor: u64) -> Option<Cap> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn caps_are_written_only_when_they_change() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, capped) =
+            (folder.path().join(CAPS_FILE), Limits { max_monthly_bytes: Some(5), ..Limits::default() });
+        let spaced = serde_json::to_vec_pretty(&capped).unwrap();
+        fs::write(&path, &spaced).unwrap();
+        capped.keep_in(folder.path()).unwrap();
+        assert_eq!(fs::read(&path).unwrap(), spaced);
+        Limits::default().keep_in(folder.path()).unwrap();
+        assert!(Limits::kept_in(folder.path()).unwrap() == Limits::default());
+    }
 
     #[test]
     fn bits_and_bytes_are_told_apart_and_what_could_be_either_is_refused() {
