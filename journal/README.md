@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
 | [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
+| [real-machines](real-machines.md) | the faults that only a hundred machines showed |
 | [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |

@@ -86,6 +86,10 @@ which a peer is two epochs behind after a link is throttled to 0.78 Mbit/s in a 
 traced further. On the way, the donors' ration and a shorter wait for stragglers each broke promise 4 on a few seeds in 10,000
 ([five-donors.md](five-donors.md), [changed-tests.md](changed-tests.md)). The 300 seeds of `make test` caught neither.
 
+With codecs, 2 of the seeds 1000000..1010000 failed promise 4 at 54bd3fe: 1009080, after nine tenths of the swarm was wiped, and
+1009535, where a peer came back on an old disk and went on alone. In both the peer was late to find the others. Neither is
+traced further.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and
