@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use crate::round::HOST_REQUESTS_PER_S;
 use crate::time::{Time, ms};
 
+/// Any host can take this many requests a second.
+pub(crate) const HOST_REQUESTS_PER_S: u32 = 100;
 /// So many callers are let in without waiting, which spares a small swarm any delay.
 const BURST: u32 = 32;
 /// In a crowd too large to get through in this long, the turns come closer together.

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use super::capacity::Shortage;
 use super::port::PortError;
-use super::share::ShareError;
 use crate::folder::FolderError;
 use crate::link::TooManyCuts;
 use crate::scenario::Deed;
@@ -40,4 +39,20 @@ pub enum LaunchError {
     /// The operating system refused something.
     #[error("the run failed: {0}")]
     Io(#[from] io::Error),
+}
+
+/// Why a host cannot take its share.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ShareError {
+    #[error("there is no place {0} among these hosts; the first is 0")]
+    NoSuchPlace(usize),
+    #[error("cannot find an IPv4 address for host {0}")]
+    UnknownHost(String),
+    #[error("there are too few ports from {0} on to give each enrolled peer one")]
+    TooFewPorts(u16),
+    #[error("{} has the same start time, but another scenario, list of hosts, lead or place", .0.display())]
+    OtherTerms(PathBuf),
+    #[error("this host has played its share to the end already")]
+    Played,
 }

@@ -23,13 +23,13 @@ use std::{fs, io};
 
 pub use capacity::Shortage;
 use clock::Clock;
-pub use error::LaunchError;
+pub use error::{LaunchError, ShareError};
 use homes::Homes;
 pub use homes::KernelLinks;
 pub use peer::{PeerError, peer};
 use port::Port;
 pub use port::PortError;
-pub use share::{Share, ShareError, run_share};
+pub use share::{Share, run_share};
 use stage::Played;
 use swarmstep_node::trust::Organiser;
 use swarmstep_tensor::Model;

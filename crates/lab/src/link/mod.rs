@@ -7,6 +7,7 @@
 //! On many hosts each has a table of its own, and all make the same changes to theirs at the same time.
 
 mod address;
+mod berth;
 mod connection;
 mod lane;
 mod outbox;
@@ -18,8 +19,8 @@ mod table;
 mod tests;
 mod transport;
 
+pub use berth::Berth;
 pub use connection::Connection;
-pub use remote::Berth;
 pub use router::Router;
 pub use table::{Counters, Cut, Row, Table, TooManyCuts};
 pub use transport::LinkTransport;

@@ -13,7 +13,7 @@ use memmap2::MmapRaw;
 use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use super::address;
-use super::remote::Berth;
+use super::berth::Berth;
 use crate::scenario::Link;
 
 /// How many partitions one peer can be in at once.

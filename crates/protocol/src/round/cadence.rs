@@ -5,9 +5,8 @@ use std::time::Duration;
 use crate::context::{Context, Pulse};
 use crate::ids::BytesPerSecond;
 use crate::time::Time;
+use crate::turns::HOST_REQUESTS_PER_S;
 
-/// Any host can take this many requests a second.
-pub(crate) const HOST_REQUESTS_PER_S: u32 = 100;
 /// A stronger one gets another for each so many bytes a second of its uplink.
 const UPLINK_PER_REQUEST: u32 = 25_000;
 

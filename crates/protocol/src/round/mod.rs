@@ -30,7 +30,6 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use self::cadence::Cadence;
-pub(crate) use self::cadence::HOST_REQUESTS_PER_S;
 use self::decider::Decider;
 use self::delegate::Delegate;
 use self::group_host::{GroupHost, Word};

@@ -7,7 +7,7 @@ mod stage;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use holdings::Holdings;
 use logbook::Logbook;
@@ -15,7 +15,7 @@ use swarmstep_node::disk;
 use swarmstep_node::trust::Organiser;
 
 use super::clock::Clock;
-use super::error::LaunchError;
+use super::error::{LaunchError, ShareError};
 use super::port::PortError;
 use super::troupe::Troupe;
 use super::{capacity, disks, pipe};
@@ -40,22 +40,6 @@ pub struct Share<'a> {
     pub first_port: u16,
     /// The longest real round trip between hosts that must not slow a link.
     pub round_trip_ms: u16,
-}
-
-/// Why a host cannot take its share.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
-pub enum ShareError {
-    #[error("there is no place {0} among these hosts; the first is 0")]
-    NoSuchPlace(usize),
-    #[error("cannot find an IPv4 address for host {0}")]
-    UnknownHost(String),
-    #[error("there are too few ports from {0} on to give each enrolled peer one")]
-    TooFewPorts(u16),
-    #[error("{} has the same start time, but another scenario, list of hosts, lead or place", .0.display())]
-    OtherTerms(PathBuf),
-    #[error("this host has played its share to the end already")]
-    Played,
 }
 
 /// Waits for the start time, plays until the scenario's end, and leaves a log for [`crate::hosts::merge`]. If the log
