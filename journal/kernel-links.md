@@ -71,13 +71,47 @@ The same swarm at staleness 1, with `--loss-percent 1`: each way, packets of 1,5
 | | epochs an hour |
 | --- | --- |
 | BBR (`--allow-bbr`) | 97* and 134* on drafts, 93* at 1085dbe |
-| Cubic | **no epoch at all** in three runs of 3 to 6 minutes |
+| Cubic, at 1085dbe | **no epoch at all** in three runs of 3 to 6 minutes |
 
-So the node asks for BBR (312c2ca). Linux grants that to root, or where the administrator allows it. **Everyone else has
-Cubic, and a swarm in which all their lines lose 1% does not work.** The rig holds its programs to Cubic unless told otherwise.
+So the node asks for BBR (312c2ca). Linux grants that to root, or where the administrator allows it. Everyone else has
+Cubic. The rig holds its programs to Cubic unless told otherwise.
 
 With Cubic a fibre peer sent 0.5 MB/s in all. Its window, sized by the speed seen, shrank to three chunks and left most
 connections idle. We tried doubling it for as long as more arrived (b2ddcdf). That reached 2.2 MB/s, but members then found
 one owner after another too slow, until cable and DSL owned everything, and the first upload took 195 s. Taken out in 1085dbe.
-What should work, and is not built: several connections to each owner, or QUIC with BBR, which needs no kernel's leave. One
-lossy line among good ones was not tried.
+
+### Training with Cubic after all
+
+We guessed that the `stuck` complaints were the rest of the fault. But the record showed mostly `collapsed`: a speed read from
+a few chunks dips four to eight times for some seconds. A replacement late in a round cost about 20 s, and a relieved host resigns.
+Also, up to nine chunks lay on one slow connection, with its messages behind them. So now (1f3d4dd):
+
+- The window is doubled while more arrives, up to 24 chunks, with two at most on each connection.
+- An owner must seem slow for as long as the median one needs for 24 chunks, less 1.5 s and at most 8 s. At 35 Mbit/s that is
+  no time. Once a third of the owners are replaced, it is three times as long.
+
+One run each, on seed 2, at load averages of 20 to 150. The drafts are not in the history, and `--online 28` gives the smaller swarm.
+
+| Cubic, 1% loss | peers | epochs closed at, s | owners replaced |
+| --- | --- | --- | --- |
+| before | 28 | none in 372 | 21 |
+| the wider window, and fewer complaints; two runs | 28 | 217, 242 and then only musters until 304; none in 177 | over 30 in each |
+| and two chunks a connection | 28 | 216, 292, 406 | 11 |
+| and the doubt | 28 | 166, 253 | 9 in 317 s |
+| as it is, without the rules for fewer complaints | 28 | 181, 261, 369* | 9 in 369 s |
+| as it is | 40 | 137, 212, 275 | none in 275 s, on the quietest machine |
+
+| simulated, no loss: mean epochs an hour | seeds | before | after |
+| --- | --- | --- | --- |
+| village | 1 to 3 | 180.5 | 180.7 |
+| death-mid-round | 1 to 3 | 248.1 | 248.1 |
+| collapsing-links | 1 to 6 | 160.1 | 166.8 |
+| evening-rush | 1 to 24 | 128.9 | 130.9 |
+
+Evening-rush ranges from 102 to 154, so neither gain means much; its first six seeds gave 133 and 130. A draft that called an
+owner collapsed only far below the *others'* speed lost there, with 125 against 140 on six seeds.
+
+**Loss still makes an epoch three to five times as long**, and on a loaded machine owners are still replaced wrongly. The doubt does nothing for
+[busy machines on quick links](collapsing-links.md#links-that-only-seem-to-collapse). Not built: several connections to each
+owner, or QUIC with BBR, which needs no kernel's leave. Not tried: more loss, faults or codecs under loss, several groups, and
+one lossy line among good ones. The simulator loses no packets, so only unit tests guard this.
