@@ -99,7 +99,7 @@ One run each, on seed 2, at load averages of 20 to 150. The drafts are not in th
 | and two chunks a connection | 28 | 216, 292, 406 | 11 |
 | and the doubt | 28 | 166, 253 | 9 in 317 s |
 | as it is, without the rules for fewer complaints | 28 | 181, 261, 369* | 9 in 369 s |
-| as it is | 40 | 137, 212, 275 | none in 275 s, on the quietest machine |
+| as it is | 40 | 137, 212, 275, 348: 56 an hour | 1, on the quietest machine |
 
 | simulated, no loss: mean epochs an hour | seeds | before | after |
 | --- | --- | --- | --- |
