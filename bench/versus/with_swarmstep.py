@@ -1,4 +1,4 @@
-"""Joins a swarmstep run, with every setting at its default."""
+"""Joins a swarmstep run, with every setting at its default but the codec: like hivemind, it sends f32."""
 
 import subprocess
 import sys
@@ -29,7 +29,7 @@ def found(model: Model, place: Place, address: str) -> None:
     swarmstep.save_weights(model, folder / "first.safetensors")
     (folder / "run.toml").write_text(
         f'name = "versus"\nweights = "first.safetensors"\ntarget_samples = {place.target_samples}\n'
-        f'staleness = {int(place.overlap)}\n[optimizer]\nkind = "sgd"\nlr = {LEARNING_RATE}\n'
+        f'codec = "f32"\nstaleness = {int(place.overlap)}\n[optimizer]\nkind = "sgd"\nlr = {LEARNING_RATE}\n'
     )
     for words in [
         ["init", folder / "run.toml", "--peer", address],
