@@ -39,3 +39,4 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [big-model](big-model.md) | how fast the 400M model trains with each codec, and what that leaves for newcomers |
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |
+| [against-hivemind](against-hivemind.md) | how both systems are measured alike, and what was tried to give hivemind its best |
