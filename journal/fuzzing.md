@@ -88,7 +88,7 @@ traced further. On the way, the donors' ration and a shorter wait for stragglers
 
 With codecs, 2 of the seeds 1000000..1010000 failed promise 4 at 54bd3fe: 1009080, after nine tenths of the swarm was wiped, and
 1009535, where a peer came back on an old disk and went on alone. In both the peer was late to find the others. Neither is
-traced further.
+traced further. At c936895 the same two fail, while seeds 0..10000 pass, and so do 4,000 with `--one-state`.
 
 ## Wrong guesses
 
