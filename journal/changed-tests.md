@@ -77,3 +77,13 @@ A launcher that is starved for 3 s counts as a sleep, which starts promise 4's m
 
 A second reader went through those tightenings (a10f3cb, 9c5d259, f994618) and found each rule at least as strict as before, no
 test's limit eased or seed dropped, and no honest run that they would blame; the `listing` alone does not show a lost offer that names no state.
+
+## A poisoned peer that never cuts
+
+`slow_moved_skewed_and_poisoned_peers_do_no_harm` demanded a refusal from every poisoned peer. At 9b0c5ae, simulated seed 6 at
+staleness 1 poisons a peer that is also throttled to 1 Mbit/s. It is too slow for any epoch, so it cuts nothing until the poison
+is over, drops those batches with their epochs, and has nothing to refuse. We first tried having such a peer measure its link
+again sooner. That changed nothing here, since only four epochs closed in that time, and we took it out.
+
+The test now excuses a peer only if it was throttled when the poison began and offered nothing that it had computed since. It
+also demands, as it did not before, that some refusal falls within the poisoning. Seeds, scenario and limits are unchanged.

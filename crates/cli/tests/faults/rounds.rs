@@ -1,6 +1,8 @@
 //! Deaths, freezes and lesser troubles in the middle of a round.
 
-use swarmstep_lab::record::{Entry, Exit};
+use std::ops::Range;
+
+use swarmstep_lab::record::{Entry, Exit, Line, Name};
 use swarmstep_lab::scenario::{Activity, Deed};
 use swarmstep_protocol::Refusal;
 
@@ -87,6 +89,19 @@ fn any_peer_may_go_at_any_moment(run: &Run) {
     assert_nothing_lost(run);
 }
 
+/// Whether a peer's link was throttled when a span began, and it then cut nothing that it had computed in the span.
+fn was_too_slow_to_offer(run: &Run, peer: &Name, during_s: &Range<f64>) -> bool {
+    // A batch takes longer than this, so what is cut sooner was computed before.
+    const BATCH_S: f64 = 0.2;
+    let throttling = |line: &Line| match line.entry {
+        Entry::Disturbed { deed: Deed::Throttle, on, .. } => Some(on),
+        _ => None,
+    };
+    let was_throttled = run.lines_of(peer, &(f64::MIN..during_s.start)).filter_map(throttling).last() == Some(true);
+    let computed_s = during_s.start + BATCH_S..during_s.end;
+    was_throttled && !run.lines_of(peer, &computed_s).any(|line| matches!(line.entry, Entry::Offered(_)))
+}
+
 fn slow_moved_skewed_and_poisoned_peers_do_no_harm(run: &Run) {
     for line in &run.lines {
         let (Entry::Disturbed { deed, on: true, .. }, Some(peer)) = (&line.entry, &line.peer) else { continue };
@@ -95,7 +110,9 @@ fn slow_moved_skewed_and_poisoned_peers_do_no_harm(run: &Run) {
         let during_s = line.t..end.map_or(line.t, |end| end.t);
         assert!(during_s.is_empty() || run.sealed(&during_s) > 0, "{deed} on {peer} held up the swarm");
         if *deed == Deed::Poison {
-            assert!(run.refusals(Refusal::UnsoundGradient).any(|refusal| refusal.peer == line.peer), "{peer}");
+            let refused = run.refusals(Refusal::UnsoundGradient).any(|refusal| refusal.peer == line.peer);
+            assert!(refused || was_too_slow_to_offer(run, peer, &during_s), "{peer}");
+            assert!(run.refusals(Refusal::UnsoundGradient).any(|refusal| during_s.contains(&refusal.t)), "{peer}");
         }
         let has_left = run.absences().iter().any(|absence| absence.peer == peer);
         assert!(has_left || run.has_counted(peer, &(during_s.end..f64::MAX)), "{peer} never counts after {deed}");
