@@ -87,3 +87,6 @@ again sooner. That changed nothing here, since only four epochs closed in that t
 
 The test now excuses a peer only if it was throttled when the poison began and offered nothing that it had computed since. It
 also demands, as it did not before, that some refusal falls within the poisoning. Seeds, scenario and limits are unchanged.
+A review agreed that the old assertion was wrong, and found the first replacement too loose: a poisoned pile could have been
+offered just after the poison ended. Its version, which also looks at the states that later offers were computed on, is the one in use.
+The peer sits out 11 s after its link recovers, which is a weakness in speed.

@@ -91,15 +91,24 @@ fn any_peer_may_go_at_any_moment(run: &Run) {
 
 /// Whether a peer's link was throttled when a span began, and it then cut nothing that it had computed in the span.
 fn was_too_slow_to_offer(run: &Run, peer: &Name, during_s: &Range<f64>) -> bool {
-    // A batch takes longer than this, so what is cut sooner was computed before.
+    // A simulated batch is poisoned as it begins, and takes longer than this. A real one is poisoned as it ends.
     const BATCH_S: f64 = 0.2;
     let throttling = |line: &Line| match line.entry {
         Entry::Disturbed { deed: Deed::Throttle, on, .. } => Some(on),
         _ => None,
     };
     let was_throttled = run.lines_of(peer, &(f64::MIN..during_s.start)).filter_map(throttling).last() == Some(true);
-    let computed_s = during_s.start + BATCH_S..during_s.end;
-    was_throttled && !run.lines_of(peer, &computed_s).any(|line| matches!(line.entry, Entry::Offered(_)))
+    let state_of = |line: &Line| match line.entry {
+        Entry::Applied { state, .. } | Entry::CaughtUp { state, .. } => Some(state),
+        _ => None,
+    };
+    let held: Vec<_> = run.lines_of(peer, &(f64::MIN..during_s.end)).filter_map(state_of).collect();
+    let may_be_poisoned = |line: &Line| {
+        matches!(&line.entry,
+    Entry::Offered(offer) if line.t < during_s.end || offer.on_states.iter().any(|state| held.contains(state)))
+    };
+    let from_s = during_s.start + if run.is_simulated() { BATCH_S } else { 0.0 };
+    was_throttled && !run.lines_of(peer, &(from_s..f64::MAX)).any(may_be_poisoned)
 }
 
 fn slow_moved_skewed_and_poisoned_peers_do_no_harm(run: &Run) {
