@@ -97,7 +97,8 @@ fn was_too_slow_to_offer(run: &Run, peer: &Name, during_s: &Range<f64>) -> bool 
         Entry::Disturbed { deed: Deed::Throttle, on, .. } => Some(on),
         _ => None,
     };
-    let was_throttled = run.lines_of(peer, &(f64::MIN..during_s.start)).filter_map(throttling).last() == Some(true);
+    let was_throttled =
+        run.lines_of(peer, &(f64::MIN..during_s.start)).fold(false, |on, line| throttling(line).unwrap_or(on));
     let state_of = |line: &Line| match line.entry {
         Entry::Applied { state, .. } | Entry::CaughtUp { state, .. } => Some(state),
         _ => None,
