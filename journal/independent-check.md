@@ -52,3 +52,9 @@ revocation among the faults. A repeat at 56db49e found a hopeless link that was 
 updates, 982 kills and 24 cuts, and all 46 planted violations were caught. The longest wait for a seal was 46 s. Its rule on
 deleting checkpoints raised false alarms twice, and each correction was reviewed. It trains with SGD only, and through Python
 it cannot see inside a round, so it aims its kills less exactly than the first did.
+
+**At 9b0c5ae all 36 checks held**, over 20 swarms, and all 74 planted violations were caught. It now covers `int8` and `rot2-2` at
+both stalenesses, and a 570 MB state that is stepped in place. The pass before, at 9564554, found that a peer would not start
+on a full disk (fixed in a462965), and raised two false alarms. Their corrections were reviewed, and one was tightened afterwards.
+Judged again by the tighter rule, 16 of the swarms held. The other four could not be judged again whole, as their gradient
+patterns had been deleted. It does not cover `bf16`, a large state with a codec or AdamW, or packet loss.
