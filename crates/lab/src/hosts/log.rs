@@ -1,10 +1,11 @@
 //! What one host writes down as it plays: lines of JSON, compressed, and readable wherever they are cut off.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
 use super::Terms;
 use crate::record::{Digest, Line};
@@ -89,16 +90,14 @@ pub(crate) fn files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn files(folder: &Path, depth: usize) -> io::Result<Vec<PathBuf>> {
+    let is_log = |name: &str| name.starts_with(PREFIX) && name.ends_with(SUFFIX);
     let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
+    for entry in WalkDir::new(folder).min_depth(1).max_depth(depth + 1).sort_by_file_name() {
         let entry = entry?;
-        if entry.file_name().to_str().is_some_and(|name| name.starts_with(PREFIX) && name.ends_with(SUFFIX)) {
-            found.push(entry.path());
-        } else if depth > 0 && entry.file_type()?.is_dir() {
-            found.extend(files(&entry.path(), depth - 1)?);
+        if entry.file_name().to_str().is_some_and(is_log) {
+            found.push(entry.into_path());
         }
     }
-    found.sort();
     Ok(found)
 }
 

@@ -1,4 +1,4 @@
-//! What the lab does to the folders of peers that are not running.
+//! What the lab does to the folders of peers that are not running, and how it weighs those of peers that are.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
@@ -7,8 +7,15 @@ use std::path::{Path, PathBuf};
 
 use swarmstep_node::disk::{IDENTITY_FILE, MARK_FILES, SEALS_FILE, UNFINISHED, state_files};
 use swarmstep_tensor::{Chunk, Model, checkpoint};
+use walkdir::WalkDir;
 
 use crate::record::Digest;
+
+/// The lengths of all files beneath a folder. Its peer may delete one meanwhile, which then does not count.
+pub(super) fn used_bytes(folder: &Path) -> u64 {
+    let found = WalkDir::new(folder).into_iter().filter_map(|entry| entry.ok()?.metadata().ok());
+    found.filter(|metadata| metadata.is_file()).map(|metadata| metadata.len()).sum()
+}
 
 /// Empties a folder but for its identity. The invitation is handed over anew at each start.
 pub(super) fn wipe(folder: &Path) -> io::Result<()> {
@@ -110,6 +117,14 @@ mod tests {
         let root = Digest(Chunk::root(&state));
         assert!(find_state(folder.path(), stand_in.model(), root).is_some());
         (folder, root)
+    }
+
+    #[test]
+    fn a_stray_file_among_the_states_counts_as_used_disk() {
+        let (folder, _) = folder(&StandIn::new(1, 0.0, PaddingOptimizer::Sgd));
+        let before = used_bytes(folder.path());
+        fs::write(folder.path().join("states/stray"), [0; 1000]).unwrap();
+        assert_eq!(used_bytes(folder.path()), before + 1000);
     }
 
     #[test]

@@ -235,8 +235,12 @@ impl Keeper {
     }
 
     async fn look_at(&self, pid: Pid) {
+        // On another thread, since a busy disk must not hold up the launcher's.
+        let folder = self.assignment.folder.clone();
+        let Ok(disk_bytes) = spawn_blocking(move || disks::used_bytes(&folder)).await else { return };
         if let Some((rss_bytes, open_files)) = kernel::rss_bytes(pid).zip(kernel::open_files(pid)) {
-            let (t, entry) = (self.assignment.clock.now().as_secs_f64(), Entry::Footprint { rss_bytes, open_files });
+            let entry = Entry::Footprint { rss_bytes, disk_bytes, open_files };
+            let t = self.assignment.clock.now().as_secs_f64();
             self.tell(News::Line(Line { t, entry, peer: Some(self.name.clone()) })).await;
         }
     }

@@ -1,4 +1,4 @@
-//! The plot of the peers' memory and open files over a run.
+//! The plot of the peers' memory, disk and open files over a run.
 
 use plotters::prelude::*;
 use plotters::style::text_anchor::HPos;
@@ -7,19 +7,22 @@ use super::page::{Area, Drawn, GRID, MARGIN_PX, MUTED, colour, key, page, text, 
 use crate::report::{Footprint, Phase, Trend, Window};
 
 pub(super) fn draw(footprint: &Footprint) -> Drawn<String> {
-    let subtitle = match (footprint.rss_mb.growth_percent(), footprint.open_files.growth_percent()) {
-        (Some(memory), Some(files)) => format!(
-            "From the second quarter to the last, the median of the {} peers that stayed: memory {memory:+.1}%, open files {files:+.1}%",
-            footprint.rss_mb.growth.count
-        ),
-        _ => "No peer stayed long enough to tell whether they grow".into(),
+    let trends = footprint.trends();
+    let subtitle = match footprint.stayers() {
+        0 => "No peer stayed long enough to tell whether they grow".into(),
+        stayers => {
+            let [memory, disk, files] = trends.map(|(_, trend)| trend.growth_percent());
+            let changes = format!("memory {memory:+.1}%, disk {disk:+.1}%, open files {files:+.1}%");
+            format!("Second quarter to last, the median of the {stayers} peers that stayed: {changes}")
+        }
     };
-    page(560, "A peer's memory and open files", &subtitle, |area| {
+    page(720, "A peer's memory, disk and open files", &subtitle, |area| {
         key(&area, (MARGIN_PX, 12), colour(Phase::Voting), "the largest")?;
         key(&area, (MARGIN_PX + 110, 12), colour(Phase::Gathering), "the median")?;
-        let (upper, lower) = area.margin(24, 6, 0, 0).split_vertically(270);
-        lines(&upper, &footprint.rss_mb, "resident memory, MB", "")?;
-        lines(&lower, &footprint.open_files, "open files", "minutes since the first epoch closed")
+        let panels = area.margin(24, 6, 0, 0).split_evenly((trends.len(), 1));
+        let x_labels = ["", "", "minutes since the first epoch closed"];
+        let mut panels = panels.iter().zip(trends).zip(x_labels);
+        panels.try_for_each(|((panel, (name, trend)), x_label)| lines(panel, trend, name, x_label))
     })
 }
 

@@ -75,13 +75,16 @@ fn at_staleness_1_a_class_computes_from_its_last_cut_and_at_0_from_its_last_step
 fn a_leak_shows_though_most_peers_restart_with_clean_memory() {
     let mut script = script(1);
     for t in (5..=80).step_by(5) {
-        let sample = |mb: u64| Entry::Footprint { rss_bytes: mb * 1_000_000, open_files: 10 };
+        let sample =
+            |mb: u64| Entry::Footprint { rss_bytes: mb * 1_000_000, disk_bytes: t * 1_000_000, open_files: 10 };
         script.add(t as f64, PEERS[0], sample(if t <= 40 { 100 } else { 150 }));
         script.all(t as f64, &PEERS[1..], sample(100));
     }
     script.all(51.0, &PEERS[1..], Entry::Offline { how: Exit::Kill });
-    let Footprint { rss_mb, open_files } = Footprint::of(&script.record()).unwrap();
-    assert_eq!((rss_mb.growth_percent(), open_files.growth_percent()), (Some(50.0), Some(0.0)));
+    script.add(52.0, PEERS[0], Entry::Offline { how: Exit::Sleep });
+    let Footprint { rss_mb, disk_mb, open_files } = Footprint::of(&script.record()).unwrap();
+    assert_eq!((rss_mb.growth_percent(), open_files.growth_percent()), (50.0, 0.0));
+    assert_eq!((disk_mb.early.max, disk_mb.late.max, disk_mb.growth.count), (32.5, 72.5, 1));
     let last = rss_mb.over_time.last().unwrap();
     assert_eq!((last.p50, last.max), (100.0, 150.0));
     assert_eq!(files(&script), ["memory.svg"]);

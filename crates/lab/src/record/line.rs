@@ -90,8 +90,8 @@ pub enum Entry {
     Mustered { epoch: u64, size: u32 },
     /// The small network's held-out loss after an epoch.
     Loss { epoch: u64, value: f64 },
-    /// The lab has looked at what the peer's process holds.
-    Footprint { rss_bytes: u64, open_files: u64 },
+    /// The lab has looked at what the peer's process and its folder hold.
+    Footprint { rss_bytes: u64, disk_bytes: u64, open_files: u64 },
     /// An event that this version does not know.
     #[serde(other)]
     Unknown,

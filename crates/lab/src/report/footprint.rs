@@ -1,11 +1,11 @@
-//! How the peers' memory and open files went over a run of real processes, and whether they grew.
+//! How the peers' memory, disk and open files went over a run of real processes, and whether they grew.
 
 use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 
 use super::Spread;
-use crate::record::{Entry, FOOTPRINT_EVERY, Line, Name};
+use crate::record::{Entry, Exit, FOOTPRINT_EVERY, Line, Name};
 
 /// However long the run, it is shown in at most so many windows.
 const WINDOWS_MAX: f64 = 120.0;
@@ -15,15 +15,21 @@ const WINDOWS_MAX: f64 = 120.0;
 pub struct Footprint {
     /// Resident memory.
     pub rss_mb: Trend,
+    /// The files in the peer's folder.
+    pub disk_mb: Trend,
     /// File descriptors, sockets included.
     pub open_files: Trend,
 }
 
-/// One quantity over time.
+/// One quantity over time. Its spreads are over the processes that ran from the run's first quarter into its last.
+/// Newcomers are left out, since under churn their clean start would hide a leak.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trend {
-    /// Over the processes that lived through both, each one's mean in the run's last quarter over its mean in the
-    /// second. Newcomers are left out, since under churn their clean start would hide a leak.
+    /// Each one's mean in the second quarter.
+    pub early: Spread,
+    /// Each one's mean in the last quarter.
+    pub late: Spread,
+    /// Each one's late mean over its early one.
     pub growth: Spread,
     /// The run in even windows.
     pub over_time: Vec<Window>,
@@ -46,45 +52,59 @@ type Samples = Vec<(f64, f64)>;
 impl Footprint {
     /// `None` if the record has no samples after the first close, as in the simulator.
     pub fn of(lines: &[Line]) -> Option<Self> {
-        let mut processes: Vec<[Samples; 2]> = Vec::new();
+        let mut processes: Vec<[Samples; 3]> = Vec::new();
         let mut running: HashMap<&Name, usize> = HashMap::new();
         let mut end_s = None;
         for line in lines {
             let Some(peer) = &line.peer else { continue };
             match line.entry {
-                Entry::Footprint { rss_bytes, open_files } if line.t > 0.0 => {
+                Entry::Footprint { rss_bytes, disk_bytes, open_files } if line.t > 0.0 => {
                     let process = *running.entry(peer).or_insert_with(|| {
                         processes.push(Default::default());
                         processes.len() - 1
                     });
-                    processes[process][0].push((line.t, rss_bytes as f64 / 1e6));
-                    processes[process][1].push((line.t, open_files as f64));
+                    let values = [rss_bytes as f64 / 1e6, disk_bytes as f64 / 1e6, open_files as f64];
+                    for (samples, value) in processes[process].iter_mut().zip(values) {
+                        samples.push((line.t, value));
+                    }
                     end_s = Some(line.t);
                 }
-                Entry::Offline { .. } => _ = running.remove(peer),
+                Entry::Offline { how } if how != Exit::Sleep => _ = running.remove(peer),
                 _ => {}
             }
         }
-        let (rss_mb, open_files): (Vec<_>, Vec<_>) = processes.into_iter().map(|[rss, files]| (rss, files)).unzip();
-        end_s.map(|end_s| Self { rss_mb: Trend::of(&rss_mb, end_s), open_files: Trend::of(&open_files, end_s) })
+        let end_s = end_s?;
+        let trend = |which: usize| Trend::of(processes.iter().map(|process| &process[which]).collect(), end_s);
+        Some(Self { rss_mb: trend(0), disk_mb: trend(1), open_files: trend(2) })
+    }
+
+    /// Each quantity, with what people call it.
+    pub fn trends(&self) -> [(&'static str, &Trend); 3] {
+        [("memory, MB", &self.rss_mb), ("disk, MB", &self.disk_mb), ("open files", &self.open_files)]
+    }
+
+    /// How many processes lived long enough to tell whether they grew.
+    pub fn stayers(&self) -> usize {
+        self.rss_mb.growth.count
     }
 }
 
 impl Trend {
-    fn of(processes: &[Samples], end_s: f64) -> Self {
-        let growth = |samples: &Samples| {
+    fn of(processes: Vec<&Samples>, end_s: f64) -> Self {
+        let early_and_late = |samples: &Samples| {
             let mean_in = |quarter: f64| {
                 let inside = samples.iter().filter(|(t, _)| (4.0 * t / end_s).ceil() == quarter);
                 let count = inside.clone().count();
                 (count > 0).then(|| inside.map(|(_, value)| value).sum::<f64>() / count as f64)
             };
             // One that is seen in the first quarter too was past its start by the second.
-            mean_in(1.0).and(Some(mean_in(4.0)? / mean_in(2.0)?))
+            mean_in(1.0).and(mean_in(2.0).zip(mean_in(4.0)))
         };
+        let stayers: Vec<_> = processes.iter().copied().filter_map(early_and_late).collect();
         // No window is so short that it misses some of the peers.
         let window_s = end_s / (end_s / FOOTPRINT_EVERY.as_secs_f64()).floor().clamp(1.0, WINDOWS_MAX);
         let mut windows: BTreeMap<u64, Vec<f64>> = BTreeMap::new();
-        for (t, value) in processes.iter().flatten() {
+        for (t, value) in processes.into_iter().flatten() {
             windows.entry((t.min(end_s - window_s / 2.0) / window_s) as u64).or_default().push(*value);
         }
         let window = |(index, values): (u64, Vec<f64>)| {
@@ -92,13 +112,15 @@ impl Trend {
             Window { t: (index as f64 + 0.5) * window_s, p50, max }
         };
         Self {
-            growth: processes.iter().filter_map(growth).collect(),
+            early: stayers.iter().map(|(early, _)| *early).collect(),
+            late: stayers.iter().map(|(_, late)| *late).collect(),
+            growth: stayers.iter().map(|(early, late)| late / early).collect(),
             over_time: windows.into_iter().map(window).collect(),
         }
     }
 
-    /// The median process's growth in percent, if any lived long enough to tell.
-    pub fn growth_percent(&self) -> Option<f64> {
-        (self.growth.count > 0).then_some(100.0 * (self.growth.p50 - 1.0))
+    /// The median process's growth in percent.
+    pub fn growth_percent(&self) -> f64 {
+        100.0 * (self.growth.p50 - 1.0)
     }
 }

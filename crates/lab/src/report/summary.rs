@@ -3,7 +3,7 @@
 use std::fmt;
 
 use super::healings::AFTER_S;
-use super::{Footprint, Load, Report};
+use super::{Load, Report, Trend};
 
 const VIOLATIONS_SHOWN: usize = 5;
 
@@ -75,10 +75,15 @@ impl Report {
         if let Some(rss_mb) = self.peak_rss_mb {
             writeln!(f, "Memory       median {:.0} MB a peer, at most {:.0} MB", rss_mb.p50, rss_mb.max)?;
         }
-        if let Some(Footprint { rss_mb, open_files }) = &self.footprint
-            && let Some((memory, files)) = rss_mb.growth_percent().zip(open_files.growth_percent())
+        if let Some(footprint) = &self.footprint
+            && footprint.stayers() > 0
         {
-            writeln!(f, "Growth       memory {memory:+.1}%, open files {files:+.1}%, second quarter to last")?;
+            writeln!(f, "Growth       of the {} peers that stayed, second quarter to last:", footprint.stayers())?;
+            for (name, trend @ Trend { early, late, .. }) in footprint.trends() {
+                write!(f, "  {name:<10} median {:.1} to {:.1}", early.p50, late.p50)?;
+                write!(f, ", largest {:.1} to {:.1}", early.max, late.max)?;
+                writeln!(f, "; the median change is {:+.1}%", trend.growth_percent())?;
+            }
         }
         if let Some(loss) = self.loss {
             writeln!(f, "Loss         from {:.4} to {:.4}", loss.first, loss.last)?;
