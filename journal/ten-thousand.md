@@ -22,7 +22,7 @@ needed for a target. At 800 the rate was 176.6 before and 176.5 with a draft of 
 1. **Large papers go down a tree** (2829183, `peer/relay.rs`). The seal to 312 hosts is over a second of a fibre uplink, and a
    first roster is tens of seconds of DSL. The relays are the strongest receivers, named in the message. Those who cannot be
    dialled are sent their own copy where that is affordable, since a relay may have no connection to them.
-2. **A reserve of one group in 64** (`round/reserve.rs`), so that a group which loses an owner in the close is left behind.
+2. **A reserve of one group in 64** (`round/swarm_host/reserve.rs`), so that a group which loses an owner in the close is left behind.
 3. **The first rounds.** Their roles are dealt before any uplink is measured. A swarm key's host that is too slow for its
    followers now hands on to a better one, and a large roster is given time to gather before guests can replace it (2fc3fd8).
 4. **The swarm key's host** sends the named set only to owners, and with 500 followers takes stock every 40 ms, not every 4.

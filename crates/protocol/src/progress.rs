@@ -10,8 +10,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::Samples;
-use crate::time::{Millis, ms};
+use crate::time::{Millis, Time, ms};
 
+/// How far ahead groups forecast until they are told otherwise.
+pub(crate) const FIRST_HORIZON: Duration = ms(30_000);
 /// The most steps in a curve.
 const MAX_STEPS: usize = 128;
 /// The most future batches of one peer that are forecast one by one.
@@ -151,6 +153,21 @@ impl Outlook {
             }
             _ => self != told,
         }
+    }
+}
+
+/// An outlook, and when it was given.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Dated(Time, Outlook);
+
+impl Dated {
+    pub fn new(now: Time, outlook: Outlook) -> Self {
+        Self(now, outlook)
+    }
+
+    /// What it has come to by `now`.
+    pub fn at(self, now: Time) -> Outlook {
+        self.1.aged(now - self.0)
     }
 }
 

@@ -9,16 +9,16 @@ use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
 use super::member::Status;
 use super::owner::Owner;
-use super::spread::WARM_UP;
-use super::swarm_host::FIRST_HORIZON;
 use crate::context::{Context, Pulse};
 use crate::ids::Seat;
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Holding, RoundMessage, Tally};
 use crate::plan::{Key, Plan};
-use crate::progress::Outlook;
+use crate::progress::{Dated, FIRST_HORIZON};
+use crate::time::{Time, ms};
 
-use crate::time::Time;
+/// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
+pub(super) const WARM_UP: Duration = ms(4000);
 
 pub(super) struct Delegate {
     pub follower: Follower,
@@ -26,7 +26,6 @@ pub(super) struct Delegate {
     /// From the last brief.
     pub ask: Ask,
     pub layout: Option<Layout>,
-    outlook: (Time, Outlook),
     horizon: Duration,
     pulses: Pulses,
 }
@@ -54,7 +53,6 @@ impl Delegate {
             owner: Owner::default(),
             ask: Ask::default(),
             layout: None,
-            outlook: (now, Outlook::Unknown),
             horizon: FIRST_HORIZON,
             pulses: Pulses::default(),
         }
@@ -65,23 +63,15 @@ impl Delegate {
         (self.ask, self.pulses) = Default::default();
     }
 
-    pub fn outlook(&self, now: Time) -> Outlook {
-        self.outlook.1.aged(now - self.outlook.0)
-    }
-
     /// The last host's layout, unless the close is so far off that nothing has been sent by it.
     pub fn layout_in_use(&self, now: Time) -> Option<&Layout> {
-        let distant = self.outlook(now).within().is_some_and(|within| within > WARM_UP);
+        let distant = self.follower.outlook.at(now).within().is_some_and(|within| within > WARM_UP);
         self.layout.as_ref().filter(|_| !distant || self.owner.has_parts())
-    }
-
-    pub fn set_outlook(&mut self, now: Time, outlook: Outlook) {
-        self.outlook = (now, outlook);
     }
 
     pub fn on_brief(&mut self, now: Time, seat: Option<Seat>, brief: Brief) {
         self.owner.obey(seat, &brief.orders);
-        self.set_outlook(now, brief.outlook);
+        self.follower.outlook = Dated::new(now, brief.outlook);
         (self.ask, self.layout, self.horizon) = (brief.ask, Some(brief.orders.layout), brief.horizon.get());
     }
 

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::ids::{Contact, PeerId, Seat};
 use crate::message::{RoundMessage, View};
 use crate::plan::{Key, Plan};
+use crate::progress::Dated;
 use crate::time::{Time, ms};
 
 /// How often everyone speaks to their host, and it to them.
@@ -20,6 +21,8 @@ const KNOCK: Duration = ms(300);
 pub(super) struct Follower {
     pub key: Key,
     pub view: View,
+    /// The last that any host gave.
+    pub outlook: Dated,
     began: Time,
     /// When the host last answered, or when we turned to it.
     spoke: Time,
@@ -31,7 +34,16 @@ pub(super) struct Follower {
 
 impl Follower {
     pub fn new(key: Key, now: Time) -> Self {
-        Self { key, view: View(0), began: now, spoke: now, answered: false, failures: 0, claimed_at: now }
+        Self {
+            key,
+            view: View(0),
+            outlook: Dated::default(),
+            began: now,
+            spoke: now,
+            answered: false,
+            failures: 0,
+            claimed_at: now,
+        }
     }
 
     fn seat_in(&self, plan: &Plan, view: View) -> Seat {
@@ -84,7 +96,8 @@ impl Follower {
         self.failures += 1;
         match self.key {
             Key::Group(group) if self.failures >= plan.hosts(self.key).len() && plan.groups.len() > 1 => {
-                *self = Self::new(Key::Group((group + 1) % plan.groups.len() as u32), cx.now);
+                let next = Key::Group((group + 1) % plan.groups.len() as u32);
+                *self = Self { outlook: self.outlook, ..Self::new(next, cx.now) };
             }
             _ => self.turn_to(View(self.view.0.wrapping_add(1)), cx.now),
         }

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-use super::follower::{Follower, HEARTBEAT};
+use super::hosting::{MAX_ENTRIES, Tenure, Told};
 use super::reducer::Reducer;
-use crate::context::{Context, Pulse, SILENCE};
+use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
 use crate::ids::{BytesPerSecond, Contact, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::lobby::HINTS;
-use crate::message::{Ask, CheckIn, Counts, GroupTally, Notice, Orders, RoundMessage};
+use crate::message::{Ask, CheckIn, Counts, GroupTally, Notice, Orders, RoundMessage, View};
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -21,8 +21,6 @@ use crate::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::roster::Card;
 use crate::time::{Time, ms};
 
-/// The most peers under one key.
-pub(super) const MAX_ENTRIES: usize = 2048;
 const MAX_COMPLAINTS: usize = 64;
 /// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
 const FEEDING_PATIENCE: Duration = ms(6000);
@@ -37,9 +35,7 @@ struct Entry {
     sent_at: Option<Time>,
     /// Since when it has been unable to feed the second round.
     stuck_at: Option<Time>,
-    pulse: Pulse<(Orders, Option<Layout>, bool)>,
-    told: (Time, Outlook),
-    draft: Option<Hash>,
+    told: Told<(Orders, Option<Layout>, bool)>,
 }
 
 /// What has come down from the swarm's key, to be passed on.
@@ -54,10 +50,8 @@ pub(super) struct Word<'a> {
 pub(super) struct GroupHost {
     group: u32,
     seat: Seat,
-    since: Time,
+    tenure: Tenure,
     entries: BTreeMap<PeerId, Entry>,
-    /// Members that have checked in or failed, and so are no longer presumed to be on their way.
-    accounted: BTreeSet<Seat>,
     /// Every contribution offered here, by id. They are valid for this epoch and share no sample.
     offers: BTreeMap<Hash, (PeerId, Contribution)>,
     samples: SampleSet,
@@ -72,9 +66,8 @@ impl GroupHost {
         Self {
             group,
             seat,
-            since: cx.now,
+            tenure: Tenure::new(cx.now, failed),
             entries: BTreeMap::new(),
-            accounted: failed.iter().copied().collect(),
             offers: BTreeMap::new(),
             samples: SampleSet::default(),
             reducer: Reducer::new(cx, seat, layout),
@@ -101,7 +94,7 @@ impl GroupHost {
         let (holding, mut offered) = (entry.holding.take(), std::mem::take(&mut entry.offered));
         let has_cut = !offered.is_empty();
         if let Some(seat) = seat {
-            self.accounted.insert(seat);
+            self.tenure.on_report(seat);
             self.reducer.on_holding(cx, from, seat, holding);
             offered.retain(|contribution| self.admit(cx, terms, from, contribution));
             entry.offered = offered;
@@ -112,8 +105,8 @@ impl GroupHost {
         let sent_at =
             since(done && !check_in.entry.offered.is_empty(), before.as_ref().and_then(|entry| entry.sent_at));
         let stuck_at = since(stuck, before.as_ref().and_then(|entry| entry.stuck_at));
-        let (pulse, told, draft) = before.map(|entry| (entry.pulse, entry.told, entry.draft)).unwrap_or_default();
-        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, stuck_at, pulse, told, draft });
+        let told = before.map(|entry| entry.told).unwrap_or_default();
+        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, stuck_at, told });
     }
 
     /// Whether a contribution may count here.
@@ -138,7 +131,7 @@ impl GroupHost {
         true
     }
 
-    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         self.bar_stuck_owners(cx);
         for failing in self.reducer.staff(cx, self.seat, self.candidates(cx, plan)) {
@@ -162,7 +155,7 @@ impl GroupHost {
                 self.reducer.vouchers(cx).map(|vouchers| Receipt { contributions: contributions(), vouchers });
             self.receipt = set.zip(receipt);
         }
-        self.notify(cx, plan, follower, word);
+        self.notify(cx, plan, view, word);
     }
 
     /// Takes the chunks from an owner that most of those who are sending cannot feed.
@@ -186,22 +179,18 @@ impl GroupHost {
         self.reducer.relieve(cx, worst.or(failing));
     }
 
-    /// The members that everyone can dial. For the first few seconds, those who have yet to check in count too.
+    /// The members that everyone can dial.
     fn candidates(&self, cx: &Context, plan: &Plan) -> Vec<(Seat, BytesPerSecond)> {
-        let early = cx.since(self.since) < SILENCE;
         let candidate = |&seat: &Seat| {
-            let listed = plan.card(seat);
-            let card = match self.entries.get(&listed.contact.id).filter(|entry| entry.seat.is_some()) {
-                Some(entry) => entry.check_in.entry.may_own.then_some(&entry.check_in.entry.card)?,
-                None if early && !self.accounted.contains(&seat) => listed,
-                None => return None,
-            };
-            (card.contact.address.is_some() && card.contact == listed.contact).then_some((seat, card.uplink))
+            let entry = self.entries.get(&plan.contact(seat).id).filter(|entry| entry.seat.is_some());
+            let reported = entry.map(|entry| (&entry.check_in.entry.card, entry.check_in.entry.may_own));
+            self.tenure.candidate(cx, plan, seat, reported)
         };
-        plan.groups[self.group as usize].seats.iter().filter_map(candidate).collect()
+        let seats = plan.groups[self.group as usize].seats.iter();
+        seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect()
     }
 
-    fn notify(&mut self, cx: &mut Context, plan: &Plan, follower: &Follower, word: &Word) {
+    fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         let orders = self.reducer.orders();
         let owners = orders.layout.owners();
         let seated = self.entries.values().filter(|entry| entry.seat.is_some());
@@ -211,18 +200,17 @@ impl GroupHost {
             let owns = entry.seat.is_some_and(|seat| owners.contains(&seat));
             let orders = Orders { layout: orders.layout.clone(), set: orders.set.as_ref().filter(|_| owns).cloned() };
             let swarm_layout = word.swarm_layout.filter(|_| owns).cloned();
-            let news = entry.seat.is_some() && word.outlook.is_news(entry.told.1.aged(cx.now - entry.told.0));
-            if entry.pulse.is_due(cx, HEARTBEAT, (orders.clone(), swarm_layout.clone(), word.working.is_some()), news) {
-                entry.told = (cx.now, word.outlook);
+            let gist = (orders.clone(), swarm_layout.clone(), word.working.is_some());
+            if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
-                let (view, outlook, moved) = (follower.view, word.outlook, moved.clone());
+                let (outlook, moved) = (word.outlook, moved.clone());
                 let notice = Notice { view, orders, swarm_layout, outlook, working, moved };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
-            if let Some((root, manifest)) =
-                word.draft.filter(|(root, _)| entry.draft != Some(*root) && entry.seat.is_some())
+            if let Some((root, manifest)) = word.draft
+                && entry.seat.is_some()
+                && entry.told.is_new_draft(Some(*root))
             {
-                entry.draft = Some(*root);
                 cx.send_in(plan.id, peer.into(), RoundMessage::Draft(manifest.clone()));
             }
         }

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::ids::{Epoch, Seat};
 use crate::message::{CheckIn, Entry, Level, Notice, RoundMessage};
 use crate::plan::{Key, Plan};
-use crate::progress::{Outlook, Pace};
+use crate::progress::{Dated, Outlook, Pace};
 use crate::roster::Card;
 use crate::time::{Time, ms};
 use crate::training::Offer;
@@ -43,7 +43,6 @@ pub(super) struct Member {
     pub pulse: Cadence<Option<Hash>, (Entry, bool, bool)>,
     /// Whether any host has answered in this round.
     pub matched: bool,
-    outlook: (Time, Outlook),
     /// Sends this peer's contributions to the group's owners.
     pub contributions: Feeder,
     pub owner: Owner,
@@ -57,24 +56,15 @@ impl Member {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
             pulse: Cadence::default(),
             matched: false,
-            outlook: (cx.now, Outlook::Unknown),
             contributions: Feeder::new(plan.id, Level::Group),
             owner: Owner::default(),
             sums: Feeder::new(plan.id, Level::Swarm),
         }
     }
 
-    pub fn outlook(&self, now: Time) -> Outlook {
-        self.outlook.1.aged(now - self.outlook.0)
-    }
-
-    pub fn set_outlook(&mut self, now: Time, outlook: Outlook) {
-        self.outlook = (now, outlook);
-    }
-
     pub fn on_notice(&mut self, now: Time, seat: Option<Seat>, notice: &Notice) {
         self.matched = true;
-        self.set_outlook(now, notice.outlook);
+        self.follower.outlook = Dated::new(now, notice.outlook);
         self.owner.obey(seat, &notice.orders);
         self.contributions.set_layout(now, &notice.orders.layout);
         if let Some(layout) = &notice.swarm_layout {
@@ -98,7 +88,7 @@ impl Member {
         self.owner.advance(cx);
 
         let Key::Group(group) = self.follower.key else { return };
-        let paused = self.outlook.1 == Outlook::Drafted;
+        let paused = self.follower.outlook.at(cx.now) == Outlook::Drafted;
         let stuck = |feeder: &Feeder| if paused { Vec::new() } else { feeder.stuck(cx, plan, status.uplink) };
         let is_awaited = |time| time > CATCH_UP_GRACE && cx.charter.state_bytes() <= AWAITED_STATE_BYTES;
         let entry = Entry {

@@ -10,15 +10,13 @@ mod delegate;
 mod feeder;
 mod follower;
 mod group_host;
+mod hosting;
 mod member;
 #[cfg(test)]
 mod models;
 mod owner;
 mod paxos;
-mod receipts;
 mod reducer;
-mod register;
-mod reserve;
 mod spread;
 mod swarm_host;
 mod traffic;
@@ -141,7 +139,7 @@ impl Round {
     }
 
     pub fn outlook(&self, now: Time) -> Outlook {
-        self.member.outlook(now)
+        self.member.follower.outlook.at(now)
     }
 
     /// How long this peer's own parts will keep its uplink busy.
@@ -221,7 +219,7 @@ impl Round {
         let plan = &*self.plan;
         self.member.advance(cx, plan, self.seat, status);
         if let (Some(host), Some(delegate)) = (&mut self.group_host, &self.delegate) {
-            let outlook = delegate.outlook(cx.now);
+            let outlook = delegate.follower.outlook.at(cx.now);
             let draft = self.draft.as_ref().filter(|_| outlook == Outlook::Drafted);
             let word = Word {
                 ask: &delegate.ask,
@@ -230,7 +228,7 @@ impl Round {
                 working: self.working,
                 draft,
             };
-            host.advance(cx, plan, &self.member.follower, &word);
+            host.advance(cx, plan, self.member.follower.view, &word);
             if host.followers().count() > 1 {
                 self.member.follower.claim(cx, plan);
             }
@@ -238,11 +236,11 @@ impl Round {
         if let Some(delegate) = &mut self.delegate {
             delegate.advance(cx, plan, status, self.group_host.as_ref());
             if let Some(host) = self.swarm_host.as_mut().and_then(|host| host.is_due(cx).then_some(host)) {
-                if let Some(draft) = self.bequest.as_ref().filter(|draft| exchange.whole(draft.contents.0).is_some()) {
+                if let Some(draft) = self.bequest.as_ref().filter(|draft| exchange.whole(draft.root).is_some()) {
                     host.inherit(cx, plan, draft);
                 }
                 host.advance(cx, plan, exchange);
-                host.brief(cx, plan, &delegate.follower, status.uplink);
+                host.brief(cx, plan, delegate.follower.view, status.uplink);
                 if host.followers().count() > 1 {
                     delegate.follower.claim(cx, plan);
                 }
@@ -298,12 +296,11 @@ impl Round {
         }
         let upload = status.uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
-        let update =
-            host.draft.as_ref().filter(|_| !host.awaits_stragglers(cx, plan, status.uplink)).and_then(|draft| {
-                let state = replica.outcome(parent, Some(draft.contents.0)).or_else(|| host.rehearsed(plan));
-                let state = state.filter(|_| decider.is_free())?;
-                Some(Ending::Update(draft.update.clone(), state.clone()))
-            });
+        let update = host.draft().filter(|_| !host.awaits_stragglers(cx, plan, status.uplink)).and_then(|draft| {
+            let state = replica.outcome(parent, Some(draft.root)).or_else(|| host.rehearsed(plan));
+            let state = state.filter(|_| decider.is_free())?;
+            Some(Ending::Update(draft.update.clone(), state.clone()))
+        });
         if host.lacks_quorum_for(cx) > QUORUM_PATIENCE && verdict::speaks_for_survivors(host, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }

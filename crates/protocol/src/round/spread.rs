@@ -3,8 +3,7 @@
 //! Most peers cannot be dialled, and only the few strong ones that can are able to serve them. So those serve first
 //! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can.
 
-use std::time::Duration;
-
+use super::delegate::WARM_UP;
 use super::{Round, Status};
 use crate::charter::Staleness;
 use crate::context::Context;
@@ -13,9 +12,6 @@ use crate::message::{Message, Urgency};
 use crate::progress::Outlook;
 use crate::time::ms;
 use crate::transfer::{Claim, Exchange};
-
-/// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
-pub(super) const WARM_UP: Duration = ms(4000);
 
 impl Round {
     /// What will wait for this peer to have the update.
@@ -102,7 +98,8 @@ impl Round {
     pub(super) fn fetch_updates(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange) {
         let redrafted = std::mem::take(&mut self.redrafted);
         let drafted = |outlook| outlook == Outlook::Drafted;
-        let live = drafted(self.outlook(cx.now)) || self.delegate.as_ref().is_some_and(|d| drafted(d.outlook(cx.now)));
+        let live = drafted(self.outlook(cx.now))
+            || self.delegate.as_ref().is_some_and(|d| drafted(d.follower.outlook.at(cx.now)));
         let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
         let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
         let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));

@@ -12,7 +12,7 @@ use crate::message::{Level, Part, RoundMessage, View};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::plan::Key;
-use crate::progress::Outlook;
+use crate::progress::{Dated, Outlook};
 use crate::receipt::Terms;
 use crate::time::Time;
 use crate::transfer::Uplink;
@@ -60,9 +60,10 @@ impl Round {
                 if by_member || by_delegate.is_some() {
                     (self.draft, self.redrafted) = (Some((manifest.root(), manifest)), true);
                 }
-                by_delegate.into_iter().for_each(|delegate| delegate.set_outlook(cx.now, Outlook::Drafted));
+                let drafted = Dated::new(cx.now, Outlook::Drafted);
+                by_delegate.into_iter().for_each(|delegate| delegate.follower.outlook = drafted);
                 if by_member {
-                    self.member.set_outlook(cx.now, Outlook::Drafted);
+                    self.member.follower.outlook = drafted;
                 }
             }
             RoundMessage::Bequest(update) if self.decider.is_some() && self.is_led_by(from) => {

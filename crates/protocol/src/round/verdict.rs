@@ -26,10 +26,10 @@ const MAX_SKIP: u64 = 1 << 32;
 pub(super) fn skip_to(cx: &Context, host: &SwarmHost, parent: &Seal) -> Option<Epoch> {
     let mark = host.mark();
     let held_back = mark > parent.epoch && mark.0 - parent.epoch.0 < MAX_SKIP;
-    let cheap = host.age(cx) < YOUNG || host.outlook.within().is_none_or(|within| within > 2 * DISTANT);
+    let cheap = host.age(cx) < YOUNG || host.outlook().within().is_none_or(|within| within > 2 * DISTANT);
     // Every peer may have made all the contributions that it is allowed. A new tag lets them begin again.
-    let spent = cx.since(host.forecast_at) > HOPELESS && host.offered() > Samples(0);
-    match host.draft {
+    let spent = host.lacks_forecast_for(cx) > HOPELESS && host.offered() > Samples(0);
+    match host.draft() {
         None if held_back && cheap => Some(mark),
         None if spent => Some(parent.epoch.next()),
         _ => None,
@@ -39,8 +39,7 @@ pub(super) fn skip_to(cx: &Context, host: &SwarmHost, parent: &Seal) -> Option<E
 /// Whether so many guests are waiting that the round should begin again with them in it, as at the start of a run.
 pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
     let (guests, heads) = (host.register.guests(), host.register.heads());
-
-    let further = |wait: Duration| host.outlook.within().is_none_or(|within| within > wait);
+    let further = |wait: Duration| host.outlook().within().is_none_or(|within| within > wait);
     let crowd = 3 * guests >= heads && further(DISTANT / 2);
     // A muster may have missed the few who do most of the computing.
     let missed = plan.term > 0 && further(4 * DISTANT) && host.age(cx) > 2 * YOUNG;
@@ -50,7 +49,7 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     let splintered = crowd && plan.term > 0 && host.age(cx) > YOUNG && further(DISTANT);
     // A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.
     let gathered = heads >= plan.roster.0.len() || host.age(cx) > YOUNG + Turns::time_for(plan.roster.0.len());
-    guests > 0 && gathered && ((crowd || missed) && cheap || splintered || cx.since(host.forecast_at) > HOPELESS / 2)
+    guests > 0 && gathered && ((crowd || missed) && cheap || splintered || host.lacks_forecast_for(cx) > HOPELESS / 2)
 }
 
 /// Whether enough of the roster have found this host for it to begin the round again. With fewer, most who are left

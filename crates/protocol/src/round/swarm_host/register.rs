@@ -16,7 +16,7 @@ const ROLL_LIFE: Duration = ms(7000);
 const EVIDENCE_LIFE: Duration = ms(1200);
 
 #[derive(Default)]
-pub(super) struct Register {
+pub(in crate::round) struct Register {
     /// Each proposer's last roll: cards, each with whether that peer is seated.
     rolls: BTreeMap<PeerId, (Time, Vec<(Card, bool)>)>,
 }

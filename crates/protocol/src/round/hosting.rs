@@ -1,0 +1,88 @@
+//! What the host of any key, a group's or the swarm's, remembers of its followers: who is yet to come, and what each
+//! was last told.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use super::follower::HEARTBEAT;
+use crate::context::{Context, Pulse, SILENCE};
+use crate::ids::{BytesPerSecond, Seat};
+use crate::plan::Plan;
+use crate::progress::{Dated, Outlook};
+use crate::roster::Card;
+use crate::time::Time;
+
+/// The most peers under one key.
+pub(super) const MAX_ENTRIES: usize = 2048;
+
+/// For its first few seconds, a host presumes that those who have yet to report are on their way.
+pub(super) struct Tenure {
+    since: Time,
+    /// Those who have reported or failed.
+    accounted: BTreeSet<Seat>,
+}
+
+impl Tenure {
+    pub fn new(now: Time, failed: &[Seat]) -> Self {
+        Self { since: now, accounted: failed.iter().copied().collect() }
+    }
+
+    pub fn age(&self, cx: &Context) -> Duration {
+        cx.since(self.since)
+    }
+
+    pub fn is_early(&self, cx: &Context) -> bool {
+        self.age(cx) < SILENCE
+    }
+
+    pub fn on_report(&mut self, seat: Seat) {
+        self.accounted.insert(seat);
+    }
+
+    /// A seat with its uplink, if it is fit to own chunks and is where the roster says. `reported` is its card and
+    /// whether it may own, if it is present.
+    pub fn candidate(
+        &self,
+        cx: &Context,
+        plan: &Plan,
+        seat: Seat,
+        reported: Option<(&Card, bool)>,
+    ) -> Option<(Seat, BytesPerSecond)> {
+        let listed = plan.card(seat);
+        let (card, may_own) =
+            reported.unwrap_or_else(|| (listed, self.is_early(cx) && !self.accounted.contains(&seat)));
+        (may_own && card.contact == listed.contact).then_some((seat, card.uplink))
+    }
+}
+
+/// What one follower was last told. `G` is the part of a report whose change is news.
+pub(super) struct Told<G> {
+    pulse: Pulse<G>,
+    outlook: Dated,
+    draft: Option<Hash>,
+}
+
+impl<G> Default for Told<G> {
+    fn default() -> Self {
+        Self { pulse: Pulse::default(), outlook: Dated::default(), draft: None }
+    }
+}
+
+impl<G: PartialEq> Told<G> {
+    /// Whether to report now. A change of outlook is news only to one who `acts_on_it`.
+    pub fn is_due(&mut self, cx: &mut Context, gist: G, outlook: Outlook, acts_on_it: bool) -> bool {
+        let news = acts_on_it && outlook.is_news(self.outlook.at(cx.now));
+        let due = self.pulse.is_due(cx, HEARTBEAT, gist, news);
+        if due {
+            self.outlook = Dated::new(cx.now, outlook);
+        }
+        due
+    }
+
+    /// Notes the root of the present draft, and says whether it has changed.
+    pub fn is_new_draft(&mut self, root: Option<Hash>) -> bool {
+        std::mem::replace(&mut self.draft, root) != root
+    }
+}

@@ -1,0 +1,49 @@
+//! When the swarm's host expects the close, and how far ahead it has the groups look.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::message::GroupTally;
+use crate::progress::{FIRST_HORIZON, Outlook};
+use crate::round::follower::HEARTBEAT;
+use crate::time::{Time, ms};
+
+const MAX_HORIZON: Duration = ms(7 * 86_400_000);
+
+pub(super) struct Forecast {
+    pub outlook: Outlook,
+    /// When the outlook was last anything but unknown.
+    pub known_at: Time,
+    pub horizon: Duration,
+    horizon_set_at: Time,
+}
+
+impl Forecast {
+    pub fn new(now: Time) -> Self {
+        Self { outlook: Outlook::Unknown, known_at: now, horizon: FIRST_HORIZON, horizon_set_at: now }
+    }
+
+    pub fn set(&mut self, now: Time, outlook: Outlook) {
+        self.outlook = outlook;
+        if outlook != Outlook::Unknown {
+            self.known_at = now;
+        }
+    }
+
+    /// Adds up the groups' curves. If they do not reach the target, the groups are to look further ahead.
+    pub fn update<'a>(&mut self, cx: &Context, heads: usize, groups: impl Iterator<Item = &'a GroupTally>) {
+        let (mut first, mut extra) = (Vec::new(), Vec::new());
+        // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
+        for group in groups {
+            first.extend(group.first.steps());
+            extra.extend(group.extra.steps());
+        }
+        self.set(cx.now, Outlook::forecast(cx.charter.target, heads, first, extra));
+        self.horizon = match self.outlook.within() {
+            Some(within) => within + within / 2 + ms(6000),
+            None if cx.now - self.horizon_set_at >= HEARTBEAT => MAX_HORIZON.min(self.horizon * 3),
+            None => return,
+        };
+        self.horizon_set_at = cx.now;
+    }
+}

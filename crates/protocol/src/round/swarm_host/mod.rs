@@ -1,0 +1,298 @@
+//! The host of the swarm's key, who is also the swarm's proposer.
+//!
+//! The delegates' tallies go into its [`entries`], its [`register`] and its [`receipts`]. It makes a [`forecast`] until
+//! the target and the [`reserve`] are there, then leads the second round's [`sum`], and may hold the seal back for
+//! [`stragglers`]. All that it wants of the others goes out in briefs.
+
+mod entries;
+mod forecast;
+mod receipts;
+mod register;
+mod reserve;
+mod stragglers;
+mod sum;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use self::entries::Entries;
+use self::forecast::Forecast;
+use self::register::Register;
+use self::reserve::Reserve;
+use self::stragglers::Stragglers;
+pub(super) use self::sum::Draft;
+use self::sum::Sum;
+use super::cadence::{self, Stocktaking};
+use super::follower::HEARTBEAT;
+use super::hosting::{MAX_ENTRIES, Tenure};
+use crate::context::{Context, SILENCE};
+use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
+use crate::layout::Layout;
+use crate::message::{Brief, GroupTally, Orders, RoundMessage, Tally, View};
+use crate::note::{Note, Refusal, Stage};
+use crate::payload::Manifest;
+use crate::plan::Plan;
+use crate::progress::Outlook;
+use crate::receipt::Terms;
+use crate::seal::Seal;
+use crate::time::{Time, ms};
+use crate::transfer::{Exchange, Uplink};
+
+/// A round that has been about to close for this long, and a few transfers besides, is no longer called working. Its
+/// peers then muster, which deals every role anew.
+const CLOSING_PATIENCE: Duration = ms(25_000);
+/// How many in line keep a draft's evidence. The first is this host, for which the draft may yet arrive after it has
+/// given up an owner.
+const HEIRS: usize = 3;
+
+pub(super) struct SwarmHost {
+    seat: Seat,
+    tenure: Tenure,
+    entries: Entries,
+    pub register: Register,
+    forecast: Forecast,
+    reserve: Reserve,
+    sum: Sum,
+    /// The update that each decider last said it had rehearsed, and the state that it got.
+    pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
+    stragglers: Stragglers,
+    /// When the close was last more than a moment away.
+    distant_at: Time,
+    /// When a majority of the deciders, and some group, were last present.
+    quorate_at: Time,
+    stocktaking: Stocktaking,
+}
+
+impl SwarmHost {
+    pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
+        Self {
+            seat,
+            tenure: Tenure::new(cx.now, failed),
+            entries: Entries::default(),
+            register: Register::default(),
+            forecast: Forecast::new(cx.now),
+            reserve: Reserve::new(cx.charter.target, plan.groups.len()),
+            sum: Sum::new(cx, seat, layout),
+            rehearsals: BTreeMap::new(),
+            stragglers: Stragglers::new(cx.now, parent),
+            distant_at: cx.now,
+            quorate_at: cx.now,
+            stocktaking: Stocktaking::default(),
+        }
+    }
+
+    pub fn on_tally(&mut self, cx: &mut Context, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
+        let Tally { card, may_own, holding, mut group } = tally;
+        if card.contact.id != from || !card.is_well_formed() || !group.as_ref().is_none_or(is_well_formed) {
+            return cx.refuse(Some(from), Refusal::Malformed);
+        }
+        self.tenure.on_report(seat);
+        self.sum.reducer.on_holding(cx, from, seat, holding);
+        if let Some(roll) = group.as_mut().and_then(|group| group.roll.take()) {
+            self.register.enter(cx.now, from, roll);
+        }
+        if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
+            self.sum.receipts.file(cx, terms, from, receipt);
+        }
+        self.entries.enter(cx.now, seat, card, may_own, group);
+    }
+
+    /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
+    pub fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
+        let missing = plan.roster.0.len().saturating_sub(self.register.heads());
+        if missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE {
+            self.sum.draft.get_or_insert_with(|| draft.clone());
+        }
+    }
+
+    /// Whether it is time to [`advance`](Self::advance) and to [`brief`](Self::brief).
+    pub fn is_due(&mut self, cx: &mut Context) -> bool {
+        self.stocktaking.is_due(cx, self.entries.0.len())
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
+        self.entries.expire(cx).for_each(|peer| self.register.strike(peer));
+        self.register.expire(cx);
+        // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
+        let fetched = self.draft().is_some_and(|draft| exchange.whole(draft.root).is_some());
+        if !fetched && self.rehearsed(plan).is_none() {
+            self.staff(cx, plan, exchange);
+            self.entries.acknowledge(&self.sum.receipts);
+            self.sum.advance(cx, self.entries.receipts());
+        }
+        if self.draft().is_some() {
+            self.forecast.set(cx.now, Outlook::Drafted);
+        } else if self.is_proposing() || self.ask_for_sums(cx) {
+            self.forecast.set(cx.now, Outlook::Closing);
+        } else {
+            self.forecast.update(cx, plan.roster.0.len(), self.entries.groups());
+            self.stragglers.open_at = cx.now;
+        }
+    }
+
+    /// Keeps every chunk of the second round with an owner that works.
+    fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
+        self.sum.reducer.relieve(cx, self.entries.most_blamed(self.sum.reducer.orders().layout.owners()));
+        self.sum.bar_barren_owners(cx, exchange);
+        let candidate = |&seat: &Seat| {
+            let entry = self.entries.0.get(&plan.contact(seat).id);
+            self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.card, entry.may_own)))
+        };
+        let candidates = plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
+        for failing in self.sum.reducer.staff(cx, self.seat, candidates) {
+            cx.note(Note::Replaced { second_round: true, failing });
+        }
+    }
+
+    /// Tells the groups to sum what they have, if that is enough. True if it is.
+    fn ask_for_sums(&mut self, cx: &Context) -> bool {
+        let ripe = self.reserve.is_ripe(cx.now, self.entries.counts().map(|counts| counts.complete).sum());
+        if ripe {
+            self.entries.ask_for_sums(cx.charter.target);
+            self.sum.reducer.fixed = true;
+        }
+        ripe
+    }
+
+    /// Tells each delegate how things are, if that is due.
+    pub fn brief(&mut self, cx: &mut Context, plan: &Plan, view: View, uplink: &Uplink) {
+        let heads = self.turnout(cx, plan, uplink);
+        let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
+        let heirs = self.draft().map(|_| self.heirs(plan, view)).unwrap_or_default();
+        let (orders, draft) = (self.sum.reducer.orders(), self.sum.draft.as_ref());
+        let owners = orders.layout.owners();
+        // The set names every group, and is of use only to owners.
+        let bare = Orders { layout: orders.layout.clone(), set: None };
+        for (&peer, entry) in &mut self.entries.0 {
+            let orders = if owners.contains(&entry.seat) { orders } else { &bare };
+            let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
+            if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
+                let brief = Brief { view, orders: orders.clone(), ask: entry.ask.clone(), outlook, horizon, heads };
+                cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
+            }
+            if entry.told.is_new_draft(draft.map(|draft| draft.root))
+                && let Some(draft) = draft
+            {
+                cx.send_in(plan.id, peer.into(), RoundMessage::Draft(draft.manifest.clone()));
+                if heirs.contains(&peer) {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Bequest(draft.update.clone()));
+                }
+            }
+        }
+    }
+
+    /// How many peers are present, if the round works: it has a quorum, and has not been about to close for too long.
+    fn turnout(&mut self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Option<u32> {
+        if self.outlook().within().is_none_or(|within| within > HEARTBEAT) || self.awaits_stragglers(cx, plan, uplink) {
+            self.distant_at = cx.now;
+        }
+        let upload = uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
+        let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * upload;
+        let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();
+        let quorate = 2 * deciders > plan.deciders.len() && self.entries.groups().next().is_some();
+        if quorate {
+            self.quorate_at = cx.now;
+        }
+        // A count that is still filling up would make the round look smaller than it is.
+        let presumed = if self.tenure.is_early(cx) { plan.roster.0.len() } else { 0 };
+        (quorate && !wedged).then(|| self.register.heads().max(presumed) as u32)
+    }
+
+    fn heirs(&self, plan: &Plan, view: View) -> Vec<PeerId> {
+        let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len());
+        let line = line.take(plan.deciders.len()).map(|&seat| plan.contact(seat).id);
+        line.filter(|&heir| self.entries.has(heir)).take(HEIRS).collect()
+    }
+
+    pub fn draft(&self) -> Option<&Draft> {
+        self.sum.draft.as_ref()
+    }
+
+    /// The state that the draft leads to, if a majority of the deciders are present and have said the same.
+    pub fn rehearsed(&self, plan: &Plan) -> Option<&Manifest> {
+        let root = self.draft()?.root;
+        let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
+        let states = present.filter(|(_, (update, _))| *update == root).map(|(_, (_, state))| state);
+        states.clone().find(|&state| 2 * states.clone().filter(|&other| other == state).count() > plan.deciders.len())
+    }
+
+    /// Whether to hold the seal back.
+    pub fn awaits_stragglers(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> bool {
+        self.stragglers.are_awaited(cx, plan, &self.entries, (self.register.heads(), self.age(cx)), uplink)
+    }
+
+    /// Whether it has more followers than its uplink can lead, while one who stands behind it in line has a far better.
+    /// That happens in a run's first round, whose roles were dealt before any uplink was measured.
+    pub fn is_outclassed(&self, cx: &Context, plan: &Plan) -> bool {
+        let uplink = |seat: &Seat| Some(self.entries.0.get(&plan.contact(*seat).id)?.card.uplink.0);
+        let Some(own) = uplink(&self.seat).filter(|&own| own > 0) else { return false };
+        let behind = plan.deciders.iter().skip_while(|&&seat| seat != self.seat).filter_map(uplink);
+        // Earlier, uplinks are still being measured. Later, a new host would have to gather everything again.
+        let timely = self.age(cx) > 2 * SILENCE && self.stage().is_none();
+        timely
+            && self.entries.0.len() > cadence::requests_per_s(BytesPerSecond(own)) as usize
+            && behind.max() > Some(own.saturating_mul(3))
+    }
+
+    /// The highest mark that anyone present has.
+    pub fn mark(&self) -> Epoch {
+        self.entries.counts().map(|counts| counts.mark).max().unwrap_or_default()
+    }
+
+    pub fn offered(&self) -> Samples {
+        self.entries.counts().map(|counts| counts.offered).sum()
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        self.forecast.outlook
+    }
+
+    pub fn lacks_forecast_for(&self, cx: &Context) -> Duration {
+        cx.since(self.forecast.known_at)
+    }
+
+    pub fn lacks_quorum_for(&self, cx: &Context) -> Duration {
+        cx.since(self.quorate_at)
+    }
+
+    pub fn age(&self, cx: &Context) -> Duration {
+        self.tenure.age(cx)
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        match self.outlook() {
+            Outlook::Drafted => Some(Stage::Drafted),
+            Outlook::Closing if self.is_proposing() => Some(Stage::Gathered),
+            Outlook::Closing => Some(Stage::Uploaded),
+            Outlook::Unknown | Outlook::Due { .. } => None,
+        }
+    }
+
+    pub fn is_proposing(&self) -> bool {
+        self.sum.reducer.orders().set.is_some()
+    }
+
+    /// The groups' proposers and the deciders.
+    pub fn relays(&self, plan: &Plan) -> impl Iterator<Item = Contact> {
+        let deciders = plan.decider_ids();
+        let entries = self.entries.0.iter();
+        entries
+            .filter(move |(peer, entry)| entry.group.is_some() || deciders.contains(peer))
+            .map(|(&peer, _)| peer.into())
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = Contact> {
+        self.entries.0.keys().map(|&peer| peer.into())
+    }
+}
+
+fn is_well_formed(group: &GroupTally) -> bool {
+    let roll = group.roll.as_deref().unwrap_or_default();
+    roll.len() <= MAX_ENTRIES
+        && roll.iter().all(|(card, _)| card.is_well_formed())
+        && group.first.is_well_formed()
+        && group.extra.is_well_formed()
+        && group.counts.stuck.len() <= MAX_ENTRIES
+}
