@@ -1,5 +1,6 @@
 //! A contribution: one peer's summed gradient for one epoch, described by the samples in it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -153,7 +154,7 @@ impl Contribution {
 #[derive(Debug, Default)]
 pub struct SampleSet {
     /// Disjoint ranges: the end of each, by its start.
-    ranges: std::collections::BTreeMap<u64, u64>,
+    ranges: BTreeMap<u64, u64>,
     count: Samples,
 }
 

@@ -64,7 +64,7 @@ pub enum Stage {
 }
 
 /// Why an owner's chunks were given to others in mid-round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Failing {
     /// It left, or fell silent.

@@ -108,13 +108,13 @@ pub(crate) struct Terms<'a> {
 }
 
 impl Terms<'_> {
-    /// Checks tags, states, disjoint samples and vouchers, and gives the number of samples.
+    /// Checks tags, states, disjoint samples and vouchers, and gives the number of samples and the sum.
     pub(crate) fn check<'c>(
         self,
         contributions: impl Iterator<Item = &'c Contribution>,
         set: Hash,
         vouchers: &[Voucher],
-    ) -> Result<Samples, ReceiptError> {
+    ) -> Result<(Samples, Manifest), ReceiptError> {
         let mut samples = SampleSet::default();
         for contribution in contributions {
             contribution.check(self.epoch, self.bases)?;
@@ -123,11 +123,11 @@ impl Terms<'_> {
         if samples.count() == Samples(0) || vouchers.len() > self.chunks as usize {
             return Err(ReceiptError::Incomplete);
         }
-        assemble(vouchers, set, self.chunks)?;
+        let manifest = assemble(vouchers, set, self.chunks)?;
         if !vouchers.iter().all(|voucher| voucher.is_signed(self.verifier)) {
             return Err(ReceiptError::Unsigned);
         }
-        Ok(samples.count())
+        Ok((samples.count(), manifest))
     }
 }
 
@@ -146,7 +146,7 @@ impl Receipt {
         Set::of_group(&self.contributions).id()
     }
 
-    pub(crate) fn check(&self, terms: Terms) -> Result<Samples, ReceiptError> {
-        terms.check(self.contributions.iter(), self.id(), &self.vouchers)
+    pub(crate) fn check(&self, terms: Terms) -> Result<(), ReceiptError> {
+        terms.check(self.contributions.iter(), self.id(), &self.vouchers).map(drop)
     }
 }

@@ -22,7 +22,7 @@ use crate::ids::{Epoch, PeerId, RoundId, Samples};
 use crate::keys::{Signature, Verifier};
 use crate::payload::Manifest;
 use crate::plan::{MAX_DECIDERS, Plan};
-use crate::receipt::{self, ReceiptError, Set, Terms, Voucher};
+use crate::receipt::{ReceiptError, Set, Terms, Voucher};
 use crate::roster::{MAX_ROSTER, Roster};
 
 /// An epoch's update: the mean gradient of these contributions.
@@ -49,11 +49,11 @@ impl Update {
     /// Checks its evidence and its samples, and gives its chunks.
     pub(crate) fn check(&self, terms: Terms, target: Samples) -> Result<Manifest, SealError> {
         let set = Set::of_swarm(self.groups.iter().map(Vec::as_slice)).id();
-        let samples = terms.check(self.contributions(), set, &self.vouchers)?;
+        let (samples, manifest) = terms.check(self.contributions(), set, &self.vouchers)?;
         if samples < target {
             return Err(SealError::BelowTarget(samples));
         }
-        Ok(receipt::assemble(&self.vouchers, set, terms.chunks)?)
+        Ok(manifest)
     }
 }
 

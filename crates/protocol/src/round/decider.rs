@@ -4,6 +4,7 @@
 //! private with the result that the proposal names. So a sealed update is held by a majority of the deciders, and the
 //! state that a seal names has been worked out by as many.
 
+use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -38,8 +39,9 @@ pub(super) struct Decider {
     /// What it has been asked to vote for, and by whom.
     pending: Option<(Ballot, Proposal, Contact)>,
     proposer: Proposer<Proposal, Signature>,
-    /// When the present phase began, and when its messages were last sent.
-    phase: (Ballot, std::mem::Discriminant<Phase<Proposal, Signature>>, Time),
+    /// The proposer's ballot and phase as last seen, when that began, and when its messages were last sent.
+    phase: (Ballot, Discriminant<Phase<Proposal, Signature>>),
+    phase_at: Time,
     sent_at: Option<Time>,
     backoff: Duration,
     /// When to tell the proposer what the draft leads to.
@@ -49,13 +51,14 @@ pub(super) struct Decider {
 impl Decider {
     pub fn new(now: Time, place: usize, size: usize) -> Self {
         let proposer = Proposer::new(place, size);
-        let phase = (proposer.ballot, std::mem::discriminant(&proposer.phase), now);
+        let phase = (proposer.ballot, discriminant(&proposer.phase));
         Self {
             seated_at: now,
             acceptor: Acceptor::new(),
             pending: None,
             proposer,
             phase,
+            phase_at: now,
             sent_at: None,
             backoff: Duration::ZERO,
             prompt_at: None,
@@ -157,7 +160,7 @@ impl Decider {
     pub fn lead(&mut self, cx: &mut Context, plan: &Plan, parent: &Seal) {
         self.note_phase(cx.now);
         let life = if matches!(self.proposer.phase, Phase::Idle) { self.backoff } else { BALLOT_LIFE };
-        if !self.is_free() && cx.since(self.phase.2) >= life {
+        if !self.is_free() && cx.since(self.phase_at) >= life {
             self.proposer.begin();
             self.note_phase(cx.now);
         }
@@ -179,9 +182,9 @@ impl Decider {
     }
 
     fn note_phase(&mut self, now: Time) {
-        let phase = (self.proposer.ballot, std::mem::discriminant(&self.proposer.phase));
-        if phase != (self.phase.0, self.phase.1) {
-            (self.phase, self.sent_at) = ((phase.0, phase.1, now), None);
+        let phase = (self.proposer.ballot, discriminant(&self.proposer.phase));
+        if phase != self.phase {
+            (self.phase, self.phase_at, self.sent_at) = (phase, now, None);
         }
     }
 

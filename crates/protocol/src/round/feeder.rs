@@ -65,7 +65,6 @@ impl Feeder {
     pub fn set_layout(&mut self, now: Time, layout: &Layout) {
         if self.layout.as_ref() != Some(layout) {
             self.layout = Some(layout.clone());
-
             self.requeue(now);
         }
     }

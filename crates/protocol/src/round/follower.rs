@@ -17,6 +17,8 @@ use crate::time::{Time, ms};
 pub(super) const HEARTBEAT: Duration = ms(1000);
 /// How often a host that has not yet answered is tried.
 const KNOCK: Duration = ms(300);
+/// Each host gets this long, so that a line of failed ones is not gone through in a spin.
+const LEAST_TURN: Duration = ms(50);
 
 pub(super) struct Follower {
     pub key: Key,
@@ -79,7 +81,7 @@ impl Follower {
         cadence::gap(followers, plan.card(self.seat_in(plan, self.view)).uplink).min(HEARTBEAT)
     }
 
-    fn turn_to(&mut self, view: View, now: Time) {
+    pub fn turn_to(&mut self, view: View, now: Time) {
         (self.view, self.spoke, self.answered) = (view, now, false);
     }
 
@@ -90,7 +92,7 @@ impl Follower {
         let is_last = self.failures + 1 >= plan.hosts(self.key).len();
         let has_failed = !self.answered && !is_last && cx.fell_mute_after(host, self.began);
         let there = if host == cx.me.id { seat.is_some() } else { cx.is_present(host, self.spoke) && !has_failed };
-        if there || !self.answered && cx.now - self.spoke < ms(50) {
+        if there || !self.answered && cx.now - self.spoke < LEAST_TURN {
             return false;
         }
         self.failures += 1;
@@ -99,15 +101,9 @@ impl Follower {
                 let next = Key::Group((group + 1) % plan.groups.len() as u32);
                 *self = Self { outlook: self.outlook, ..Self::new(next, cx.now) };
             }
-            _ => self.turn_to(View(self.view.0.wrapping_add(1)), cx.now),
+            _ => self.turn_to(self.view.next(), cx.now),
         }
         true
-    }
-
-    /// As the host, passes the key to the next in line, and sends its followers there.
-    pub fn resign(&mut self, cx: &mut Context, plan: &Plan, followers: impl Iterator<Item = Contact>) {
-        self.turn_to(View(self.view.0.wrapping_add(1)), cx.now);
-        followers.for_each(|follower| cx.send_in(plan.id, follower, RoundMessage::Redirect(self.key, self.view)));
     }
 
     /// Takes a host's answer. False if it is not from our host.
@@ -119,15 +115,10 @@ impl Follower {
         ours
     }
 
-    /// Believes our own host about who has the key, and a later host about itself. True if that changes our host.
-    pub fn on_redirect(&mut self, cx: &Context, plan: &Plan, from: PeerId, view: View) -> bool {
+    /// Whether a redirect changes our host. We believe our own about who has the key, and a later one about itself.
+    pub fn is_moved_by(&self, plan: &Plan, from: PeerId, view: View) -> bool {
         let claimed = view > self.view && plan.contact(self.seat_in(plan, view)).id == from;
-        let moves =
-            (claimed || self.host(plan).id == from) && self.seat_in(plan, view) != self.seat_in(plan, self.view);
-        if moves {
-            self.turn_to(view, cx.now);
-        }
-        moves
+        (claimed || self.host(plan).id == from) && self.seat_in(plan, view) != self.seat_in(plan, self.view)
     }
 
     /// Sends back someone who has come to us although our own host is well. If we have doubts too, they are left to

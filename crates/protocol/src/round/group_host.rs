@@ -49,15 +49,16 @@ pub(super) struct Word<'a> {
 
 pub(super) struct GroupHost {
     group: u32,
-    seat: Seat,
     tenure: Tenure,
     entries: BTreeMap<PeerId, Entry>,
     /// Every contribution offered here, by id. They are valid for this epoch and share no sample.
     offers: BTreeMap<Hash, (PeerId, Contribution)>,
     samples: SampleSet,
     reducer: Reducer,
+    /// The offers that every owner has, but for those that are `excluded` because another group has them.
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
+    /// For the named set, with its id.
     receipt: Option<(Hash, Receipt)>,
 }
 
@@ -65,12 +66,11 @@ impl GroupHost {
     pub fn new(cx: &Context, group: u32, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
         Self {
             group,
-            seat,
             tenure: Tenure::new(cx.now, failed),
             entries: BTreeMap::new(),
             offers: BTreeMap::new(),
             samples: SampleSet::default(),
-            reducer: Reducer::new(cx, seat, layout),
+            reducer: Reducer::new(seat, layout),
             complete: Vec::new(),
             excluded: Vec::new(),
             receipt: None,
@@ -127,42 +127,46 @@ impl GroupHost {
             return false;
         }
         self.offers.insert(id, (from, contribution.clone()));
-        self.reducer.fixed = true;
+        self.reducer.fix();
         true
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         self.bar_stuck_owners(cx);
-        for failing in self.reducer.staff(cx, self.seat, self.candidates(cx, plan)) {
+        for failing in self.reducer.staff(cx, self.candidates(cx, plan)) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
+        self.reduce(cx, word.ask);
+        self.notify(cx, plan, view, word);
+    }
 
-        self.excluded.clone_from(&word.ask.exclude);
+    /// Names all that is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
+    fn reduce(&mut self, cx: &Context, ask: &Ask) {
+        self.excluded.clone_from(&ask.exclude);
         let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
         self.complete = self.offers.keys().copied().filter(counts).collect();
         if self.named().iter().any(|id| self.excluded.contains(id)) {
             self.reducer.name(None);
         }
         let named = self.samples_in(self.named());
-        if named < word.ask.samples && named < self.samples_in(&self.complete) {
+        if named < ask.samples && named < self.samples_in(&self.complete) {
             self.reducer.name(Some(Set { inputs: self.complete.clone(), divisor: None }));
         }
-        let set = self.reducer.orders().set.as_ref().map(Set::id);
+        let set = self.reducer.set().map(Set::id);
         if set != self.receipt.as_ref().map(|(id, _)| *id) {
             let contributions = || self.named().iter().map(|id| self.offers[id].1.clone()).collect();
             let receipt =
-                self.reducer.vouchers(cx).map(|vouchers| Receipt { contributions: contributions(), vouchers });
+                self.reducer.vouchers(cx).map(|(vouchers, _)| Receipt { contributions: contributions(), vouchers });
             self.receipt = set.zip(receipt);
         }
-        self.notify(cx, plan, view, word);
     }
 
-    /// Takes the chunks from an owner that most of those who are sending cannot feed.
+    /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
     fn bar_stuck_owners(&mut self, cx: &Context) {
         let mut complaints = BTreeMap::<Seat, usize>::new();
         let senders = self.entries.values().filter(|entry| !entry.check_in.entry.offered.is_empty());
-        let owners = self.reducer.orders().layout.owners();
+        let owners = self.reducer.owners();
         for entry in senders.clone() {
             // One who complains of most owners has a fault of its own.
             let stuck = &entry.check_in.entry.stuck_in_group;
@@ -176,7 +180,7 @@ impl GroupHost {
         let failing =
             self.entries.values().filter(|entry| entry.stuck_at.is_some_and(|at| cx.since(at) > FEEDING_PATIENCE));
         let failing = failing.filter_map(|entry| entry.seat).find(|seat| owners.contains(seat));
-        self.reducer.relieve(cx, worst.or(failing));
+        self.reducer.suspect(cx, worst.or(failing));
     }
 
     /// The members that everyone can dial.
@@ -191,14 +195,12 @@ impl GroupHost {
     }
 
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
-        let orders = self.reducer.orders();
-        let owners = orders.layout.owners();
         let seated = self.entries.values().filter(|entry| entry.seat.is_some());
         let addresses = seated.filter_map(|entry| entry.check_in.entry.card.contact.address);
         let moved: Vec<_> = addresses.filter(|address| !plan.addresses.contains(address)).take(HINTS).collect();
         for (&peer, entry) in &mut self.entries {
-            let owns = entry.seat.is_some_and(|seat| owners.contains(&seat));
-            let orders = Orders { layout: orders.layout.clone(), set: orders.set.as_ref().filter(|_| owns).cloned() };
+            let owns = entry.seat.is_some_and(|seat| self.reducer.is_owner(seat));
+            let Some(orders) = self.reducer.orders(owns) else { return };
             let swarm_layout = word.swarm_layout.filter(|_| owns).cloned();
             let gist = (orders.clone(), swarm_layout.clone(), word.working.is_some());
             if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
@@ -217,7 +219,7 @@ impl GroupHost {
     }
 
     fn named(&self) -> &[Hash] {
-        self.reducer.orders().set.as_ref().map_or(&[], |set| &set.inputs)
+        self.reducer.set().map_or(&[], |set| &set.inputs)
     }
 
     fn samples_in(&self, ids: &[Hash]) -> Samples {
@@ -282,7 +284,7 @@ impl GroupHost {
     }
 
     pub fn is_proposing(&self) -> bool {
-        self.reducer.orders().set.is_some() && self.receipt.is_none()
+        self.reducer.set().is_some() && self.receipt.is_none()
     }
 
     pub fn seated(&self) -> usize {

@@ -40,7 +40,7 @@ pub(crate) struct Status<'a> {
 
 pub(super) struct Member {
     pub follower: Follower,
-    pub pulse: Cadence<Option<Hash>, (Entry, bool, bool)>,
+    cadence: Cadence<Option<Hash>, (Entry, bool, bool)>,
     /// Whether any host has answered in this round.
     pub matched: bool,
     /// Sends this peer's contributions to the group's owners.
@@ -54,12 +54,17 @@ impl Member {
     pub fn new(cx: &Context, plan: &Plan) -> Self {
         Self {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
-            pulse: Cadence::default(),
+            cadence: Cadence::default(),
             matched: false,
             contributions: Feeder::new(plan.id, Level::Group),
             owner: Owner::default(),
             sums: Feeder::new(plan.id, Level::Swarm),
         }
+    }
+
+    /// Starts afresh with a new host, which knows nothing yet.
+    pub fn on_new_host(&mut self) {
+        self.cadence = Cadence::default();
     }
 
     pub fn on_notice(&mut self, now: Time, seat: Option<Seat>, notice: &Notice) {
@@ -70,11 +75,6 @@ impl Member {
         if let Some(layout) = &notice.swarm_layout {
             self.sums.set_layout(now, layout);
         }
-    }
-
-    /// How long what is already offered will keep the uplink busy.
-    pub fn backlog(&self, cx: &Context, uplink: &Uplink) -> Duration {
-        self.contributions.time_left(cx, uplink)
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, seat: Option<Seat>, status: &Status) {
@@ -103,10 +103,10 @@ impl Member {
             stuck_in_group: stuck(&self.contributions),
             stuck_in_swarm: stuck(&self.sums),
         };
-        let (pace, backlog) = (status.pace.filter(|_| seat.is_some()), self.backlog(cx, status.uplink));
+        let (pace, backlog) = (status.pace.filter(|_| seat.is_some()), self.contributions.time_left(cx, status.uplink));
         let gap = self.follower.gap(cx, plan);
         let progress = (entry.clone(), pace.is_some(), backlog.is_zero());
-        if self.pulse.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
+        if self.cadence.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
             let check_in = CheckIn { group, entry, pace, sending_for: backlog.into() };
             cx.send_in(plan.id, self.follower.host(plan), RoundMessage::CheckIn(check_in));
         }

@@ -97,9 +97,7 @@ impl Round {
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
     pub(super) fn fetch_updates(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange) {
         let redrafted = std::mem::take(&mut self.redrafted);
-        let drafted = |outlook| outlook == Outlook::Drafted;
-        let live = drafted(self.outlook(cx.now))
-            || self.delegate.as_ref().is_some_and(|d| drafted(d.follower.outlook.at(cx.now)));
+        let live = self.keys().any(|follower| follower.outlook.at(cx.now) == Outlook::Drafted);
         let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
         let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
         let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));
@@ -107,6 +105,7 @@ impl Round {
         // Summing again for a lost owner mostly gives the same draft, so a decider goes on fetching meanwhile.
         for (root, manifest) in proposed.chain(draft.filter(|_| live || self.decider.is_some())) {
             let new = exchange.want(cx, root, manifest, false);
+            // Its own sums may be ready before the draft or after it, and offering them again costs a comparison each.
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
             if new {

@@ -1,14 +1,12 @@
 //! Passes a round's messages and chunks to and from the roles that they concern.
 
 use super::Round;
-use super::cadence::Cadence;
-use super::follower::Follower;
 use super::swarm_host::Draft;
 use crate::action::JobId;
 use crate::context::Context;
-use crate::ids::{Contact, PeerId};
+use crate::ids::PeerId;
 use crate::layout::Layout;
-use crate::message::{Level, Part, RoundMessage, View};
+use crate::message::{Level, Part, RoundMessage};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::plan::Key;
@@ -81,40 +79,14 @@ impl Round {
             }
             RoundMessage::Redirect(key, view) => self.on_redirect(cx, from, key, view),
             RoundMessage::Paxos(message) => {
-                self.decider
-                    .iter_mut()
-                    .for_each(|decider| decider.on_message(cx, plan, &self.parent, from, message.clone()));
+                if let Some(decider) = &mut self.decider {
+                    decider.on_message(cx, plan, &self.parent, from, message);
+                }
             }
             RoundMessage::Notice(_) | RoundMessage::Brief(_) | RoundMessage::Draft(_) | RoundMessage::Rehearsed(..) => {
                 cx.refuse(Some(from), Refusal::Malformed)
             }
         }
-    }
-
-    /// Follows a redirect. A host that is relieved by it sends its own followers on.
-    fn on_redirect(&mut self, cx: &mut Context, from: PeerId, key: Key, view: View) {
-        let plan = &*self.plan;
-        let moved = |follower: &mut Follower| follower.key == key && follower.on_redirect(cx, plan, from, view);
-        let orphans: Vec<Contact> = if moved(&mut self.member.follower) {
-            self.member.pulse = Cadence::default();
-            self.group_host.take().iter().flat_map(|host| host.followers()).collect()
-        } else if let Some(delegate) = &mut self.delegate
-            && moved(&mut delegate.follower)
-        {
-            delegate.on_new_host();
-            self.swarm_host.take().iter().flat_map(|host| host.followers()).collect()
-        } else {
-            return;
-        };
-        for orphan in orphans {
-            cx.send_in(plan.id, orphan, RoundMessage::Redirect(key, view));
-        }
-    }
-
-    /// Whether `peer` is a host that this peer follows.
-    pub fn is_led_by(&self, peer: PeerId) -> bool {
-        let mut followers = self.delegate.iter().map(|delegate| &delegate.follower).chain([&self.member.follower]);
-        followers.any(|follower| follower.host(&self.plan).id == peer)
     }
 
     /// Takes a part from a rostered peer, and says whether it is kept.

@@ -19,6 +19,8 @@ const YOUNG: Duration = ms(3000);
 const DISTANT: Duration = ms(12_000);
 /// A round that has had no forecast for this long cannot close as it is.
 const HOPELESS: Duration = ms(40_000);
+/// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
+const QUORUM_PATIENCE: Duration = ms(7000);
 /// A mark further ahead than this is no true one.
 const MAX_SKIP: u64 = 1 << 32;
 
@@ -52,10 +54,11 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     guests > 0 && gathered && ((crowd || missed) && cheap || splintered || host.lacks_forecast_for(cx) > HOPELESS / 2)
 }
 
-/// Whether enough of the roster have found this host for it to begin the round again. With fewer, most who are left
-/// will have lost their group's hosts as well. They meet in the lobby, and a round begun here would split them.
-pub(super) fn speaks_for_survivors(host: &SwarmHost, plan: &Plan) -> bool {
-    8 * host.register.heads().max(1) >= plan.roster.0.len()
+/// Whether the deciders are lost, and enough of the roster have found this host for it to begin the round again. With
+/// fewer, most who are left will have lost their group's hosts as well. They meet in the lobby, and a round begun here
+/// would split them.
+pub(super) fn has_lost_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
+    host.lacks_quorum_for(cx) > QUORUM_PATIENCE && 8 * host.register.heads().max(1) >= plan.roster.0.len()
 }
 
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the

@@ -140,7 +140,7 @@ fn gradient(set: &[usize]) -> Vec<Payload> {
 
 fn staff(reducer: &mut Reducer, owners: usize) {
     let candidates = (0..owners as u32).map(|seat| (Seat(seat), BytesPerSecond(1000))).collect();
-    reducer.staff(&context(peer(0)), Seat(0), candidates);
+    reducer.staff(&context(peer(0)), candidates);
 }
 
 impl Machine {
@@ -197,8 +197,8 @@ impl Group {
     /// What each proposer would hand on as its group's receipt.
     fn gathered(&self, state: &State) -> Vec<(&'static [usize], Vec<Voucher>)> {
         let gathered = |reducer: &Real<Reducer>| {
-            let vouchers = reducer.vouchers(&context(peer(0)))?;
-            Some((SETS.into_iter().find(|set| reducer.orders().set == Some(self.set(set)))?, vouchers))
+            let (vouchers, _) = reducer.vouchers(&context(peer(0)))?;
+            Some((SETS.into_iter().find(|set| reducer.set() == Some(&self.set(set)))?, vouchers))
         };
         state.proposers.iter().filter_map(gathered).collect()
     }
@@ -207,7 +207,7 @@ impl Group {
 impl State {
     fn report(&mut self, proposer: usize, owner: usize, holding: Option<Holding>) {
         self.proposers[proposer].edit(|reducer| {
-            let owners = reducer.orders().layout.owners().len();
+            let owners = reducer.owners().len();
             reducer.on_holding(&mut context(peer(0)), peer(owner as u32), Seat(owner as u32), holding);
             staff(reducer, owners);
         });
@@ -219,9 +219,9 @@ impl Model for Group {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let mut reducer = Reducer::new(&context(peer(0)), Seat(0), None);
+        let mut reducer = Reducer::new(Seat(0), None);
         staff(&mut reducer, OWNERS);
-        reducer.fixed = true;
+        reducer.fix();
         let (owners, proposers) = (vec![Real::new(Machine::default()); OWNERS], vec![Real::new(reducer)]);
         vec![State { owners, proposers, delayed: None, signed: BTreeMap::new(), left: self.budget }]
     }
@@ -235,12 +235,12 @@ impl Model for Group {
             steps.extend((state.left.delays > 0).then_some(Step::Delay { owner }));
         }
         for (proposer, reducer) in state.proposers.iter().enumerate() {
-            for owner in reducer.orders().layout.owners().into_iter().map(|seat| seat.0 as usize) {
+            for owner in reducer.owners().into_iter().map(|seat| seat.0 as usize) {
                 steps.extend([Step::Order { proposer, owner }, Step::Report { owner, proposer }]);
             }
             let complete = |&set: &usize| SETS[set].iter().all(|&index| reducer.is_complete(self.ids[index]));
             // Two proposers name one set each.
-            let may_name = state.left.namings > 0 && (self.budget.takeovers == 0 || reducer.orders().set.is_none());
+            let may_name = state.left.namings > 0 && (self.budget.takeovers == 0 || reducer.set().is_none());
             let sets = (0..SETS.len()).filter(|_| may_name).filter(complete);
             steps.extend(sets.map(|set| Step::Name { proposer, set }));
             steps.extend((state.left.burials > 0).then_some(Step::Bury { proposer }));
@@ -261,8 +261,9 @@ impl Model for Group {
                 });
             }
             Step::Order { proposer, owner } => {
-                let (seat, orders) = (Some(Seat(owner as u32)), before.proposers[proposer].orders());
-                state.owners[owner].edit(|machine| machine.drive(owner, |machine, _| machine.owner.obey(seat, orders)));
+                let (seat, orders) = (Some(Seat(owner as u32)), before.proposers[proposer].orders(true)?);
+                state.owners[owner]
+                    .edit(|machine| machine.drive(owner, |machine, _| machine.owner.obey(seat, &orders)));
             }
             Step::Finish { owner } => state.owners[owner].edit(|machine| {
                 machine.drive(owner, |machine, cx| {
@@ -289,7 +290,7 @@ impl Model for Group {
             }
             Step::TakeOver => {
                 state.left.takeovers -= 1;
-                let mut reducer = Reducer::new(&context(peer(1)), Seat(0), Some(&before.proposers[0].orders().layout));
+                let mut reducer = Reducer::new(Seat(0), before.proposers[0].layout());
                 staff(&mut reducer, OWNERS - 1);
                 state.proposers.push(Real::new(reducer));
             }

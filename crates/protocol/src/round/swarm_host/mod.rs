@@ -30,7 +30,7 @@ use super::hosting::{MAX_ENTRIES, Tenure};
 use crate::context::{Context, SILENCE};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
-use crate::message::{Brief, GroupTally, Orders, RoundMessage, Tally, View};
+use crate::message::{Brief, GroupTally, RoundMessage, Tally, View};
 use crate::note::{Note, Refusal, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -43,9 +43,8 @@ use crate::transfer::{Exchange, Uplink};
 /// A round that has been about to close for this long, and a few transfers besides, is no longer called working. Its
 /// peers then muster, which deals every role anew.
 const CLOSING_PATIENCE: Duration = ms(25_000);
-/// How many in line keep a draft's evidence. The first is this host, for which the draft may yet arrive after it has
-/// given up an owner.
-const HEIRS: usize = 3;
+/// How many who are next in line are given a draft's evidence.
+const HEIRS: usize = 2;
 
 pub(super) struct SwarmHost {
     seat: Seat,
@@ -99,20 +98,17 @@ impl SwarmHost {
         self.entries.enter(cx.now, seat, card, may_own, group);
     }
 
-    /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
-    pub fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
-        let missing = plan.roster.0.len().saturating_sub(self.register.heads());
-        if missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE {
-            self.sum.draft.get_or_insert_with(|| draft.clone());
-        }
-    }
-
     /// Whether it is time to [`advance`](Self::advance) and to [`brief`](Self::brief).
     pub fn is_due(&mut self, cx: &mut Context) -> bool {
         self.stocktaking.is_due(cx, self.entries.0.len())
     }
 
-    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
+    /// Moves the round on. Each new draft is left as the `bequest`, since its chunks may yet arrive here after one of
+    /// their owners has been given up.
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange, bequest: &mut Option<Draft>) {
+        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.whole(draft.root).is_some()) {
+            self.inherit(cx, plan, draft);
+        }
         self.entries.expire(cx).for_each(|peer| self.register.strike(peer));
         self.register.expire(cx);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
@@ -120,7 +116,10 @@ impl SwarmHost {
         if !fetched && self.rehearsed(plan).is_none() {
             self.staff(cx, plan, exchange);
             self.entries.acknowledge(&self.sum.receipts);
-            self.sum.advance(cx, self.entries.receipts());
+            self.sum.keep_named(cx, self.entries.receipts());
+            if let Some(draft) = self.sum.try_draft(cx) {
+                *bequest = Some(draft.clone());
+            }
         }
         if self.draft().is_some() {
             self.forecast.set(cx.now, Outlook::Drafted);
@@ -132,16 +131,26 @@ impl SwarmHost {
         }
     }
 
+    /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
+    fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
+        let missing = plan.roster.0.len().saturating_sub(self.register.heads());
+        let mustered = missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE;
+        // No brief can go out until the chunks have been dealt.
+        if mustered && self.sum.reducer.layout().is_some() {
+            self.sum.draft.get_or_insert_with(|| draft.clone());
+        }
+    }
+
     /// Keeps every chunk of the second round with an owner that works.
     fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
-        self.sum.reducer.relieve(cx, self.entries.most_blamed(self.sum.reducer.orders().layout.owners()));
+        self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
         self.sum.bar_barren_owners(cx, exchange);
         let candidate = |&seat: &Seat| {
             let entry = self.entries.0.get(&plan.contact(seat).id);
             self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.card, entry.may_own)))
         };
         let candidates = plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
-        for failing in self.sum.reducer.staff(cx, self.seat, candidates) {
+        for failing in self.sum.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: true, failing });
         }
     }
@@ -151,7 +160,7 @@ impl SwarmHost {
         let ripe = self.reserve.is_ripe(cx.now, self.entries.counts().map(|counts| counts.complete).sum());
         if ripe {
             self.entries.ask_for_sums(cx.charter.target);
-            self.sum.reducer.fixed = true;
+            self.sum.reducer.fix();
         }
         ripe
     }
@@ -160,16 +169,13 @@ impl SwarmHost {
     pub fn brief(&mut self, cx: &mut Context, plan: &Plan, view: View, uplink: &Uplink) {
         let heads = self.turnout(cx, plan, uplink);
         let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
-        let heirs = self.draft().map(|_| self.heirs(plan, view)).unwrap_or_default();
-        let (orders, draft) = (self.sum.reducer.orders(), self.sum.draft.as_ref());
-        let owners = orders.layout.owners();
-        // The set names every group, and is of use only to owners.
-        let bare = Orders { layout: orders.layout.clone(), set: None };
+        let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
+        let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
-            let orders = if owners.contains(&entry.seat) { orders } else { &bare };
+            let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
-                let brief = Brief { view, orders: orders.clone(), ask: entry.ask.clone(), outlook, horizon, heads };
+                let brief = Brief { view, orders, ask: entry.ask.clone(), outlook, horizon, heads };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
@@ -200,10 +206,10 @@ impl SwarmHost {
         (quorate && !wedged).then(|| self.register.heads().max(presumed) as u32)
     }
 
-    fn heirs(&self, plan: &Plan, view: View) -> Vec<PeerId> {
-        let line = plan.deciders.iter().cycle().skip(view.0 as usize % plan.deciders.len());
-        let line = line.take(plan.deciders.len()).map(|&seat| plan.contact(seat).id);
-        line.filter(|&heir| self.entries.has(heir)).take(HEIRS).collect()
+    /// Those present who stand next in line for this key.
+    fn heirs(&self, plan: &Plan) -> Vec<PeerId> {
+        let line = plan.deciders.split(|&seat| seat == self.seat).rev().flatten();
+        line.map(|&seat| plan.contact(seat).id).filter(|&heir| self.entries.has(heir)).take(HEIRS).collect()
     }
 
     pub fn draft(&self) -> Option<&Draft> {
@@ -271,7 +277,7 @@ impl SwarmHost {
     }
 
     pub fn is_proposing(&self) -> bool {
-        self.sum.reducer.orders().set.is_some()
+        self.sum.reducer.set().is_some()
     }
 
     /// The groups' proposers and the deciders.

@@ -9,9 +9,8 @@ use crate::context::{Context, SILENCE};
 use crate::contribution::SampleSet;
 use crate::ids::Seat;
 use crate::layout::Layout;
-use crate::note::Failing;
 use crate::payload::Manifest;
-use crate::receipt::{self, Receipt, Set};
+use crate::receipt::{Receipt, Set};
 use crate::round::reducer::Reducer;
 use crate::seal::Update;
 use crate::time::Time;
@@ -42,7 +41,7 @@ pub(super) struct Sum {
 
 impl Sum {
     pub fn new(cx: &Context, seat: Seat, layout: Option<&Layout>) -> Self {
-        let reducer = Reducer::new(cx, seat, layout);
+        let reducer = Reducer::new(seat, layout);
         Self { receipts: Receipts::default(), reducer, named: Vec::new(), draft: None, drafted_at: cx.now }
     }
 
@@ -51,26 +50,27 @@ impl Sum {
         let Some(&Draft { root, .. }) = self.draft.as_ref() else { return };
         if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
             let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
-            let owners: Vec<Seat> = missing.map(|index| self.reducer.orders().layout.owner(index)).collect();
-            self.reducer.barred.extend(owners.into_iter().map(|owner| (owner, Failing::Barren)));
+            self.reducer.bar_owners_of(missing);
         }
     }
 
-    /// Names the set, preferring the `current` receipts, and drafts the update once every owner has vouched for it. A
-    /// draft lapses with its set.
-    pub fn advance(&mut self, cx: &Context, current: impl Iterator<Item = Hash>) {
-        if self.reducer.orders().set.is_none() {
+    /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.
+    pub fn keep_named(&mut self, cx: &Context, current: impl Iterator<Item = Hash>) {
+        if self.reducer.set().is_none() {
             self.draft = None;
             self.name(cx, &current.collect());
         }
-        if self.draft.is_none()
-            && let Some(vouchers) = self.reducer.vouchers(cx)
-            && let Ok(manifest) = receipt::assemble(&vouchers, vouchers[0].set, cx.charter.model.gradient_chunks())
-        {
-            let groups = self.named.iter().map(|receipt| receipt.contributions.clone()).collect();
-            self.draft = Some(Draft::new(Update { groups, vouchers }, manifest));
-            self.drafted_at = cx.now;
+    }
+
+    /// Drafts the update once every owner has vouched for the set, and gives the draft if it is new.
+    pub fn try_draft(&mut self, cx: &Context) -> Option<&Draft> {
+        if self.draft.is_some() {
+            return None;
         }
+        let (vouchers, manifest) = self.reducer.vouchers(cx)?;
+        let groups = self.named.iter().map(|receipt| receipt.contributions.clone()).collect();
+        self.drafted_at = cx.now;
+        Some(self.draft.insert(Draft::new(Update { groups, vouchers }, manifest)))
     }
 
     /// Names a set if disjoint receipts with the target in them are at every owner (promise 2).
@@ -83,7 +83,7 @@ impl Sum {
         if samples.count() >= cx.charter.target {
             self.named = disjoint.into_iter().cloned().collect();
             self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|receipt| &receipt.contributions[..]))));
-            self.reducer.fixed = true;
+            self.reducer.fix();
         }
     }
 }

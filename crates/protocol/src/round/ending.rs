@@ -1,0 +1,79 @@
+//! How a round ends at a decider: it votes, and if it hosts the swarm's key it acts on the [`verdict`].
+
+use swarmstep_tensor::{Hash, Stage};
+
+use super::verdict::{self, Ending};
+use super::{Outcome, Round, Status, decider};
+use crate::context::Context;
+use crate::note::Note;
+use crate::replica::Replica;
+use crate::seal::UncheckedProposal;
+use crate::transfer::Exchange;
+
+impl Round {
+    /// The update whose step this peer, as a decider, should take in private.
+    pub fn to_rehearse(&self, exchange: &Exchange) -> Option<Hash> {
+        let pending = self.decider.as_ref()?.pending().and_then(|proposal| proposal.update_root());
+        let draft = self.draft.as_ref().map(|(root, _)| *root);
+        pending.into_iter().chain(draft).find(|&root| exchange.whole(root).is_some())
+    }
+
+    /// Votes, and as the swarm's proposer proposes.
+    pub(super) fn decide(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
+        let (plan, parent, decider) = (&*self.plan, &self.parent, self.decider.as_mut()?);
+        if let Some(state) = decider.pending().and_then(|proposal| replica.outcome(parent, proposal.update_root())) {
+            decider.vote(cx, plan, state.root());
+        }
+        if let Some(seal) = decider.seal(plan) {
+            return Some(Outcome::Sealed(seal));
+        }
+        let rehearsed = self.draft.as_ref().and_then(|(root, _)| Some((*root, replica.outcome(parent, Some(*root))?)));
+        if let Some(delegate) = &self.delegate {
+            decider.prompt(cx, plan, delegate.follower.host(plan), rehearsed);
+        }
+        self.note_saved(cx);
+        self.propose(cx, status, replica)
+    }
+
+    /// As the swarm's proposer, takes note of a newer checkpoint that enough peers hold, for the seal to name.
+    fn note_saved(&mut self, cx: &mut Context) {
+        if let Some((checkpoint, holders)) = self.swarm_host.as_ref().and_then(|host| host.register.saved(cx))
+            && Some(checkpoint) > self.saved
+            && self.parent.descends_from(checkpoint.rank)
+        {
+            cx.note(Note::Saved { epoch: checkpoint.rank.epoch, state: checkpoint.state, holders });
+            self.saved = Some(checkpoint);
+        }
+    }
+
+    /// As the swarm's proposer, proposes a seal and drives its ballot on, or gives the round up.
+    fn propose(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
+        let (plan, parent, decider, host) =
+            (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
+        let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
+        if verdict::has_lost_quorum(cx, host, plan) {
+            return Some(Outcome::Regroup(roster(false)));
+        }
+        // Only a proposer that is free knows that no seal has been chosen, so that regrouping by choice cannot fork.
+        if decider.is_free() {
+            let draft = host.draft().filter(|_| !host.awaits_stragglers(cx, plan, status.uplink));
+            let update = draft.and_then(|draft| {
+                let state = replica.outcome(parent, Some(draft.root)).or_else(|| host.rehearsed(plan))?;
+                Some(Ending::Update(draft.update.clone(), state.clone()))
+            });
+            let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
+            if let Some(ending) = update.or_else(|| verdict::skip_to(cx, host, parent).map(Ending::Skip)) {
+                let roster = roster(matches!(ending, Ending::Skip(_)));
+                let body = verdict::body(cx, plan, parent, ending, roster, self.saved);
+                match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
+                    Ok(proposal) => decider.propose(proposal),
+                    Err(error) => cx.refuse(None, error),
+                }
+            } else if !decider.is_engaged() && verdict::should_regroup(cx, host, plan, upload) {
+                return Some(Outcome::Regroup(roster(false)));
+            }
+        }
+        decider.lead(cx, plan, parent);
+        None
+    }
+}

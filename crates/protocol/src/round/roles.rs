@@ -1,0 +1,109 @@
+//! Taking up and laying down a round's roles, as hosts fail, return and resign.
+
+use super::Round;
+use super::delegate::Delegate;
+use super::follower::Follower;
+use super::group_host::GroupHost;
+use super::swarm_host::SwarmHost;
+use crate::context::Context;
+use crate::ids::{Contact, PeerId};
+use crate::message::{RoundMessage, View};
+use crate::plan::Key;
+
+impl Round {
+    /// Gives up the hosts that are gone, and takes each role that then falls to this peer.
+    pub(super) fn cast(&mut self, cx: &Context) {
+        let plan = &*self.plan;
+        if self.member.follower.check(cx, plan, self.seat) {
+            self.member.on_new_host();
+        }
+        let Some(seat) = self.seat else { return };
+        let follower = &self.member.follower;
+        match follower.key {
+            Key::Group(group) if follower.is_hosted_by(plan, self.seat) => {
+                let layout = self.member.contributions.layout();
+                self.group_host
+                    .get_or_insert_with(|| GroupHost::new(cx, group, seat, follower.passed_over(plan), layout));
+            }
+            _ => self.group_host = None,
+        }
+        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        if self.group_host.is_some() || self.decider.is_some() || owners.contains(&seat) {
+            self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
+        }
+        let Some(delegate) = &mut self.delegate else { return };
+        if delegate.follower.check(cx, plan, self.seat) {
+            delegate.on_new_host();
+        }
+        if delegate.follower.is_hosted_by(plan, self.seat) {
+            let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
+            self.swarm_host.get_or_insert_with(|| SwarmHost::new(cx, plan, &self.parent, seat, failed, layout));
+        } else {
+            self.swarm_host = None;
+        }
+    }
+
+    /// A peer that is too slow to own chunks gives up its keys too, once, since its orders would queue behind its data.
+    /// So does a swarm key's host that is too slow for its crowd.
+    pub(super) fn step_down(&mut self, cx: &mut Context) {
+        let outclassed = self.swarm_host.as_ref().is_some_and(|host| host.is_outclassed(cx, &self.plan));
+        let relieved = self.is_relieved();
+        if !relieved && !outclassed || std::mem::replace(&mut self.stepped_down, true) {
+            return;
+        }
+        let group = self.group_host.as_ref().filter(|_| relieved).map(|_| &self.member.follower);
+        let swarm = self.swarm_host.as_ref().and(self.delegate.as_ref()).map(|delegate| &delegate.follower);
+        let hosted = [group, swarm].map(|follower| follower.map(|follower| (follower.key, follower.view.next())));
+        hosted.into_iter().flatten().for_each(|(key, view)| self.turn_to(cx, key, view));
+    }
+
+    pub(super) fn on_redirect(&mut self, cx: &mut Context, from: PeerId, key: Key, view: View) {
+        if self.keys().any(|follower| follower.key == key && follower.is_moved_by(&self.plan, from, view)) {
+            self.turn_to(cx, key, view);
+        }
+    }
+
+    /// Follows another host of `key`. If this peer was the host, it sends its followers there too.
+    fn turn_to(&mut self, cx: &mut Context, key: Key, view: View) {
+        let orphans: Vec<Contact> = match (key, &mut self.delegate) {
+            (Key::Group(_), _) => {
+                self.member.follower.turn_to(view, cx.now);
+                self.member.on_new_host();
+                self.group_host.take().iter().flat_map(GroupHost::followers).collect()
+            }
+            (Key::Swarm, Some(delegate)) => {
+                delegate.follower.turn_to(view, cx.now);
+                delegate.on_new_host();
+                self.swarm_host.take().iter().flat_map(SwarmHost::followers).collect()
+            }
+            (Key::Swarm, None) => return,
+        };
+        orphans.into_iter().for_each(|orphan| cx.send_in(self.plan.id, orphan, RoundMessage::Redirect(key, view)));
+    }
+
+    /// How it stands under each key that it reports to.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &Follower> {
+        self.delegate.iter().map(|delegate| &delegate.follower).chain([&self.member.follower])
+    }
+
+    /// With whom this peer checks in.
+    pub fn host(&self) -> PeerId {
+        self.member.follower.host(&self.plan).id
+    }
+
+    /// Whether `peer` is a host that this peer follows.
+    pub fn is_led_by(&self, peer: PeerId) -> bool {
+        self.keys().any(|follower| follower.host(&self.plan).id == peer)
+    }
+
+    /// Everyone who looks to this peer for news of the next round. A mere owner has it from its group's host.
+    pub fn followers(&self) -> impl Iterator<Item = Contact> {
+        let delegates = self.swarm_host.iter().flat_map(|host| host.relays(&self.plan));
+        delegates.chain(self.group_host.iter().flat_map(GroupHost::followers))
+    }
+
+    /// Whether it has been found too slow to own chunks, in either round.
+    pub fn is_relieved(&self) -> bool {
+        self.member.owner.is_relieved() || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.is_relieved())
+    }
+}
