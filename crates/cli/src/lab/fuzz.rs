@@ -31,6 +31,9 @@ pub struct Fuzz {
     /// Have peers keep only one state in memory, as those of a large model do
     #[arg(long)]
     one_state: bool,
+    /// Have up to a quarter of the machines miscalculate their steps for a while, on top of the seed's faults
+    #[arg(long)]
+    wrong_steps: bool,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -63,6 +66,9 @@ impl Fuzz {
             let mut case = Case::draw(seed);
             (case.options.talks, case.options.trace) = (count == 1, self.tracing.trace());
             case.options.one_state = self.one_state;
+            if self.wrong_steps {
+                case.add_wrong_steps();
+            }
             let (played, failure) = case.play();
             let (coverage, failures, written) = &mut *totals.lock().expect("adding up cannot panic");
             coverage.add(&played);
@@ -74,8 +80,9 @@ impl Fuzz {
                 }
                 let (peers, zero_s) = (case.scenario.enrol().len(), played.lines.first().map_or(0.0, |line| -line.t));
                 say(format_args!("seed {seed} ({peers} peers, t = 0 at {zero_s:.1} s): {failure}"));
-                let flag = if self.one_state { " --one-state" } else { "" };
-                say(format_args!("    swarmstep lab fuzz --seeds {seed}{flag}"));
+                let flags = [(self.one_state, " --one-state"), (self.wrong_steps, " --wrong-steps")];
+                let flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
+                say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
             }
             if let Some(out) = self.out.as_ref().filter(|_| written.is_ok() && (count == 1 || failure.is_some())) {
                 *written = write(&out.join(seed.to_string()), &case, &played);

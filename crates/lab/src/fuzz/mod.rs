@@ -64,6 +64,12 @@ impl Case {
         Self { scenario, options }
     }
 
+    /// Has some machines take wrong steps as well.
+    pub fn add_wrong_steps(&mut self) {
+        let (enrolled, mut rng) = (self.scenario.enrol().len(), ChaCha8Rng::seed_from_u64(!self.scenario.seed));
+        self.options.mischief.extend(self.options.calm.map(|calm| storm::wrong_steps(enrolled, calm, &mut rng)));
+    }
+
     /// Plays it, and says why it fails if it does.
     pub fn play(&self) -> (Played, Option<Failure>) {
         let played = sim::play(&self.scenario, &self.options);

@@ -101,6 +101,14 @@ pub fn slow_disks(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<M
     Some(Mischief { trick: Trick::SlowDisk, machines, during_s: 0.0..calm.last_strike_s })
 }
 
+/// Up to a quarter of the machines take wrong steps for a while.
+pub fn wrong_steps(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Mischief {
+    let count = rng.random_range(1..=enrolled.div_ceil(4)).min(enrolled / 4);
+    let machines = rand::seq::index::sample(rng, enrolled, count).into_vec();
+    let from_s = rounded(rng.random_range(0.0..calm.last_strike_s - HINDRANCE_S_MAX));
+    Mischief { trick: Trick::WrongStep, machines, during_s: from_s..from_s + spread(rng, 5.0..HINDRANCE_S_MAX) }
+}
+
 /// In half of the swarms with several groups, deciders keep dying as they propose. Only there can a successor name
 /// another set than the one that the owners have summed.
 pub fn handovers(enrolled: usize, calm: Calm, rng: &mut ChaCha8Rng) -> Option<Event> {

@@ -47,6 +47,8 @@ pub enum Trick {
     Flood,
     /// A mark takes a large part of a second to sync, and a state takes seconds.
     SlowDisk,
+    /// One chunk of each step that it takes comes out wrong.
+    WrongStep,
 }
 
 /// Plays the tricks.
@@ -83,6 +85,15 @@ impl Trickster {
         if self.is_planned(Trick::OldDisk, machine) && !disk.files.is_empty() && self.rng.random_bool(0.02) {
             self.old_files.insert(machine, disk.files.clone());
         }
+    }
+
+    /// Whether a machine's steps go wrong just now. Asked about once a second.
+    pub fn spoils_steps(&mut self, machine: usize, did: bool) -> bool {
+        let does = self.is_on(Trick::WrongStep, machine);
+        if does && !did {
+            self.count(Trick::WrongStep);
+        }
+        does
     }
 
     /// Called before each start.

@@ -40,6 +40,8 @@ pub struct Process {
     pub ticked_at: Duration,
     /// How many ticks in a row have left the next one overdue.
     pub overdue_ticks: u32,
+    /// Whether its steps come out wrong.
+    pub missteps: bool,
     /// The state of its last batch, and its root.
     trained_on: Option<(Arc<[Payload]>, Hash)>,
     /// The origin of the protocol's time, so that no two peers' clocks agree.
@@ -63,6 +65,7 @@ impl Process {
             backlog: VecDeque::new(),
             ticked_at: now,
             overdue_ticks: 0,
+            missteps: false,
             trained_on: None,
             started_at: now,
             frozen_at: None,
@@ -140,16 +143,19 @@ impl Process {
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
                 (sums, costs::sum(charter, &columns, format))
             }
-            Work::Step { state, update, number } => (
-                Some(symbol::state(&charter.model, audit::step(charter, &state, &update, number)?)),
-                costs::step(charter),
-            ),
+            Work::Step { state, update, number } => {
+                let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
+                (Some(self.as_computed(job, next)), costs::step(charter))
+            }
             Work::Rehearse { state, update, number } => {
                 let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
-                (Some(next.iter().map(|chunk| Payload::hollow(chunk.hash())).collect()), costs::step(charter))
+                (
+                    Some(self.as_computed(job, next).iter().map(|chunk| Payload::hollow(chunk.hash())).collect()),
+                    costs::step(charter),
+                )
             }
             Work::Carry { state, update, number } => {
-                (Some(audit::carry(charter, &state, &update, number)?), costs::step(charter))
+                (Some(self.as_computed(job, audit::carry(charter, &state, &update, number)?)), costs::step(charter))
             }
             Work::Mark(epoch) => {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Mark(epoch)));
@@ -177,6 +183,15 @@ impl Process {
         }
         self.results.add(ends_at, (job, output));
         Ok(())
+    }
+
+    /// What this machine makes of a step that should give `state`. No two machines err alike.
+    fn as_computed(&self, job: JobId, mut state: Vec<Payload>) -> Vec<Payload> {
+        let at = job.0 as usize % state.len();
+        if self.missteps && state[at].value_count() > 0 {
+            state[at] = symbol::damaged(&state[at], self.id.incarnation);
+        }
+        state
     }
 
     pub fn delete(&mut self, now: Duration, seal: Hash) {

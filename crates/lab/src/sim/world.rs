@@ -305,6 +305,9 @@ impl<'a> World<'a> {
                 self.running = index;
                 return Err(Cause::Stays);
             }
+            if let Some(process) = &mut machine.process {
+                process.missteps = self.trickster.spoils_steps(index, process.missteps);
+            }
             let was_full = machine.disk.full;
             self.trickster.visit_disk(index, &mut machine.disk);
             machine.disk.full |= machine.is_filled;
