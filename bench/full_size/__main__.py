@@ -146,7 +146,7 @@ def main() -> None:
     parser.add_argument("--layers", type=int, default=PRESETS["400M"].layers, help="8 make 100M parameters")
     parser.add_argument("--peers", type=int, default=4)
     parser.add_argument("--threads", type=int, default=2, help="PyTorch's, in each peer")
-    parser.add_argument("--codec", default="rot2-2")
+    parser.add_argument("--codec", default="rot2-4")
     parser.add_argument("--target", type=int, default=24)
     parser.add_argument("--checkpoint-at", type=int, default=16, help="late, so that the disk need hold only one")
     args = parser.parse_args()

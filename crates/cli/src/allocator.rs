@@ -1,5 +1,9 @@
 //! The allocator's settings. The measurements are in journal/transport.md and journal/simulator-speed.md.
 
+/// The Python package links this crate, and so has it too.
+#[global_allocator]
+static ALLOCATOR: swarmstep_node::Allocator = swarmstep_node::Allocator;
+
 /// Makes all threads allocate from one pool. Call it before any thread is started.
 ///
 /// glibc gives each thread a pool of its own. A peer's chunks are made on one thread and freed on another, so each

@@ -82,7 +82,7 @@ pub enum StopError {
     Panicked(&'static str),
     #[error("the peer's {0} thread has stopped keeping up with its work")]
     Backlog(&'static str),
-    #[error("the peer's state cannot be read back from its disk ({0}): start it again")]
+    #[error("what the peer had moved to its disk cannot be read back ({0}): start it again")]
     Unreadable(io::ErrorKind),
     #[error(transparent)]
     MonthlyCap(#[from] MonthlyCap),

@@ -4,6 +4,7 @@
 //! thread of its own and reports back.
 
 mod admission;
+mod allocator;
 pub mod audit;
 mod caps;
 mod clock;
@@ -26,6 +27,7 @@ pub mod transport;
 pub mod visit;
 
 pub use admission::errand::ErrandError;
+pub use allocator::Allocator;
 pub use caps::MonthlyCap;
 pub use config::Config;
 pub use counters::Counters;

@@ -140,4 +140,6 @@ pub enum Work {
     },
     /// Gives a stored state as it is on the disk. The protocol verifies it.
     Load(Seal),
+    /// Brings chunks back into memory, after any earlier [`Shelve`](Action::Shelve) has ended. Gives nothing.
+    Recall(Arc<[Payload]>),
 }

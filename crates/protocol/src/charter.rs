@@ -108,6 +108,11 @@ impl Charter {
             && self.model.bands().iter().all(|band| band.gradient().len() <= MAX_BAND_CHUNKS)
     }
 
+    /// How much of one sum's parts an owner keeps in memory beside a large state. The rest goes to the disk.
+    pub fn most_part_bytes(&self) -> u64 {
+        self.state_bytes() / 16
+    }
+
     /// The size of a full chunk in some format.
     pub(crate) fn full_chunk_bytes(&self, format: Format) -> u64 {
         format.bytes(self.model.gradient_chunk_len(0)) as u64

@@ -17,6 +17,10 @@ pub trait Contents: Any + Send + Sync {
     fn hash(&self) -> Hash;
     /// The largest magnitude among its values, or infinity if any is NaN. See [`Format::peak_slack`].
     fn peak(&self) -> f32;
+    /// Whether its values are only on the disk just now.
+    fn is_shelved(&self) -> bool {
+        false
+    }
 }
 
 impl Contents for Chunk {

@@ -71,6 +71,8 @@ pub(crate) struct Replica {
     spent: Option<Seal>,
     /// Whether the state has made room for a download.
     shelved: bool,
+    /// The job that reads it back from the disk, so that it can be announced.
+    recall: Option<JobId>,
     /// A seal whose step went wrong here.
     misstep: Option<Hash>,
     /// The seal whose state is being downloaded.
@@ -96,6 +98,7 @@ impl Replica {
             carry: None,
             spent: None,
             shelved: false,
+            recall: None,
             misstep: None,
             target: None,
             current_at: Time::default(),
@@ -194,6 +197,7 @@ impl Replica {
 
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         self.mark.on_finished(cx.now, job, output.is_some());
+        self.recall.take_if(|ours| *ours == job);
         if let Some(carry) = self.carry.as_mut().filter(|carry| carry.job == job) {
             carry.output = Some(output.unwrap_or_default().to_vec());
         }
@@ -291,6 +295,10 @@ impl Replica {
         }
         self.mark.raise(cx, seal.epoch);
         if !self.mark.allows(seal.epoch) {
+            return;
+        }
+        if state.iter().any(|chunk| chunk.is_shelved()) {
+            self.recall.get_or_insert_with(|| cx.run(Work::Recall(state.clone())));
             return;
         }
         let (epoch, root) = (seal.epoch, Manifest::of(state).root());

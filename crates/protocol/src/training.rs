@@ -231,6 +231,10 @@ impl Training {
             return cx.refuse(None, Refusal::UnsoundGradient);
         }
         cx.note(Note::Offered(contribution.clone()));
+        // The one before has left, and is needed again only if an owner fails.
+        if let Some(before) = self.offers.last().filter(|_| cx.one_state) {
+            cx.act(Action::Shelve(before.chunks.clone()));
+        }
         self.offers.push(Offer { id: contribution.id(), contribution, chunks: chunks.to_vec() });
     }
 }

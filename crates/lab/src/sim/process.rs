@@ -157,6 +157,7 @@ impl Process {
             Work::Carry { state, update, number } => {
                 (Some(self.as_computed(job, audit::carry(charter, &state, &update, number)?)), costs::step(charter))
             }
+            Work::Recall(_) => unreachable!("no symbol is ever shelved"),
             Work::Mark(epoch) => {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Mark(epoch)));
                 return Ok(());

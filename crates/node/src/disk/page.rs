@@ -1,12 +1,12 @@
 //! A chunk whose values may be in memory or on the disk, and the shelf: nameless files for those that must make room.
 
 use std::fs::File;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use swarmstep_protocol::Contents;
-use swarmstep_tensor::{Chunk, Coded, Format, Hash};
+use swarmstep_tensor::{Chunk, Coded, CodedBuffer, Format, Hash};
 
 /// A file of the shelf is freed only with its last chunk, so each holds no more than this.
 const SHELF_FILE_BYTES: u64 = 256 << 20;
@@ -37,22 +37,24 @@ pub(super) struct Spot {
     file: Arc<Mutex<File>>,
     offset: u64,
     len: usize,
+    format: Format,
     hash: Hash,
     peak: f32,
 }
 
 impl Spot {
-    pub(super) fn new(file: Arc<Mutex<File>>, offset: u64, chunk: &Chunk) -> Self {
-        Self { file, offset, len: chunk.len(), hash: chunk.hash(), peak: chunk.peak() }
+    pub(super) fn new(file: Arc<Mutex<File>>, offset: u64, chunk: &impl Contents) -> Self {
+        Self { file, offset, len: chunk.value_count(), format: chunk.format(), hash: chunk.hash(), peak: chunk.peak() }
     }
 
     fn read(&self) -> io::Result<Coded> {
-        let mut file = lock(&self.file);
+        let (mut buffer, mut file) = (CodedBuffer::new(self.format, self.len), lock(&self.file));
         file.seek(SeekFrom::Start(self.offset))?;
-        let chunk = Chunk::read_from(&mut *file, self.len)?;
+        file.read_exact(buffer.bytes_mut())?;
         drop(file);
+        let chunk = buffer.finish();
         let changed = || io::Error::new(io::ErrorKind::InvalidData, "a chunk has changed on the disk");
-        (chunk.hash() == self.hash).then(|| chunk.into()).ok_or_else(changed)
+        (chunk.hash() == self.hash).then_some(chunk).ok_or_else(changed)
     }
 }
 
@@ -100,11 +102,6 @@ impl Page {
         WeakPage(Arc::downgrade(&self.0))
     }
 
-    #[cfg(test)]
-    pub(crate) fn is_in_memory(&self) -> bool {
-        matches!(self.whereabouts(), Whereabouts::Memory(..))
-    }
-
     fn whereabouts(&self) -> Whereabouts {
         lock(&self.0).clone()
     }
@@ -122,13 +119,16 @@ impl Contents for Page {
         self.ask(Coded::value_count, |spot| spot.len)
     }
     fn format(&self) -> Format {
-        self.ask(Coded::format, |_| Format::F32)
+        self.ask(Coded::format, |spot| spot.format)
     }
     fn hash(&self) -> Hash {
         self.ask(Coded::hash, |spot| spot.hash)
     }
     fn peak(&self) -> f32 {
         self.ask(Coded::peak, |spot| spot.peak)
+    }
+    fn is_shelved(&self) -> bool {
+        self.ask(|_| false, |_| true)
     }
 }
 
@@ -144,18 +144,16 @@ impl Shelf {
         Self { folder, open: Mutex::default() }
     }
 
-    /// Takes a page's values out of memory, unless they are encoded, and so small. After a failure they are still there.
+    /// Takes a page's values out of memory. After a failure they are still there.
     pub(crate) fn put(&self, page: &Page) -> io::Result<()> {
-        if let Whereabouts::Memory(chunk, copy) = page.whereabouts()
-            && chunk.format() == Format::F32
-        {
-            let spot = copy.map_or_else(|| self.write(&chunk.decode()), Ok)?;
+        if let Whereabouts::Memory(chunk, copy) = page.whereabouts() {
+            let spot = copy.map_or_else(|| self.write(&chunk), Ok)?;
             *lock(&page.0) = Whereabouts::Disk(spot);
         }
         Ok(())
     }
 
-    fn write(&self, chunk: &Chunk) -> io::Result<Spot> {
+    fn write(&self, chunk: &Coded) -> io::Result<Spot> {
         let (bytes, mut open) = (chunk.bytes(), lock(&self.open));
         let (file, offset) = match open.0.upgrade().filter(|_| open.1 < SHELF_FILE_BYTES) {
             Some(file) => (file, open.1),

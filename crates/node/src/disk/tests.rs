@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use swarmstep_protocol::{Ballot, Charter, Epoch, Manifest, Samples, Seal, Staleness, UncheckedSeal};
+use swarmstep_protocol::{Ballot, Charter, Contents, Epoch, Manifest, Samples, Seal, Staleness, UncheckedSeal};
 use swarmstep_tensor::{Chunk, Codec, Model};
 use swarmstep_trust::Organiser;
 use tempfile::tempdir;
@@ -229,4 +229,14 @@ fn a_file_that_a_scanner_holds_for_a_moment_is_replaced_all_the_same() {
 
 fn pages() -> Vec<Page> {
     state().into_iter().map(Page::new).collect()
+}
+
+#[test]
+fn an_encoded_chunk_comes_back_from_the_shelf_as_it_was() {
+    let (coded, folder) = (Codec::Int8.encode(&state()[0], 1), tempdir().unwrap());
+    let page = Page::new(coded.clone());
+    Shelf::new(folder.path().into()).put(&page).unwrap();
+    assert!(page.is_shelved() && page.format() == coded.format());
+    assert_eq!(page.recall().unwrap(), coded);
+    assert!(!page.is_shelved());
 }

@@ -7,8 +7,8 @@ use swarmstep_tensor::{Chunk, Coded};
 use tracing::{debug, warn};
 
 use super::stepping::{Manner, Step};
-use super::{Driver, arithmetic, storage, training};
-use crate::disk::Page;
+use super::{Driver, arithmetic, shelving, storage, training};
+use crate::disk::{Page, WeakPage};
 use crate::{Batch, StopError};
 
 impl Driver {
@@ -39,11 +39,11 @@ impl Driver {
             Action::Lookup(key) => self.network.look_up(key),
             Action::Compute { epoch, first_sample, state } => {
                 let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
-                self.train(training::Task::Compute(batch, state.iter().map(|chunk| page(chunk).downgrade()).collect()));
+                self.train(training::Task::Compute(batch, weak_pages(&state)));
             }
             Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
             Action::Discard(pile) => self.train(training::Task::Discard(pile)),
-            Action::Run(job, work) => self.begin(job, work)?,
+            Action::Run(job, work) => self.begin(job, work),
             Action::Adopt { seal, state } => {
                 let state = chunks(&state)?;
                 if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
@@ -69,48 +69,37 @@ impl Driver {
                 }
                 self.observer.note(&note);
             }
-            Action::Shelve(chunks) => {
-                self.storage.files.submit(storage::Task::Shelve(chunks.iter().map(page).collect()))
-            }
+            Action::Shelve(chunks) => self.shelving.submit(shelving::Task::Put(weak_pages(&chunks))),
             Action::Stop => self.stopped = true,
         }
         Ok(())
     }
 
-    fn begin(&self, job: JobId, work: Work) -> io::Result<()> {
+    fn begin(&self, job: JobId, work: Work) {
         match work {
             Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
             Work::Sum { columns, divisor, stage } => {
-                let columns = columns.iter().map(|parts| coded(parts)).collect::<io::Result<_>>()?;
+                let columns = columns.iter().map(|parts| parts.iter().map(page).collect()).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
-            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), &update, number)?,
-            Work::Rehearse { state, update, number } => {
-                self.step(job, Manner::Rehearse, all(&state), &update, number)?
-            }
-            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, &update, number)?,
+            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), &update, number),
+            Work::Rehearse { state, update, number } => self.step(job, Manner::Rehearse, all(&state), &update, number),
+            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, &update, number),
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {
                 let state = state.iter().map(page).collect();
                 self.storage.files.submit(storage::Task::Store { job, seal, state, checkpoint });
             }
             Work::Load(seal) => self.storage.files.submit(storage::Task::Load(job, seal)),
+            Work::Recall(chunks) => self.shelving.submit(shelving::Task::Recall(job, weak_pages(&chunks))),
         }
-        Ok(())
     }
 
-    fn step(
-        &self,
-        job: JobId,
-        manner: Manner,
-        state: Vec<Option<Payload>>,
-        update: &[Payload],
-        number: u64,
-    ) -> io::Result<()> {
+    fn step(&self, job: JobId, manner: Manner, state: Vec<Option<Payload>>, update: &[Payload], number: u64) {
         // The payloads go before the step begins, or it would take them for holders of the state.
         let state = state.into_iter().map(|payload| payload.as_ref().map(page)).collect();
-        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update: coded(update)?, number }));
-        Ok(())
+        let update = update.iter().map(page).collect();
+        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update, number }));
     }
 
     fn train(&self, task: training::Task) {
@@ -126,13 +115,13 @@ pub(super) fn page(payload: &Payload) -> Page {
     payload.contents::<Page>().clone()
 }
 
-/// Only a state that has made room for a download in vain is read from the disk here, and holds up this thread.
-fn coded(payloads: &[Payload]) -> io::Result<Vec<Coded>> {
-    payloads.iter().map(|payload| page(payload).recall()).collect()
+fn weak_pages(payloads: &[Payload]) -> Vec<WeakPage> {
+    payloads.iter().map(|payload| page(payload).downgrade()).collect()
 }
 
+/// The protocol recalls a state before it announces it, so this reads only what has been shelved in the meantime.
 fn chunks(payloads: &[Payload]) -> io::Result<Vec<Chunk>> {
-    Ok(coded(payloads)?.iter().map(Coded::decode).collect())
+    payloads.iter().map(|payload| Ok(page(payload).recall()?.decode())).collect()
 }
 
 fn all(payloads: &[Payload]) -> Vec<Option<Payload>> {

@@ -4,23 +4,27 @@ use std::io;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, JobId, Samples};
-use swarmstep_tensor::{Coded, Stage};
+use swarmstep_tensor::Stage;
 
 use super::cores;
 use super::stepping::Step;
 use super::worker::{Reports, Worker, measured};
-use crate::Counters;
 use crate::counters::Labour;
-use crate::disk::Shelf;
+use crate::disk::{Page, Shelf};
+use crate::{Counters, StopError};
 
 pub(super) enum Task {
-    Sum { job: JobId, columns: Vec<Vec<Coded>>, divisor: Option<Samples>, stage: Stage },
+    Sum { job: JobId, columns: Vec<Vec<Page>>, divisor: Option<Samples>, stage: Stage },
     Step(JobId, Step),
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("there are none, or their lengths differ")]
-struct UnevenParts;
+enum SumError {
+    #[error("there are none, or their lengths differ")]
+    Uneven,
+    #[error("one cannot be read back from the disk: {0}")]
+    Read(#[from] io::Error),
+}
 
 pub(super) fn spawn(
     charter: Arc<Charter>,
@@ -31,14 +35,19 @@ pub(super) fn spawn(
     Worker::spawn("arithmetic", reports, move |task, reports| match task {
         Task::Sum { job, columns, divisor, stage } => {
             // Each column's parts are let go as soon as they are summed.
-            let sums = cores::map(&charter.model, columns, |_, parts| {
+            let sums = cores::map(&charter.model, columns, |_, pages| {
+                let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
                 let even = parts
                     .first()
                     .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
                 let sum = || measured(charter.codec.sum(&parts, divisor.map(|samples| samples.0), stage));
-                even.then(|| counters.charge(Labour::Sum, sum)).ok_or(UnevenParts)
+                even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
             });
-            reports.finish_with(job, "sum a chunk's parts", sums.into_iter().collect::<Result<_, _>>());
+            match sums.into_iter().collect::<Result<_, _>>() {
+                // Their senders will not send them again, so only a peer that goes gets its chunks to another owner.
+                Err(SumError::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
+                sums => reports.finish_with(job, "sum a chunk's parts", sums),
+            }
         }
         Task::Step(job, step) => reports.finish_with(job, "take a step", step.take(&charter.model, &shelf, &counters)),
     })

@@ -3,6 +3,7 @@
 mod actions;
 mod arithmetic;
 mod cores;
+mod shelving;
 mod stepping;
 mod storage;
 #[cfg(test)]
@@ -29,7 +30,7 @@ use crate::clock::Clock;
 use crate::disk::{self, Dossier, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
-use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, join, places};
+use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, places};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
@@ -67,6 +68,7 @@ pub(crate) struct Driver {
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
+    shelving: Worker<shelving::Task>,
     storage: Storage,
     /// Whether it would have the state at epoch 0 again if it were restarted.
     has_first_weights: bool,
@@ -94,6 +96,9 @@ impl Driver {
         charter.model.validate().map_err(StartError::Model)?;
         if initial_state.as_ref().is_some_and(|state| Chunk::root(state) != charter.initial_state.root()) {
             return Err(StartError::InitialState);
+        }
+        if charter.is_large() {
+            allocator::be_thrifty();
         }
         let survey = Survey::of(&folder, signed.run())?;
         let initial_state = initial_state.or_else(|| disk::read_first_weights(&folder, &charter));
@@ -159,7 +164,8 @@ impl Driver {
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
                 .map_err(StartError::Threads)?,
-            storage: Storage::spawn(folder, charter, shelf, resumes, &outlet).map_err(StartError::Threads)?,
+            shelving: shelving::spawn(shelf, &outlet).map_err(StartError::Threads)?,
+            storage: Storage::spawn(folder, charter, resumes, &outlet).map_err(StartError::Threads)?,
             has_first_weights,
             watcher,
             cause: None,

@@ -3,7 +3,7 @@
 use std::io;
 
 use swarmstep_protocol::Payload;
-use swarmstep_tensor::{Band, Chunk, Coded, Hash, Model, StepError};
+use swarmstep_tensor::{Band, Chunk, Hash, Model, StepError};
 
 use super::cores;
 use crate::Counters;
@@ -21,7 +21,7 @@ pub(super) enum Manner {
 pub(super) struct Step {
     pub manner: Manner,
     pub state: Vec<Option<Page>>,
-    pub update: Vec<Coded>,
+    pub update: Vec<Page>,
     pub number: u64,
 }
 
@@ -29,7 +29,7 @@ pub(super) struct Step {
 pub(super) enum Error {
     #[error(transparent)]
     Step(#[from] StepError),
-    #[error("the state cannot be read back from the disk: {0}")]
+    #[error("a chunk cannot be read back from the disk: {0}")]
     Read(#[from] io::Error),
 }
 
@@ -48,7 +48,8 @@ impl Step {
         let bands = model.bands().into_iter().filter_map(whole).collect();
         let stepped = cores::map(model, bands, |_, (band, pages)| {
             let update = &self.update[band.gradient().start as usize..band.gradient().end as usize];
-            let update: Vec<Chunk> = counters.charge(Labour::Decode, || update.iter().map(Coded::decode).collect());
+            let decode = || update.iter().map(|page| Ok(page.read()?.decode())).collect::<io::Result<Vec<_>>>();
+            let update = counters.charge(Labour::Decode, decode)?;
             let after = counters.charge(Labour::Step, || self.take_band(model, shelf, &band, pages, &update))?;
             Ok(band.state().zip(after))
         });
@@ -82,6 +83,7 @@ impl Step {
 
 #[cfg(test)]
 mod tests {
+    use swarmstep_protocol::Contents;
     use swarmstep_tensor::{Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
     use super::*;
@@ -101,7 +103,7 @@ mod tests {
 
     fn take(manner: Manner, state: Vec<Option<Page>>) -> Vec<Payload> {
         let ((model, _, update), folder) = (example(), tempfile::tempdir().unwrap());
-        let step = Step { manner, state, update: update.into_iter().map(Coded::from).collect(), number: 2 };
+        let step = Step { manner, state, update: update.into_iter().map(Page::new).collect(), number: 2 };
         step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()
     }
 
@@ -128,7 +130,7 @@ mod tests {
     fn whoever_still_holds_a_carried_state_finds_it_unchanged_on_the_disk() {
         let held = pages(example().1);
         assert_eq!(hashes(&take(Manner::Carry, held.clone())), due());
-        assert!(!held.iter().flatten().any(Page::is_in_memory));
+        assert!(held.iter().flatten().all(Page::is_shelved));
         assert_eq!(held.iter().flatten().map(|page| page.read().unwrap().decode()).collect::<Vec<_>>(), example().1);
     }
 
@@ -145,6 +147,6 @@ mod tests {
         let held = pages(example().1);
         let next = take(Manner::Rehearse, held.clone());
         assert_eq!(hashes(&next), due());
-        assert!(next.iter().all(|chunk| chunk.value_count() == 0) && held.iter().flatten().all(Page::is_in_memory));
+        assert!(next.iter().all(|chunk| chunk.value_count() == 0) && !held.iter().flatten().any(Page::is_shelved));
     }
 }

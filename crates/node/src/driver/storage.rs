@@ -10,14 +10,13 @@ use swarmstep_tensor::{Chunk, Hash};
 use tracing::warn;
 
 use super::worker::{Reports, Worker};
-use crate::disk::{self, Folder, Page, Shelf};
+use crate::disk::{self, Folder, Page};
 use crate::status::Paperwork;
 
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
     KeepFirstWeights(Vec<Chunk>),
-    Shelve(Vec<Page>),
     Delete(Hash),
     Log(Seal),
     Remember(Vec<SocketAddr>),
@@ -35,7 +34,6 @@ impl Storage {
     pub(super) fn spawn(
         folder: Folder,
         charter: Arc<Charter>,
-        shelf: Arc<Shelf>,
         mut resumes: bool,
         reports: &Reports,
     ) -> io::Result<Self> {
@@ -57,10 +55,6 @@ impl Storage {
             }
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
-            Task::Shelve(pages) => pages
-                .into_iter()
-                .try_for_each(|page| shelf.put(&page))
-                .unwrap_or_else(|error| warn!("cannot move a state to the disk, so it stays in memory: {error}")),
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
             Task::Log(seal) => seals.append(&seal.unchecked()).unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),

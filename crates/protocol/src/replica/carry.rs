@@ -95,13 +95,18 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use swarmstep_tensor::Format;
+
     use super::*;
     use crate::checkpoints::Checkpoints;
     use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
     use crate::mark::Mark;
     use crate::time::ms;
     use crate::transfer::Uplink;
-    use crate::{Epoch, Note, StoredState, Time};
+    use crate::{Contents, Epoch, Note, StoredState, Time};
 
     /// A peer whose first state is in the step toward a seal that names `chunks(5.0)`.
     fn stepping() -> (Context, Replica, Exchange, Seal, JobId) {
@@ -125,6 +130,43 @@ mod tests {
         replica.on_finished(&cx, job, Some(&chunks(5.0)));
         replica.advance(&mut cx, &mut exchange, None);
         assert_eq!(replica.held().unwrap().seal.hash(), seal.hash());
+    }
+
+    /// A chunk that is on the disk for as long as the flag is set.
+    struct Shelved(Payload, Arc<AtomicBool>);
+
+    impl Contents for Shelved {
+        fn value_count(&self) -> usize {
+            self.0.value_count()
+        }
+        fn format(&self) -> Format {
+            self.0.format()
+        }
+        fn hash(&self) -> Hash {
+            self.0.hash()
+        }
+        fn peak(&self) -> f32 {
+            self.0.peak()
+        }
+        fn is_shelved(&self) -> bool {
+            self.1.load(Relaxed)
+        }
+    }
+
+    #[test]
+    fn a_shelved_state_is_recalled_once_and_only_then_announced() {
+        let (mut cx, mut exchange, genesis) = (context(peer(0)), Exchange::default(), Seal::genesis(&CHARTER));
+        let (mut replica, on_disk) =
+            (Replica::new(genesis.clone(), Mark::new(Epoch(0))), Arc::new(AtomicBool::new(true)));
+        let state = chunks(0.0).into_iter().map(|chunk| Payload::new(Shelved(chunk, on_disk.clone())));
+        replica.resume(&mut cx, genesis, state.collect());
+        replica.advance(&mut cx, &mut exchange, None);
+        let [Action::Run(job, Work::Recall(_))] = *cx.actions.make_contiguous() else { panic!("{:?}", cx.actions) };
+
+        on_disk.store(false, Relaxed);
+        replica.on_finished(&cx, job, Some(&[]));
+        replica.advance(&mut cx, &mut exchange, None);
+        assert!(matches!(cx.actions.back(), Some(Action::Adopt { .. })));
     }
 
     #[test]

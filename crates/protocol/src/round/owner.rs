@@ -4,10 +4,11 @@
 //! and a replacement owner that sums the same set gets the same bits (promise 3).
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use swarmstep_tensor::{Hash, Stage};
 
-use crate::action::{JobId, Work};
+use crate::action::{Action, JobId, Work};
 use crate::context::Context;
 use crate::contribution::MAX_CONTRIBUTIONS;
 use crate::ids::{PeerId, Samples, Seat};
@@ -34,6 +35,7 @@ pub(super) struct Owner {
     set: Option<Set>,
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
     parts: BTreeMap<Hash, BTreeMap<u32, Payload>>,
+    part_bytes: u64,
     inputs_from: BTreeMap<PeerId, usize>,
     summing: Option<(JobId, Hash, Vec<u32>)>,
     sums: Option<Sums>,
@@ -91,7 +93,13 @@ impl Owner {
             return false;
         }
         *inputs += usize::from(new);
-        self.parts.entry(part.input).or_default().entry(part.index).or_insert(payload);
+        if let Entry::Vacant(place) = self.parts.entry(part.input).or_default().entry(part.index) {
+            self.part_bytes += payload.bytes();
+            if cx.one_state && self.part_bytes > cx.charter.most_part_bytes() {
+                cx.act(Action::Shelve(vec![payload.clone()]));
+            }
+            place.insert(payload);
+        }
         if self.has_all_of(part.input)
             && let Some(holding) = &mut self.holding
             && let Err(at) = holding.inputs.binary_search(&part.input)
@@ -152,5 +160,36 @@ impl Owner {
 
     pub fn has_parts(&self) -> bool {
         !self.parts.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use swarmstep_tensor::Model;
+
+    use super::*;
+    use crate::fixtures::{CHARTER, chunks, context, peer};
+    use crate::{BytesPerSecond, Charter, RoundId};
+
+    /// How many of five parts an owner shelves, if it has room for three.
+    fn shelved(one_state: bool) -> usize {
+        let (mut cx, mut owner) = (context(peer(0)), Owner::default());
+        cx.charter = Arc::new(Charter { model: Model::flat(48, 1.0).with_chunk_len(1), ..Charter::clone(&CHARTER) });
+        cx.one_state = one_state;
+        let layout = Layout::deal(48, &[(Seat(0), BytesPerSecond(0))], None);
+        owner.obey(Some(Seat(0)), &Orders { layout, set: None });
+        for index in [0, 0, 1, 2, 3, 4] {
+            let (input, samples) = (Hash::default(), Some(Samples(1)));
+            let part = Part { round: RoundId::default(), level: Level::Group, input, samples, index };
+            assert!(owner.on_part(&mut cx, peer(1), part, chunks(1.0).remove(0)));
+        }
+        cx.actions.iter().filter(|action| matches!(action, Action::Shelve(_))).count()
+    }
+
+    #[test]
+    fn only_beside_a_large_state_do_parts_beyond_a_bound_go_to_the_disk() {
+        assert_eq!([shelved(true), shelved(false)], [2, 0]);
     }
 }

@@ -10,6 +10,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use super::claim::Claim;
 use super::ration::Restraint;
+use crate::action::Action;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
@@ -75,7 +76,7 @@ pub(super) struct Blob {
     pub catching_up: bool,
     /// If it is a state that may be carried through a step, where each chunk's band comes in the order of fetching.
     turns: Vec<u32>,
-    /// Whether its chunks go to the disk as they arrive.
+    /// Whether its chunks go to the disk as they arrive, or have gone there.
     pub shelves: bool,
     pub restraint: Restraint,
     pub progress_at: Time,
@@ -140,6 +141,15 @@ impl Blob {
 
     pub fn into_chunks(self) -> Vec<Option<Payload>> {
         self.chunks
+    }
+
+    /// Moves an update that is kept only for stragglers to the disk.
+    pub fn make_room(&mut self, cx: &mut Context) {
+        let update = self.whole.as_ref().filter(|whole| whole.len() == cx.charter.model.gradient_chunks() as usize);
+        if let Some(update) = update.filter(|_| !self.shelves) {
+            cx.act(Action::Shelve(update.to_vec()));
+            self.shelves = true;
+        }
     }
 
     pub fn is_partial(&self) -> bool {

@@ -197,6 +197,8 @@ impl Exchange {
         for (newer, (wanted_at, root)) in unwanted.into_iter().rev().enumerate() {
             if newer >= MAX_LINGERING || wanted_at.is_none_or(|at| cx.now - at > LINGER) {
                 self.blobs.remove(&root);
+            } else if let Some(blob) = self.blobs.get_mut(&root).filter(|_| cx.one_state) {
+                blob.make_room(cx);
             }
         }
         self.early.retain(|(at, _, have)| cx.now - *at < EARLY_FOR && !self.blobs.contains_key(&have.root));

@@ -285,7 +285,7 @@ impl Swarm {
                 Some(next.into_iter().map(Payload::new).collect())
             }
             Work::Rehearse { .. } | Work::Carry { .. } => unreachable!("these peers have room for two states"),
-            Work::Mark(_) => Some(Vec::new()),
+            Work::Mark(_) | Work::Recall(_) => Some(Vec::new()),
             Work::Store { seal, state, .. } => {
                 stored.insert(seal.hash(), state);
                 Some(Vec::new())
