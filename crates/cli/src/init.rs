@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use bytesize::ByteSize;
 use clap::Args;
 use swarmstep_node::trust::Place;
-use swarmstep_organiser::{Estimate, Founded, init};
+use swarmstep_organiser::{Estimate, Founded, init, memory_bytes};
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::Codec;
 
@@ -71,6 +71,7 @@ fn estimate(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
     let (own, mean, epoch_s) = (estimate.own_bytes, estimate.mean_bytes(), estimate.epoch.as_secs_f64());
     let (own_monthly, mean_monthly) = (size(estimate.monthly(own)), size(estimate.monthly(mean)));
     let (state, own, mean) = (size(charter.model.state_values() * size_of::<f32>() as u64), size(own), size(mean));
+    let memory = size(memory_bytes(charter));
     let computing = match charter.staleness.epochs() {
         0 => "plus the time that volunteers need to compute its samples",
         _ => "unless volunteers need longer to compute its samples",
@@ -81,6 +82,7 @@ fn estimate(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
 On a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:
   an epoch every {epoch_s:.0} s, {computing}
   {state} for a volunteer to download on joining
+  {memory} of memory for the busiest peers, on top of what training the model takes
   {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
   {mean_monthly} a month at that pace if always on (at least {own_monthly}), and less if epochs are slower
 Tell your volunteers. They can set caps with --max-upload and --max-monthly."

@@ -1,10 +1,11 @@
-//! What a run will ask of home links, and which codec to give it if its organiser names none.
+//! What a run will ask of home links and machines, and which codec to give it if its organiser names none.
 //!
 //! The links are those of scenarios/open-lexicon.toml: a quarter fibre (300 Mbit/s up, 500 down), a fifth DSL (10 and
 //! 60), and the rest cable (35 and 300). docs/capacity.md compares these sums with the simulator's figures.
 
 use std::time::Duration;
 
+use swarmstep_protocol::Charter;
 use swarmstep_tensor::{Bits, Codec, Model, Stage};
 
 const MBIT: f64 = 1e6 / 8.0;
@@ -17,6 +18,8 @@ const SERVING_BYTES_PER_S: f64 = (0.1 * 300.0 + 0.22 * 35.0 + 0.08 * 10.0) * MBI
 const STEP_VALUES_PER_S: f64 = 250e6;
 /// Check-ins, receipts and votes, whatever the model's size.
 const MESSAGES: Duration = Duration::from_secs(2);
+/// An owner's sixth of a group's 32 contributions, and the sums that come of them.
+const OWNED_CONTRIBUTIONS: u64 = 6;
 const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
@@ -62,6 +65,17 @@ impl Estimate {
     pub fn monthly(&self, bytes: u64) -> u64 {
         (bytes as f64 * MONTH.div_duration_f64(self.epoch)) as u64
     }
+}
+
+/// About the most that a peer holds beside its trainer's own memory, as an owner in a full group.
+pub fn memory_bytes(charter: &Charter) -> u64 {
+    let (state, contribution) = (charter.state_bytes(), charter.bytes(Stage::Contribution));
+    let parts = OWNED_CONTRIBUTIONS * contribution;
+    let (states, piles, parts) = match charter.is_large() {
+        true => (1, 1, parts.min(charter.most_part_bytes())),
+        false => (2, 1 + u64::from(charter.staleness.epochs()), parts),
+    };
+    states * state + piles * charter.gradient_bytes() + contribution + parts + 2 * charter.bytes(Stage::Update)
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well.

@@ -5,7 +5,7 @@ mod export;
 mod init;
 mod recipe;
 
-pub use estimate::{Estimate, codec_for};
+pub use estimate::{Estimate, codec_for, memory_bytes};
 pub use export::{Destination, ExportError};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, Recipe, RecipeError};

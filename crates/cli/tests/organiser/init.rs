@@ -24,7 +24,9 @@ fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces
     {
         assert!(said.contains(words), "no {words:?} in:\n{said}");
     }
-    for words in ["staleness 0: every", "codec     f32", "an epoch every 2 s, plus the time", "4.8 TB a month"] {
+    for words in
+        ["staleness 0: every", "codec     f32", "an epoch every 2 s, plus the time", "4.8 TB a month", "MB of memory"]
+    {
         assert!(said.contains(words), "no {words:?} in:\n{said}");
     }
     let key = fs::read(run.path("office/organiser.key")).unwrap();
