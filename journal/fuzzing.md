@@ -29,6 +29,7 @@ The first 10,000 have had the most attention, so the rate on fresh seeds is the 
 | 12415 | 4 | An uplink estimate that was far too high left room in the window, so it was never lowered |
 | 2995 | 4 | Old addresses were probed at random, and the only live one was missed for a minute. Now they take turns |
 | 6668, 4739 | 4 | Addresses died with the peer that knew them. Hints are now kept, and a joining peer inherits its informer's |
+| 143841 | 4 | Thirty stragglers each replayed seven updates from their only donor, where the state was the size of one. Beyond three updates they now take whichever is smaller |
 | 28993 | 5 | One state was held under the seals of two branches, and deleting one file was reported as dropping it |
 
 ## The swarm stalled
@@ -36,6 +37,7 @@ The first 10,000 have had the most attention, so the rate on fresh seeds is the 
 | seeds | bug |
 | --- | --- |
 | 93 | A dead round lived on by hearsay: each peer that heard of it gave it 13 s more, and told the next. News of a round now carries its age |
+| 154684 | Two rival seals of one epoch each lost their only holder. A peer remembered one tip that it had given up, so giving up either let it follow the other again, for ever. It now remembers 32 |
 | 342, 1330 and others | A donor of wrong bytes was shunned for good, but could be the only source of a chunk |
 | 1977, 2384 | A contribution whose peer had lost its seat was forecast to arrive at once, for ever, so nobody topped up |
 | 925, 1120 | One peer mustered alone and began to upload, and so kept 29 guests waiting for its whole epoch |

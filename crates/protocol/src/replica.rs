@@ -7,7 +7,10 @@ mod carry;
 mod fetch;
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ use crate::transfer::Exchange;
 
 /// A tip of which nothing has arrived for this long is given up: its holders may never return.
 const ABANDON_AFTER: Duration = ms(10_000);
+const MAX_ABANDONED: usize = 32;
 /// A peer that has just started waits this long to reach the newest epoch, before it announces the one before. If its
 /// disk has lost its mark, its user may well have seen the newest already.
 const LAST_STEP: Duration = ms(3000);
@@ -79,8 +83,8 @@ pub(crate) struct Replica {
     target: Option<Seal>,
     /// When the state was last the tip's.
     current_at: Time,
-    /// A tip that could not be reached, and when.
-    abandoned: Option<(Rank, Time)>,
+    /// The last few tips that could not be reached, and when. With room for only one, two such would take turns for ever.
+    abandoned: VecDeque<(Rank, Time)>,
 }
 
 impl Replica {
@@ -102,7 +106,7 @@ impl Replica {
             misstep: None,
             target: None,
             current_at: Time::default(),
-            abandoned: None,
+            abandoned: VecDeque::new(),
         }
     }
 
@@ -150,13 +154,22 @@ impl Replica {
     /// Whether a seal of this rank is worth following. One that was given up is tried again only after a while, and
     /// only on the word of a peer that `has_state`.
     pub fn would_follow(&self, now: Time, rank: Rank, has_state: bool) -> bool {
-        let given_up = |(abandoned, at): (Rank, Time)| abandoned == rank && !(has_state && now - at > ABANDON_AFTER);
-        rank > self.tip().rank() && !self.abandoned.is_some_and(given_up)
+        let given_up = |&(abandoned, at): &(Rank, Time)| abandoned == rank && !(has_state && now - at > ABANDON_AFTER);
+        rank > self.tip().rank() && !self.abandoned.iter().any(given_up)
     }
 
     /// Lets a tip that was given up be followed again.
     pub fn forgive(&mut self, rank: Rank) {
-        self.abandoned.take_if(|(abandoned, _)| *abandoned == rank);
+        self.abandoned.retain(|(abandoned, _)| *abandoned != rank);
+    }
+
+    /// Gives up the tip, and goes back to the seal of its own state.
+    fn abandon(&mut self, cx: &Context) {
+        self.abandoned.truncate(MAX_ABANDONED - 1);
+        self.abandoned.push_front((self.tip().rank(), cx.now));
+        self.target = None;
+        let own = self.held.as_ref().map_or_else(|| Seal::genesis(&cx.charter), |held| held.seal.clone());
+        self.chain.go_back_to(&own);
     }
 
     /// The state that follows from `parent` with this update or with none, if this peer has worked it out.

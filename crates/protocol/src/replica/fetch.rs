@@ -17,6 +17,8 @@ const KEPT_BYTES: u64 = 64_000_000;
 const KEPT_SHARE: u64 = 16;
 const MAX_KEPT_UPDATES: u64 = 8;
 const MAX_KEPT_STATES: u64 = 3;
+/// So many updates are replayed even if the state is smaller than they are, so that the user is told of each epoch.
+const ALWAYS_REPLAYED: usize = 3;
 /// The updates that pile up during a download may take this much, or as much as four of them.
 const BACKLOG_BYTES: u64 = 256_000_000;
 /// Something old that nobody has served for this long is given up for the newest state.
@@ -38,7 +40,8 @@ impl Replica {
         let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
         let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
         if self.carry.is_none() {
-            self.choose_target(cx, exchange, kept_updates + 1);
+            let as_large_as_the_state = (state_bytes / update_bytes.max(1)) as usize;
+            self.choose_target(cx, exchange, (kept_updates + 1).min(as_large_as_the_state.max(ALWAYS_REPLAYED)));
         }
 
         // One epoch behind, the update is still looked for beside the state: either will do.
@@ -73,12 +76,11 @@ impl Replica {
             .map(|root| exchange.stalled_for(cx, root))
             .min()
             .is_some_and(|idle| idle > ABANDON_AFTER + slow_step(cx));
-        let fallback = self.held.as_ref().map(|held| held.seal.clone());
+
         if !hopeless || self.carry.is_some() || self.tip().epoch.0 == 0 {
             return false;
         }
-        (self.abandoned, self.target) = (Some((self.tip().rank(), cx.now)), None);
-        self.chain.go_back_to(&fallback.unwrap_or_else(|| Seal::genesis(&cx.charter)));
+        self.abandon(cx);
         true
     }
 

@@ -1,0 +1,51 @@
+//! What one replica chooses to fetch, and what it gives up.
+
+use super::{ABANDON_AFTER, Replica};
+use crate::charter::Staleness;
+use crate::context::Context;
+use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
+use crate::mark::Mark;
+use crate::transfer::{Exchange, Uplink};
+use crate::{Epoch, Seal};
+
+/// A replica that holds the first state, and has nobody to fetch from.
+fn at_genesis() -> (Context, Replica, Seal) {
+    let (mut cx, genesis) = (context(peer(0)), Seal::genesis(&CHARTER));
+    let mut replica = Replica::new(genesis.clone(), Mark::new(Epoch(0)));
+    replica.resume(&mut cx, genesis.clone(), chunks(0.0).into());
+    (cx, replica, genesis)
+}
+
+#[test]
+fn a_tip_that_nobody_serves_stays_given_up_when_its_rival_is_given_up_too() {
+    let (mut cx, mut replica, genesis) = at_genesis();
+    let rivals = [1, 2].map(|term| sealed(closing(&genesis, term, &chunks(term as f32))));
+    for rival in &rivals {
+        let mut exchange = Exchange::default();
+        assert!(replica.would_follow(cx.now, rival.rank(), false));
+        replica.chain.extend(vec![rival.clone()], Staleness::Zero).unwrap();
+        let gave_up = (0..200).any(|_| {
+            cx.set_time(cx.now + ABANDON_AFTER / 100);
+            let gave_up = replica.fetch(&mut cx, &mut exchange, &[], true, false);
+            exchange.sweep(&mut cx, &Uplink::default(), |_| None);
+            gave_up
+        });
+        assert!(gave_up);
+    }
+
+    assert!(rivals.iter().all(|rival| !replica.would_follow(cx.now, rival.rank(), false)));
+    assert!(replica.would_follow(cx.now, rivals[0].rank(), true), "it is worth another try once somebody has it");
+}
+
+#[test]
+fn a_straggler_replays_a_few_updates_but_takes_the_state_when_that_is_far_smaller() {
+    for (behind, downloads) in [(3, false), (7, true)] {
+        let (mut cx, mut replica, _) = at_genesis();
+        for epoch in 1..=behind {
+            let next = sealed(closing(replica.tip(), 1, &chunks(epoch as f32)));
+            replica.chain.extend(vec![next], Staleness::Zero).unwrap();
+        }
+        replica.fetch(&mut cx, &mut Exchange::default(), &[], true, false);
+        assert_eq!(replica.target.is_some(), downloads, "{behind} behind");
+    }
+}
