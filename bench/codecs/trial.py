@@ -1,7 +1,6 @@
 """One training run through a codec, and the file in which such runs are kept."""
 
-import csv
-from dataclasses import dataclass, fields
+from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,7 +8,7 @@ import torch
 
 from examples.gpt.model import GPT, PRESETS
 
-from .. import one_process
+from .. import one_process, trials
 from .crowd import Crowd
 from .exchange import Exchange
 from .low_rank import PowerSgd, Subspace
@@ -57,10 +56,8 @@ class Result(NamedTuple):
     """Held out, after each tenth of the run."""
 
 
-TYPES = {field.name: field.type for field in fields(Trial)}
-
-
-def run(trial: Trial, program: Path, text: Path) -> Result:
+def measure(program: Path, trial: Trial, text: Path) -> list[str]:
+    """Trains, and gives a `Result` as it is written in the file."""
     torch.set_num_threads(1)
     shapes = [parameter.shape for parameter in GPT(PRESETS[trial.preset]).parameters()]
     crowd, exchange = Crowd(trial.contributors, trial.seed), Exchange(program, trial.codec, trial.seed)
@@ -72,14 +69,12 @@ def run(trial: Trial, program: Path, text: Path) -> Result:
     losses = [loss for _, loss in one_process.train(trial.training(), text, trial.epochs // MEASURES, mean_gradient)]
     exchange.close()
     values = trial.epochs * sum(shape.numel() for shape in shapes)
-    return Result(8 * exchange.bytes_up / values, 8 * exchange.bytes_down / values, losses)
+    bits = [f"{8 * size / values:.3f}" for size in (exchange.bytes_up, exchange.bytes_down)]
+    return [*bits, " ".join(f"{loss:.4f}" for loss in losses)]
 
 
 def read(path: Path) -> dict[Trial, Result]:
-    with path.open() as file:
-        return {
-            Trial(**{name: kind(line[name]) for name, kind in TYPES.items()}): Result(
-                float(line["bits_up"]), float(line["bits_down"]), [float(loss) for loss in line["losses"].split()]
-            )
-            for line in csv.DictReader(file)
-        }
+    return {
+        trial: Result(float(line["bits_up"]), float(line["bits_down"]), [float(it) for it in line["losses"].split()])
+        for trial, line in trials.read(Trial, path)
+    }

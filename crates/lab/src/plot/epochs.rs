@@ -3,7 +3,7 @@
 use plotters::prelude::*;
 use plotters::style::text_anchor::HPos;
 
-use super::page::{Area, Drawn, GRID, INK, MARGIN_PX, MUTED, WIDTH_PX, colour, key, page, text, tick};
+use super::page::{Area, Drawn, INK, MARGIN_PX, MUTED, WIDTH_PX, colour, key, mesh, page, text};
 use crate::record::{Entry, Exit, Line};
 use crate::report::{Phase, Phased, mean_s};
 
@@ -33,17 +33,10 @@ fn bars(area: &Area, epochs: &[Phased], lines: &[Line]) -> Drawn {
         let epoch = epochs.get(x.round() as usize).filter(|_| (x - x.round()).abs() < 1e-6 && *x > -0.1);
         epoch.map_or(String::new(), |epoch| epoch.sealed.epoch.to_string())
     };
-    chart
-        .configure_mesh()
-        .disable_x_mesh()
-        .max_light_lines(0)
-        .bold_line_style(GRID)
-        .axis_style(GRID)
+    mesh(&mut chart)
         .set_all_tick_mark_size(4)
-        .label_style(text(15, MUTED, HPos::Center))
         .x_labels(16)
         .x_label_formatter(&number)
-        .y_label_formatter(&tick)
         .x_desc("epoch")
         .y_desc("seconds")
         .draw()?;

@@ -1,9 +1,8 @@
 //! The plot of the peers' memory, disk and open files over a run.
 
 use plotters::prelude::*;
-use plotters::style::text_anchor::HPos;
 
-use super::page::{Area, Drawn, GRID, MARGIN_PX, MUTED, colour, key, page, text, tick};
+use super::page::{Area, Drawn, MARGIN_PX, colour, key, mesh, page, tick};
 use crate::report::{Footprint, Phase, Trend, Window};
 
 pub(super) fn draw(footprint: &Footprint) -> Drawn<String> {
@@ -35,19 +34,7 @@ fn lines(area: &Area, trend: &Trend, y_label: &str, x_label: &str) -> Drawn {
         .x_label_area_size(if x_label.is_empty() { 24 } else { 44 })
         .y_label_area_size(56)
         .build_cartesian_2d(0.0..most(|window| window.t) / 60.0, 0.0..1.08 * most(|window| window.max))?;
-    chart
-        .configure_mesh()
-        .disable_x_mesh()
-        .max_light_lines(0)
-        .bold_line_style(GRID)
-        .axis_style(GRID)
-        .label_style(text(15, MUTED, HPos::Center))
-        .y_labels(8)
-        .x_label_formatter(&tick)
-        .y_label_formatter(&tick)
-        .x_desc(x_label)
-        .y_desc(y_label)
-        .draw()?;
+    mesh(&mut chart).y_labels(8).x_label_formatter(&tick).x_desc(x_label).y_desc(y_label).draw()?;
     let line = |of: fn(&Window) -> f64, phase| {
         let points: Vec<_> = trend.over_time.iter().map(|window| (window.t / 60.0, of(window))).collect();
         PathElement::new(points, colour(phase).stroke_width(2))

@@ -1,8 +1,11 @@
-//! What all plots share: the white page, its heading, its legend, the type and the colours.
+//! What all plots share: the white page, its heading, its legend, its grid, the type and the colours.
 
 use std::io;
 
+use plotters::chart::MeshStyle;
 use plotters::coord::Shift;
+use plotters::coord::ranged1d::ValueFormatter;
+use plotters::coord::types::RangedCoordf64;
 use plotters::prelude::*;
 use plotters::style::text_anchor::{HPos, Pos, VPos};
 
@@ -40,6 +43,16 @@ pub(super) fn text(size: u32, colour: RGBColor, anchor: HPos) -> TextStyle<'stat
 /// A number on an axis, with no more digits than it needs.
 pub(super) fn tick(value: &f64) -> String {
     ((value * 1e3).round() / 1e3 + 0.0).to_string()
+}
+
+/// Faint level lines and grey labels. The caller names the axes, and draws it.
+pub(super) fn mesh<'a, 'b, 'svg, X: Ranged<ValueType = f64> + ValueFormatter<f64>>(
+    chart: &'b mut ChartContext<'a, SVGBackend<'svg>, Cartesian2d<X, RangedCoordf64>>,
+) -> MeshStyle<'a, 'b, X, RangedCoordf64, SVGBackend<'svg>> {
+    let mut mesh = chart.configure_mesh();
+    mesh.disable_x_mesh().max_light_lines(0).bold_line_style(GRID).axis_style(GRID);
+    mesh.label_style(text(15, MUTED, HPos::Center)).y_label_formatter(&tick);
+    mesh
 }
 
 /// A page with a heading, below which `body` draws.

@@ -3,7 +3,7 @@
 use plotters::prelude::*;
 use plotters::style::text_anchor::HPos;
 
-use super::page::{Area, Drawn, GRID, INK, MARGIN_PX, MUTED, colour, key, page, text, tick};
+use super::page::{Area, Drawn, INK, MARGIN_PX, MUTED, colour, key, mesh, page, text, tick};
 use crate::report::{Phase, Report, Spread};
 
 type Figure = fn(&Report) -> Option<Spread>;
@@ -46,18 +46,7 @@ fn panel(area: &Area, title: &str, points: &[(f64, f64, f64)]) -> Drawn {
         .x_label_area_size(44)
         .y_label_area_size(44)
         .build_cartesian_2d(sizes, 0.0..1.1 * most)?;
-    chart
-        .configure_mesh()
-        .disable_x_mesh()
-        .max_light_lines(0)
-        .bold_line_style(GRID)
-        .axis_style(GRID)
-        .label_style(text(15, MUTED, HPos::Center))
-        .y_labels(6)
-        .x_label_formatter(&tick)
-        .y_label_formatter(&tick)
-        .x_desc("peers online")
-        .draw()?;
+    mesh(&mut chart).y_labels(6).x_label_formatter(&tick).x_desc("peers online").draw()?;
     let (medians, greatest): (Vec<_>, Vec<_>) = points.iter().map(|&(x, p50, max)| ((x, p50), (x, max))).unzip();
     for (line, phase) in [(greatest, Phase::Voting), (medians, Phase::Gathering)] {
         chart.draw_series(line.iter().map(|&point| Circle::new(point, 3, colour(phase).filled())))?;
