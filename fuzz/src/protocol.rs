@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use swarmstep_protocol::{Message, Seal, UncheckedSeal};
+use swarmstep_protocol::{FakeSigner, Message, Seal, UncheckedSeal};
 
 use crate::Seeds;
-use crate::swarm::{CHUNK_LEN, Letter, PEERS, Pen, Swarm, charter, filled, id};
+use crate::swarm::{CHUNK_LEN, Letter, PEERS, Swarm, charter, filled, id};
 
 const LIMIT: Duration = Duration::from_secs(60);
 
@@ -41,7 +41,7 @@ pub fn message(bytes: &[u8]) {
 /// Decodes and checks a seal, as from a message or a disk.
 pub fn seal(bytes: &[u8]) {
     let Ok(seal) = postcard::from_bytes::<UncheckedSeal>(bytes) else { return };
-    let (charter, verifier) = (charter(), Pen(id(0).key));
+    let (charter, verifier) = (charter(), FakeSigner(id(0).key));
     // The votes would keep the fuzzer from whatever lies behind them.
     if let Ok(proposal) = seal.proposal.clone().check(&charter, &verifier) {
         let genesis = Seal::genesis(&charter);
@@ -62,7 +62,7 @@ pub(crate) fn real_seals() -> Vec<UncheckedSeal> {
     let mut known = vec![Seal::genesis(&charter())];
     for packed in real_letters().into_iter().flat_map(seals) {
         let parent = known.iter().find(|seal| Some(seal.hash()) == packed.proposal.needs());
-        let seal = packed.unpack(parent).and_then(|seal| seal.check(&charter(), &Pen(id(0).key)));
+        let seal = packed.unpack(parent).and_then(|seal| seal.check(&charter(), &FakeSigner(id(0).key)));
         known.push(seal.expect("its parent went before it"));
     }
     known[1..].iter().map(Seal::unchecked).collect()

@@ -7,37 +7,18 @@ use std::error::Error;
 use futures::AsyncWriteExt;
 use libp2p::core::UpgradeInfo;
 use libp2p::core::upgrade::InboundConnectionUpgrade;
-use libp2p::identity::ed25519::Keypair;
 use libp2p::noise;
 use swarmstep_node::trust::door::{self, Answer};
-use swarmstep_node::{Ed25519Verifier, Invitation};
-use swarmstep_protocol::{PeerKey, Signature, Signer, Verifier};
-use swarmstep_tensor::Hash;
+use swarmstep_node::{Identity, Invitation};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_util::compat::TokioAsyncReadCompatExt;
-
-struct Key(Keypair);
-
-impl Verifier for Key {
-    fn verify(&self, key: &PeerKey, digest: &Hash, signature: &Signature) -> bool {
-        Ed25519Verifier.verify(key, digest, signature)
-    }
-}
-
-impl Signer for Key {
-    fn sign(&self, digest: &Hash) -> Signature {
-        let mut signature = Signature::default();
-        signature.0.as_flattened_mut().copy_from_slice(&self.0.sign(&digest.0));
-        signature
-    }
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
     let invitation: Invitation = std::env::args().nth(1).ok_or("give an invitation")?.parse()?;
-    let key = Key(Keypair::generate());
-    let welcome = Answer::Welcome(invitation.pass(PeerKey(key.0.public().to_bytes()), &key));
-    let noise = noise::Config::new(&key.0.into())?;
+    let identity = Identity::generate();
+    let welcome = Answer::Welcome(invitation.pass(identity.key(), &identity));
+    let noise = noise::Config::new(&identity.keypair())?;
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     println!("{}", listener.local_addr()?);
     loop {

@@ -16,10 +16,11 @@ impl Verifier for Ed25519Verifier {
 
 /// A peer's secret key.
 #[derive(Clone)]
-pub(crate) struct Identity(ed25519::Keypair);
+pub struct Identity(ed25519::Keypair);
 
 impl Identity {
-    pub(crate) fn generate() -> Self {
+    /// A new, random one.
+    pub fn generate() -> Self {
         Self(ed25519::Keypair::generate())
     }
 
@@ -36,11 +37,13 @@ impl Identity {
         self.0.to_bytes()
     }
 
-    pub(crate) fn key(&self) -> PeerKey {
+    /// Its public key.
+    pub fn key(&self) -> PeerKey {
         PeerKey(self.0.public().to_bytes())
     }
 
-    pub(crate) fn keypair(&self) -> libp2p::identity::Keypair {
+    /// The same key, as libp2p takes it.
+    pub fn keypair(&self) -> libp2p::identity::Keypair {
         self.0.clone().into()
     }
 }

@@ -35,7 +35,7 @@ pub use courier::deliver;
 pub use driver::threads_for;
 pub use error::{JoinError, StartError, StopError};
 pub use join::{INVITATION_VARIABLE, find_invitation, text_or_file};
-pub use keys::Ed25519Verifier;
+pub use keys::{Ed25519Verifier, Identity};
 pub use node::{Handle, Node};
 pub use observer::Observer;
 pub use places::{UnknownHost, look_up};

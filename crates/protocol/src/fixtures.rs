@@ -29,22 +29,7 @@ pub static CHARTER: LazyLock<Arc<Charter>> = LazyLock::new(|| {
     })
 });
 
-/// Signs by writing down the key and the digest.
-pub struct Pen(pub PeerKey);
-
-impl Signer for Pen {
-    fn sign(&self, digest: &Hash) -> Signature {
-        Signature([self.0.0, digest.0])
-    }
-}
-
-impl Verifier for Pen {
-    fn verify(&self, key: &PeerKey, digest: &Hash, signature: &Signature) -> bool {
-        Pen(*key).sign(digest) == *signature
-    }
-}
-
-pub const VERIFIER: &Pen = &Pen(PeerKey([0; 32]));
+pub const VERIFIER: &FakeSigner = &FakeSigner(PeerKey([0; 32]));
 
 /// Ids rise with `index`, and keys are scattered.
 pub fn peer(index: u32) -> PeerId {
@@ -70,7 +55,7 @@ pub fn context(id: PeerId) -> Context {
     let start = Start {
         charter: CHARTER.clone(),
         id,
-        signer: Arc::new(Pen(id.key)),
+        signer: Arc::new(FakeSigner(id.key)),
         seed: 0,
         trains: false,
         one_state: false,
@@ -90,7 +75,7 @@ pub fn contribution(samples: Range<u64>, epoch: Epoch, state: Hash) -> Contribut
 pub fn update(groups: Vec<Vec<Contribution>>) -> Update {
     let set = Set::of_swarm(groups.iter().map(Vec::as_slice)).id();
     let voucher = |(index, sum): (u32, Payload)| {
-        Voucher::sign(peer(index).key, set, [(index, sum.hash())].into(), &Pen(peer(index).key))
+        Voucher::sign(peer(index).key, set, [(index, sum.hash())].into(), &FakeSigner(peer(index).key))
     };
     Update { groups, vouchers: (0..).zip(chunks(1.0)).map(voucher).collect() }
 }
@@ -124,7 +109,8 @@ pub fn skipping(parent: &Seal, term: u32, epoch: Epoch) -> Body {
 /// A body with the votes of all its deciders.
 pub fn voted(body: Body) -> UncheckedSeal {
     let (deciders, proposal, ballot) = (body.deciders.clone(), UncheckedProposal::new(body), Ballot(0));
-    let votes = deciders.iter().map(|decider| Some(Pen(decider.key).sign(&ballot.digest(proposal.hash())))).collect();
+    let votes =
+        deciders.iter().map(|decider| Some(FakeSigner(decider.key).sign(&ballot.digest(proposal.hash())))).collect();
     UncheckedSeal { proposal, ballot, votes }
 }
 

@@ -20,3 +20,19 @@ pub trait Signer: Verifier {
     /// Signs `digest`.
     fn sign(&self, digest: &Hash) -> Signature;
 }
+
+/// For tests and the simulator: signs as this key at next to no cost, by writing down the key and the digest. Anybody
+/// could forge that, but each signature fits only its own key and digest.
+pub struct FakeSigner(pub PeerKey);
+
+impl Signer for FakeSigner {
+    fn sign(&self, digest: &Hash) -> Signature {
+        Signature([self.0.0, digest.0])
+    }
+}
+
+impl Verifier for FakeSigner {
+    fn verify(&self, key: &PeerKey, digest: &Hash, signature: &Signature) -> bool {
+        Self(*key).sign(digest) == *signature
+    }
+}

@@ -47,7 +47,7 @@ pub use charter::{Charter, Staleness};
 pub use contribution::{Computed, Contribution, ContributionError, Loss, Span};
 pub use event::Event;
 pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples};
-pub use keys::{Signature, Signer, Verifier};
+pub use keys::{FakeSigner, Signature, Signer, Verifier};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, Traffic};
 pub use note::{Activity, Failing, Note, Refusal, Stage};
 pub use payload::{Contents, Manifest, Payload};

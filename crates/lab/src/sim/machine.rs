@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Charter, Payload, Peer, PeerId, PeerKey, Start, Time};
+use swarmstep_protocol::{Charter, FakeSigner, Payload, Peer, PeerId, PeerKey, Start, Time};
 
 use super::disk::Disk;
-use super::keys::Stamp;
 use super::meter::Meter;
 use super::process::Process;
 use super::trainer::Trainer;
@@ -76,7 +75,7 @@ impl Machine {
         let start = Start {
             charter: invitation.charter.clone(),
             id,
-            signer: Arc::new(Stamp(self.key)),
+            signer: Arc::new(FakeSigner(self.key)),
             seed: self.rng.random(),
             trains: true,
             one_state: invitation.one_state,

@@ -9,7 +9,6 @@ mod audit;
 mod costs;
 mod disk;
 mod halt;
-mod keys;
 mod machine;
 mod meter;
 mod mischief;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use swarmstep_tensor::Hash;
 
 use crate::chain::Chain;
-use crate::fixtures::{CHARTER, Pen, VERIFIER, chunks, closing, peer, sealed, skipping, update, voted};
+use crate::fixtures::{CHARTER, VERIFIER, chunks, closing, peer, sealed, skipping, update, voted};
 use crate::*;
 
 const OTHER: Hash = Hash([9; 32]);
@@ -82,7 +82,7 @@ fn a_chunk_with_no_sum_or_two_or_beyond_the_model_is_refused() {
     for extra in [0, 2] {
         let vouch = |update: &mut Update| {
             let Voucher { owner, set, sums, .. } = update.vouchers[1].clone();
-            update.vouchers[1] = Voucher::sign(owner, set, [sums[0], (extra, OTHER)].into(), &Pen(owner));
+            update.vouchers[1] = Voucher::sign(owner, set, [sums[0], (extra, OTHER)].into(), &FakeSigner(owner));
         };
         assert_eq!(fault_in_update(vouch), because(ReceiptError::Incomplete));
     }

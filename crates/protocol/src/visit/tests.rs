@@ -88,7 +88,7 @@ fn visit(wish: Wish, mut peers: Vec<Script>) -> (Result<u64, VisitError>, BTreeS
     let (mut now, mut liars, count) = (Time::default(), BTreeSet::new(), peers.len() as u32);
     let first = Vec::from_iter(card(0, true, 0).contact.address);
     let wanted = (wish, (0..CHUNKS).collect());
-    let mut visitor = Visitor::new(CHARTER.clone(), Arc::new(Pen(peer(99).key)), &first, wanted, now);
+    let mut visitor = Visitor::new(CHARTER.clone(), Arc::new(FakeSigner(peer(99).key)), &first, wanted, now);
     while now.0 < Duration::from_secs(600) {
         now = now + Duration::from_millis(100);
         if let Some(result) = visitor.tick(now) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Charter, Computed, Contact, Contribution, Epoch, Event, Manifest, Message, Note, Payload, Peer, PeerId,
-    PeerKey, Refusal, Samples, Seal, Signature, Signer, Staleness, Start, Time, Verifier, Work,
+    Action, Charter, Computed, Contact, Contribution, Epoch, Event, FakeSigner, Manifest, Message, Note, Payload, Peer,
+    PeerId, PeerKey, Refusal, Samples, Seal, Staleness, Start, Time, Work,
 };
 use swarmstep_tensor::{Chunk, Codec, Hash, Model, sum};
 
@@ -19,21 +19,6 @@ pub const CHUNK_LEN: usize = 16;
 const CHUNKS: usize = 4;
 const LATENCY: Duration = Duration::from_millis(10);
 const BATCH_TIME: Duration = Duration::from_millis(200);
-
-/// Signs by hashing, which is as good as Ed25519 against mutations that do not know how.
-pub struct Pen(pub PeerKey);
-
-impl Signer for Pen {
-    fn sign(&self, digest: &Hash) -> Signature {
-        Signature([self.0.0, digest.0])
-    }
-}
-
-impl Verifier for Pen {
-    fn verify(&self, key: &PeerKey, digest: &Hash, signature: &Signature) -> bool {
-        Pen(*key).sign(digest) == *signature
-    }
-}
 
 pub fn filled(value: f32, len: usize) -> Payload {
     Payload::new(Chunk::from_values(vec![value; len]))
@@ -128,7 +113,7 @@ impl Swarm {
             let start = Start {
                 charter: charter.clone(),
                 id: id(index),
-                signer: Arc::new(Pen(id(index).key)),
+                signer: Arc::new(FakeSigner(id(index).key)),
                 seed: seed * peers as u64 + index as u64,
                 trains: true,
                 one_state: false,
