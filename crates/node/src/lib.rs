@@ -24,6 +24,7 @@ mod places;
 pub mod status;
 mod trainer;
 pub mod transport;
+pub mod tuning;
 pub mod visit;
 
 pub use admission::errand::ErrandError;

@@ -20,6 +20,7 @@ use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
+use crate::tuning::OPENING_SECONDS;
 use crate::{Config, JoinError, StartError, join, places, transport};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -159,7 +160,7 @@ async fn undialable_network(
 ) -> Result<Network, StartError> {
     let listen = (Ipv4Addr::LOCALHOST, 0).into();
     let settings = net::Settings {
-        routing_wait_seconds: net::OPENING_SECONDS,
+        routing_wait_seconds: OPENING_SECONDS,
         identity: identity.clone(),
         incarnation: rand::random(),
         admission: admission.clone(),

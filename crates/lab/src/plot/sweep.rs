@@ -3,7 +3,7 @@
 use plotters::prelude::*;
 use plotters::style::text_anchor::HPos;
 
-use super::page::{Area, Drawn, INK, MARGIN_PX, MUTED, colour, key, mesh, page, text, tick};
+use super::page::{Area, Drawn, INK, MARGIN_PX, colour, key, mesh, page, text, tick};
 use crate::report::{Phase, Report, Spread};
 
 type Figure = fn(&Report) -> Option<Spread>;

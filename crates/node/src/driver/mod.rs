@@ -30,6 +30,7 @@ use crate::clock::Clock;
 use crate::disk::{self, Dossier, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
+use crate::tuning::{OPENING_SECONDS, QUEUE_SLACK_BYTES};
 use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, places};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
@@ -40,8 +41,6 @@ const LATE: Duration = Duration::from_millis(250);
 const CATCH_UP: Duration = Duration::from_millis(50);
 /// A flood of events holds up a tick no longer than this many take.
 const MAX_EVENTS_BEFORE_TICK: usize = 256;
-/// A send queue may hold this much on top of two whole states.
-const QUEUE_SLACK_BYTES: u64 = 64 << 20;
 
 /// What the user wants of the node. A later wish replaces an earlier one, so nothing queues.
 #[derive(Clone, Copy, Default)]
@@ -119,7 +118,7 @@ impl Driver {
             listen,
             public_address,
             former_port: survey.former_port(),
-            routing_wait_seconds: rand::random_range(1..=net::OPENING_SECONDS),
+            routing_wait_seconds: rand::random_range(1..=OPENING_SECONDS),
             upnp,
             max_chunk_values: charter.model.gradient_chunk_len(0),
             max_queued_bytes: 2 * charter.model.state_values() * size_of::<f32>() as u64 + QUEUE_SLACK_BYTES,

@@ -17,11 +17,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::frame::{Frame, FrameError, Hello, Reader, Signal};
-use super::stack::HANDSHAKE_TIMEOUT;
 use super::streams::{Lease, Opened};
 use crate::Counters;
+use crate::tuning::{HANDSHAKE_TIMEOUT, HEARD_EVERY};
 
-const HEARD_EVERY: Duration = Duration::from_millis(200);
 /// How long a failed direction waits for the other, so that last words are still delivered.
 const LINGER: Duration = Duration::from_millis(500);
 

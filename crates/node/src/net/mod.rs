@@ -43,7 +43,6 @@ use self::housemates::Shortcuts;
 use self::link::{Link, Report};
 use self::members::Members;
 use self::reach::Reach;
-pub(crate) use self::routing::OPENING_SECONDS;
 use self::routing::Porch;
 use self::sessions::Sessions;
 use self::stack::{Behaviour, BehaviourEvent};
@@ -54,13 +53,12 @@ use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::keys::{Identity, key_of};
 use crate::transport::{RawTransport, multiaddr, socket_address};
+use crate::tuning::WITNESSES;
 
 /// How many frames may have been read and not yet handled.
 const MAX_REPORTS: usize = 32;
 /// How long a leaving peer waits for its last messages to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
-/// How many old acquaintances a peer that has moved dials, to be called back by one.
-const WITNESSES: usize = 3;
 
 pub(crate) struct Settings {
     pub identity: Identity,

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use libp2p::kad::store::MemoryStore;
@@ -11,17 +10,12 @@ use libp2p::{PeerId, StreamProtocol};
 use swarmstep_tensor::Hash;
 
 use crate::transport::{multiaddr, socket_address};
+use crate::tuning::{CLOSEST, LOOKUP_TIMEOUT, REFRESH_EVERY};
 
 pub(super) type Kademlia = kad::Behaviour<MemoryStore>;
 
-/// How many peers a lookup ends with. It dials each of them, so this is well below Kademlia's usual 20.
-const CLOSEST: NonZeroUsize = NonZeroUsize::new(8).unwrap();
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-const REFRESH_EVERY: Duration = Duration::from_secs(600);
 const MAX_LOOKUPS: usize = 16;
-/// A peer fills its table at a random moment within this many seconds of its start.
-pub(crate) const OPENING_SECONDS: u32 = 20;
 const MAX_WAITING: usize = 256;
 
 /// Keeps acquaintances out of the table for a while after the start.

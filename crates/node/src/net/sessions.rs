@@ -15,10 +15,8 @@ use super::event::NetEvent;
 use super::frame::{Frame, Signal};
 use super::link::{Link, Parcel};
 use super::stack::SPARE_CONNECTION_SECONDS;
+use crate::tuning::{GREETING_SECONDS, IDLE_SECONDS};
 
-pub(super) const IDLE_SECONDS: u32 = 90;
-/// How long a greeting over an open link may go without a sign of life.
-const GREETING_SECONDS: u32 = 10;
 /// Two dials that crossed have both ended by now.
 const CROSSING_SECONDS: u32 = 10;
 

@@ -15,9 +15,8 @@ use super::streams::Streams;
 use crate::admission::{Admission, Doorway};
 use crate::keys::Identity;
 use crate::transport::RawTransport;
+use crate::tuning::HANDSHAKE_TIMEOUT;
 
-/// For a dial and its handshake together, and again for the hello.
-pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection that has carried no message closes this long after Kademlia last used it.
 pub(super) const SPARE_CONNECTION_SECONDS: u32 = 10;
 

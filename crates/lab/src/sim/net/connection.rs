@@ -8,19 +8,18 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use slotmap::SecondaryMap;
+use swarmstep_node::tuning::{GREETING_SECONDS, HANDSHAKE_TIMEOUT, HEARD_EVERY, IDLE_SECONDS};
 use swarmstep_protocol::{Contact, Event, PeerId};
 
 use super::host::{Dial, Due, Letter, machine_at};
 use super::wire::{Slot, StreamId};
 use super::{FRAME_BYTES, Network};
 
-pub const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_SECONDS as u64);
 /// The dialler's and the listener's flights in turn: TCP's, Noise's, and the hellos.
 pub const HANDSHAKE_BYTES: [u64; 6] = [1, 1, 70, 240, 450, 280];
 /// How long a greeting over an open connection may go without a sign of life.
-const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
-const HEARD_EVERY: Duration = Duration::from_millis(200);
+const GREETING_TIMEOUT: Duration = Duration::from_secs(GREETING_SECONDS as u64);
 
 pub enum Frame {
     /// The flight with this index in [`HANDSHAKE_BYTES`], and who sends it.
@@ -134,7 +133,7 @@ impl Network {
         self.ends.0[listener].insert(other.slot, end(listener, own, Stage::Unborn, false));
         self.sockets(machine).dials.insert(address, Dial { greets });
         self.sockets(machine).ends.insert(own);
-        self.hosts[own.machine()].agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
+        self.hosts[own.machine()].agenda.add(now + HANDSHAKE_TIMEOUT, Due::Timeout(own));
         self.wire.write(now, own, HANDSHAKE_BYTES[0], Frame::Handshake(0, id));
     }
 
@@ -200,7 +199,7 @@ impl Network {
         let Some(sockets) = &mut host.sockets else { return self.close(now, own) };
         sockets.ends.insert(own);
         end.stage = Stage::Shaking;
-        self.hosts[own.machine()].agenda.add(now + DIAL_TIMEOUT, Due::Timeout(own));
+        self.hosts[own.machine()].agenda.add(now + HANDSHAKE_TIMEOUT, Due::Timeout(own));
         self.shake(now, own, flight, from);
     }
 

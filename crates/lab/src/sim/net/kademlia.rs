@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::connection::{DIAL_TIMEOUT, HANDSHAKE_BYTES};
+use swarmstep_node::tuning::{CLOSEST, HANDSHAKE_TIMEOUT, LOOKUP_TIMEOUT};
+
+use super::connection::HANDSHAKE_BYTES;
 use super::host::{Host, machine_at};
 use super::wire::Wire;
 
 const BUCKET_PEERS: usize = 20;
 /// How many peers an answer has, and a lookup ends with.
-const K: usize = 8;
+const K: usize = CLOSEST.get();
 /// How many queries are under way at once, until the lookup stops getting closer.
 const ALPHA: usize = 3;
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
 const QUERY_BYTES: u64 = 150;
 const BYTES_PER_ANSWERED_PEER: u64 = 90;
 
@@ -136,7 +137,7 @@ fn query<F>(
     address: SocketAddr,
 ) -> Result<Duration, Duration> {
     if !hosts[machine].listens_at(address) || !wire.paths.pass(asker, machine) || !wire.paths.pass(machine, asker) {
-        return Err(DIAL_TIMEOUT);
+        return Err(HANDSHAKE_TIMEOUT);
     }
     let round_trip = wire.delay(now, asker, machine) + wire.delay(now, machine, asker);
     let sockets = hosts[machine].sockets.as_ref().filter(|sockets| sockets.announced.is_some()).ok_or(round_trip)?;

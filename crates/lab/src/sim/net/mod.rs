@@ -1,5 +1,5 @@
 //! The simulated network: it carries out the protocol's network actions, and raises the events that a real node would.
-//! Its constants are the real node's.
+//! Its timeouts are the real node's own, from [`swarmstep_node::tuning`].
 
 mod adapter;
 mod connection;
@@ -18,6 +18,7 @@ use connection::{Ends, Frame, OwnEnds};
 pub use host::Letter;
 use host::{Due, Host, Sockets};
 use kademlia::Kademlia;
+use swarmstep_node::tuning::{OPENING_SECONDS, QUEUE_SLACK_BYTES, REFRESH_EVERY, WITNESSES};
 use swarmstep_protocol::{Contact, Event, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
 use wire::Wire;
@@ -33,17 +34,8 @@ const RECORD_BYTES: u64 = 12 + 18;
 const RECORD_CAPACITY_BYTES: u64 = 16 << 10;
 /// What a connection still carries in the moment that a leaving peer waits for its last messages.
 const FAREWELL_BYTES: u64 = 128 << 10;
-/// A connection's queue may hold this much on top of two whole states.
-const QUEUE_SLACK_BYTES: u64 = 64 << 20;
 /// How many round trips after its first contact a peer has been called back, and knows that it can be dialled.
 const CALL_BACK_ROUND_TRIPS: u32 = 3;
-/// How many old acquaintances a peer dials when it has moved.
-const WITNESSES: usize = 3;
-/// How often a peer looks itself up, which keeps it in its neighbours' tables.
-const REFRESH_EVERY: Duration = Duration::from_secs(600);
-
-/// A peer fills its table at a random moment within this long of its start.
-const OPENING_MS: u64 = 20_000;
 
 /// The links, connections and routing tables of all machines, which are named by their index in the enrolment.
 pub struct Network {
@@ -125,7 +117,7 @@ impl Network {
     /// A process starts on a machine that has none.
     pub fn attach(&mut self, now: Duration, machine: usize, id: PeerId) {
         self.hosts[machine].sockets = Some(Sockets::new(id));
-        let wait = Duration::from_millis(Hash::of_value("opening", &id).prefix() % OPENING_MS);
+        let wait = Duration::from_millis(Hash::of_value("opening", &id).prefix() % (1000 * u64::from(OPENING_SECONDS)));
         self.hosts[machine].agenda.add(now + wait, Due::Opening(id));
         self.hosts[machine].agenda.add(now + REFRESH_EVERY, Due::Refresh(id));
         if self.hosts[machine].named {

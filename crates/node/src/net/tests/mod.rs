@@ -11,8 +11,8 @@ use swarmstep_tensor::Chunk;
 
 use self::rig::{CHUNK_VALUES, FAST, Host, Path, Relay, any_port, full_chunk, settings, settings_of};
 use super::NetEvent::{Found, Heard, Lost, Met, Received};
-use super::sessions::IDLE_SECONDS;
 use super::*;
+use crate::tuning::IDLE_SECONDS;
 
 /// Two hosts with a session, whose connection runs through a relay.
 async fn relayed(near: Settings) -> (Host, Host, Relay) {

@@ -1,0 +1,26 @@
+//! The timeouts and sizes that shape a peer's connections and lookups. The simulator's network is built on them too.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+/// For a dial and its handshake together, and again for the hello.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer to which nothing has been sent, and from which nothing has come, for this long is hung up on.
+pub const IDLE_SECONDS: u32 = 90;
+/// How long a greeting may go without a sign of life.
+pub const GREETING_SECONDS: u32 = 10;
+/// While a long message comes in, the protocol is told this often that its sender is alive.
+pub const HEARD_EVERY: Duration = Duration::from_millis(200);
+/// A connection's queue may hold this much on top of two whole states.
+pub const QUEUE_SLACK_BYTES: u64 = 64 << 20;
+/// How many old acquaintances a peer that has moved dials, to be called back by one.
+pub const WITNESSES: usize = 3;
+
+/// How many peers a lookup ends with. It dials each of them, so this is well below Kademlia's usual 20.
+pub const CLOSEST: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+/// A lookup ends after this long, with whoever it has found.
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often a peer looks itself up, which keeps it in its neighbours' tables.
+pub const REFRESH_EVERY: Duration = Duration::from_secs(600);
+/// A peer fills its table at a random moment within this many seconds of its start.
+pub const OPENING_SECONDS: u32 = 20;
