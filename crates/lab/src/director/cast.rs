@@ -180,6 +180,13 @@ impl Cast {
 
     /// Takes a peer offline.
     pub fn remove(&mut self, peer: usize, how: Exit, returns: Return) {
+        self.write_off(peer, how, returns);
+        let order = if how == Exit::Sleep { Order::Freeze } else { Order::Stop(how) };
+        self.outputs.push_back(Output::Order(peer, order));
+    }
+
+    /// Counts a peer as offline, and orders nothing.
+    pub fn write_off(&mut self, peer: usize, how: Exit, returns: Return) {
         let member = &mut self.members[peer];
         if how == Exit::Sleep {
             member.presence = Presence::Asleep(returns);
@@ -191,38 +198,25 @@ impl Cast {
         if how.harms_disk() {
             member.checkpoints.clear();
         }
-        let order = match how {
-            Exit::Quit => Some(Order::Quit),
-            Exit::Kill => Some(Order::Kill),
-            Exit::Wipe => Some(Order::Wipe),
-            Exit::Corrupt => Some(Order::Corrupt),
-            Exit::Tear => Some(Order::Tear),
-            Exit::Revert => Some(Order::Revert),
-            Exit::Sleep => Some(Order::Freeze),
-            Exit::PowerCut | Exit::Lost | Exit::Crash | Exit::End => None,
-        };
         self.line(peer, Entry::Offline { how });
-        self.outputs.extend(order.map(|order| Output::Order(peer, order)));
         self.moved.push_back(peer);
     }
 
     /// Does an event's deed to the `nth` victim of a firing.
     pub fn strike(&mut self, peer: usize, event: &Event, firing: u32, nth: usize) {
         let returns = if event.for_s.is_some() { Return::OnUndo } else { Return::LastResort };
+        let harm = |cast: &mut Self, how| {
+            cast.remove(peer, how, returns);
+            cast.disturbed(peer, event.deed, true);
+        };
         match event.deed {
             Deed::Quit => self.remove(peer, Exit::Quit, returns),
             Deed::Kill => self.remove(peer, Exit::Kill, returns),
             Deed::Sleep => self.remove(peer, Exit::Sleep, returns),
-            Deed::Wipe | Deed::Corrupt | Deed::Tear | Deed::Revert => {
-                let how = match event.deed {
-                    Deed::Wipe => Exit::Wipe,
-                    Deed::Tear => Exit::Tear,
-                    Deed::Revert => Exit::Revert,
-                    _ => Exit::Corrupt,
-                };
-                self.remove(peer, how, returns);
-                self.disturbed(peer, event.deed, true);
-            }
+            Deed::Wipe => harm(self, Exit::Wipe),
+            Deed::Corrupt => harm(self, Exit::Corrupt),
+            Deed::Tear => harm(self, Exit::Tear),
+            Deed::Revert => harm(self, Exit::Revert),
             Deed::Slow | Deed::Throttle | Deed::Skew | Deed::Poison | Deed::Fill => {
                 self.members[peer].burdens.push((firing, event.clone()));
                 self.reconditioned(peer, event.deed, true);

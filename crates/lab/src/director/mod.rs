@@ -162,7 +162,7 @@ impl Director {
     pub fn crashed(&mut self, now: Duration, peer: usize) {
         self.cast.now = self.cast.now.max(now);
         if !matches!(self.cast.members[peer].presence, Presence::Stopped(_)) {
-            self.cast.remove(peer, Exit::Crash, Return::LastResort);
+            self.cast.write_off(peer, Exit::Crash, Return::LastResort);
         }
         self.advance(now);
     }
@@ -253,7 +253,7 @@ impl Director {
         // These lines tell a reader how long the record goes on, even if every peer has fallen silent.
         for peer in 0..self.cast.members.len() {
             if self.cast.members[peer].is_online() {
-                self.cast.remove(peer, Exit::End, Return::LastResort);
+                self.cast.write_off(peer, Exit::End, Return::LastResort);
             }
         }
         let missed = |(event, reason): (usize, &Option<MissReason>)| {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Partitions;
-use crate::record::Line;
-use crate::scenario::Link;
+use crate::record::{Exit, Line};
+use crate::scenario::{Deed, Link};
 
 /// One thing for the driver to do.
 #[derive(Clone, Debug, PartialEq)]
@@ -27,18 +27,8 @@ pub enum Output {
 pub enum Order {
     /// Start it, on its old disk if it has one, once any earlier process of its has ended.
     Start(Conditions),
-    /// SIGTERM.
-    Quit,
-    /// SIGKILL.
-    Kill,
-    /// SIGKILL, then empty its disk but for its identity and invitation.
-    Wipe,
-    /// SIGKILL, then flip bytes in the state that it has stored.
-    Corrupt,
-    /// SIGKILL, then leave its files as if cut off in mid-write.
-    Tear,
-    /// SIGKILL, then put its disk back to what it was when that process started.
-    Revert,
+    /// End its process in this way: with SIGTERM for a quit, and otherwise with SIGKILL and any harm to its disk.
+    Stop(Exit),
     /// Freeze it, and leave its connections open.
     Freeze,
     /// Wake it.
@@ -54,9 +44,7 @@ impl Order {
     pub fn leaves_online(self) -> Option<bool> {
         match self {
             Self::Start(_) | Self::Wake => Some(true),
-            Self::Quit | Self::Kill | Self::Wipe | Self::Corrupt | Self::Tear | Self::Revert | Self::Freeze => {
-                Some(false)
-            }
+            Self::Stop(_) | Self::Freeze => Some(false),
             Self::Readdress | Self::Set(_) => None,
         }
     }
@@ -104,7 +92,7 @@ pub struct MissedEvent {
     pub at_s: f64,
     /// Its `do`.
     #[serde(rename = "do")]
-    pub deed: crate::scenario::Deed,
+    pub deed: Deed,
     /// Why it did not fire.
     pub reason: MissReason,
 }

@@ -71,7 +71,10 @@ impl Stage {
     }
 
     fn given(&self, wanted: Order) -> Vec<(f64, usize)> {
-        let is_wanted = |order: &Order| mem::discriminant(order) == mem::discriminant(&wanted);
+        let is_wanted = |order: &Order| match wanted {
+            Order::Stop(_) => *order == wanted,
+            _ => mem::discriminant(order) == mem::discriminant(&wanted),
+        };
         self.orders.iter().filter(|(_, _, order)| is_wanted(order)).map(|(t, peer, _)| (*t, *peer)).collect()
     }
 
@@ -153,7 +156,7 @@ fn during_strikes_the_drawn_victim_at_once_whoever_begins_first() {
         let mut stage = Stage::playing("{ at_s = 10, do = 'kill', during = 'averaging' }", &[]);
         (0..6).for_each(|peer| stage.begins(11.0, peer, Activity::Matching));
         order.iter().zip(20..).for_each(|(peer, t)| stage.begins(f64::from(t), *peer, Activity::Averaging));
-        let [(t, victim)] = stage.given(Order::Kill)[..] else { panic!("{:?}", stage.orders) };
+        let [(t, victim)] = stage.given(Order::Stop(Exit::Kill))[..] else { panic!("{:?}", stage.orders) };
         assert_eq!(order[t as usize - 20], victim);
         victim
     });
@@ -167,7 +170,7 @@ fn a_drawn_victim_that_never_does_it_gives_way_to_one_that_does() {
         stage.say(20.0, only, applied("a2"));
         stage.say(30.0, only, applied("a3"));
         stage.begins(31.0, only, Activity::Averaging);
-        assert_eq!(stage.given(Order::Kill), [(31.0, only)]);
+        assert_eq!(stage.given(Order::Stop(Exit::Kill)), [(31.0, only)]);
     }
 }
 
@@ -180,7 +183,7 @@ fn events_that_find_no_victim_or_no_moment_are_missed() {
     stage.say(0.5, 3, Entry::Doing { activity: Activity::Serving, on: false });
     stage.begins(50.0, 4, Activity::CatchingUp);
     assert_eq!(stage.missed(), [(0, MissReason::NoVictim), (1, MissReason::NoVictim), (3, MissReason::NeverDue)]);
-    assert_eq!(stage.given(Order::Kill), [(50.0, 4)]);
+    assert_eq!(stage.given(Order::Stop(Exit::Kill)), [(50.0, 4)]);
 }
 
 #[test]
@@ -202,7 +205,7 @@ fn a_holder_is_one_with_the_newest_saved_checkpoint() {
     for (epoch, label) in [(2, "a2"), (1, "a1")] {
         stage.say(2.0, 0, Entry::Saved { epoch, state: state(label), holders: Vec::new() });
     }
-    assert_eq!(stage.until(1e6).given(Order::Wipe), [(10.0, 2)]);
+    assert_eq!(stage.until(1e6).given(Order::Stop(Exit::Wipe)), [(10.0, 2)]);
 }
 
 #[test]
@@ -248,7 +251,7 @@ fn join_brings_spares_before_the_killed_and_they_quit_again() {
         Stage::playing("{ at_s = 1, do = 'kill', count = 5 }, { at_s = 2, do = 'join', count = 2, for_s = 3 }", &[]);
     let joined = stage.until(1e6).starts();
     assert_eq!(BTreeSet::from_iter(joined.iter().map(|(_, peer)| *peer)), BTreeSet::from([6, 7]));
-    assert_eq!(stage.given(Order::Quit), Vec::from_iter(joined.iter().map(|(_, peer)| (5.0, *peer))));
+    assert_eq!(stage.given(Order::Stop(Exit::Quit)), Vec::from_iter(joined.iter().map(|(_, peer)| (5.0, *peer))));
 }
 
 #[test]
@@ -279,19 +282,24 @@ const CHURN: &[&str] = &["class.p.count=200", "class.p.spare=200", "class.p.stay
 fn churn_keeps_about_count_online_and_orders_only_what_a_peer_can_do() {
     let events = "{ at_s = 1, do = 'sleep', count = 5, for_s = 3, every_s = 7 }, { at_s = 2, do = 'join', for_s = 30, every_s = 9 }";
     let mut stage = Stage::playing(events, CHURN);
-    let mut last: Vec<Order> = (0..400).map(|peer| if peer < 200 { Order::Wake } else { Order::Kill }).collect();
+    let mut last: Vec<Order> =
+        (0..400).map(|peer| if peer < 200 { Order::Wake } else { Order::Stop(Exit::Kill) }).collect();
     for (_, peer, order) in &stage.until(1e6).orders {
         let is_possible = match mem::replace(&mut last[*peer], *order) {
             Order::Freeze => *order == Order::Wake,
-            Order::Quit | Order::Kill => matches!(order, Order::Start(_)),
-            _ => matches!(order, Order::Quit | Order::Kill | Order::Freeze),
+            Order::Stop(Exit::Quit | Exit::Kill) => matches!(order, Order::Start(_)),
+            _ => matches!(order, Order::Stop(Exit::Quit | Exit::Kill) | Order::Freeze),
         };
         assert!(is_possible, "{order:?} for {peer}");
     }
     let online = last.iter().filter(|order| matches!(order, Order::Wake | Order::Start(_))).count();
     assert!((155..245).contains(&online), "{online}");
     // 200 peers for 500 s in stays of 50 s make 2,000 exits, three in ten of them kills.
-    assert!((520..680).contains(&stage.given(Order::Kill).len()), "{}", stage.given(Order::Kill).len());
+    assert!(
+        (520..680).contains(&stage.given(Order::Stop(Exit::Kill)).len()),
+        "{}",
+        stage.given(Order::Stop(Exit::Kill)).len()
+    );
 }
 
 #[test]

@@ -21,7 +21,7 @@ use super::kernel;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
 use crate::director::Order;
 use crate::netns::Host;
-use crate::record::{Digest, Entry, FOOTPRINT_EVERY, Line, Name};
+use crate::record::{Digest, Entry, Exit, FOOTPRINT_EVERY, Line, Name};
 use crate::report::PeerMeasurements;
 
 /// A peer that has not left this long after SIGTERM is killed, and that fails the run.
@@ -83,8 +83,8 @@ pub(super) struct Keeper {
 /// One process, from its start until it is reaped. Until then its id cannot be another's.
 struct Life {
     pid: Pid,
-    /// The order that ends it, and when that was carried out.
-    ending: Option<(Order, Instant)>,
+    /// How it was ordered to end, and when that was carried out.
+    ending: Option<(Exit, Instant)>,
     frozen: bool,
     cpu: Duration,
     tally: Tally,
@@ -125,22 +125,22 @@ impl Keeper {
         let status = child.wait().await?;
         followed?;
 
-        let (order, folder) = (life.ending.map(|(order, _)| order), self.assignment.folder.clone());
-        let as_ordered = match order {
+        let (how, folder) = (life.ending.map(|(how, _)| how), self.assignment.folder.clone());
+        let as_ordered = match how {
             None => false,
             // SIGTERM ends a process that is so new that it has no handler yet.
-            Some(Order::Quit) => status.success() || status.signal() == Some(Signal::SIGTERM as i32),
+            Some(Exit::Quit) => status.success() || status.signal() == Some(Signal::SIGTERM as i32),
             Some(_) => status.success() || status.signal() == Some(Signal::SIGKILL as i32),
         };
         if !as_ordered {
             return Err(Crash::Ended(status));
         }
         let backup = self.backup.as_mut().map(std::mem::take).unwrap_or_default();
-        let damage = move || match order {
-            Some(Order::Wipe) => disks::wipe(&folder),
-            Some(Order::Corrupt) => disks::corrupt(&folder),
-            Some(Order::Tear) => disks::tear(&folder),
-            Some(Order::Revert) => backup.restore(&folder),
+        let damage = move || match how {
+            Some(Exit::Wipe) => disks::wipe(&folder),
+            Some(Exit::Corrupt) => disks::corrupt(&folder),
+            Some(Exit::Tear) => disks::tear(&folder),
+            Some(Exit::Revert) => backup.restore(&folder),
             _ => Ok(()),
         };
         Ok(spawn_blocking(damage).await.map_err(io::Error::other)??)
@@ -164,7 +164,7 @@ impl Keeper {
         let mut looks = interval_at(Instant::now() + FOOTPRINT_EVERY, FOOTPRINT_EVERY);
         looks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         loop {
-            let quitting_since = life.ending.filter(|(order, _)| *order == Order::Quit).map(|(_, since)| since);
+            let quitting_since = life.ending.filter(|(how, _)| *how == Exit::Quit).map(|(_, since)| since);
             tokio::select! {
                 biased;
                 Some(order) = self.orders.recv(), if life.ending.is_none() => self.carry_out(order, life, phase),
@@ -172,7 +172,7 @@ impl Keeper {
                     self.measure(life, phase);
                     phase = *self.phase.borrow_and_update();
                     if phase == Phase::Over && (life.ending.is_none() || quitting_since.is_some()) {
-                        self.carry_out(Order::Kill, life, phase);
+                        self.carry_out(Order::Stop(Exit::End), life, phase);
                     }
                 }
                 read = output.read_until(b'\n', &mut bytes) => {
@@ -197,16 +197,16 @@ impl Keeper {
 
     fn carry_out(&mut self, order: Order, life: &mut Life, phase: Phase) {
         life.frozen = order == Order::Freeze || life.frozen && order != Order::Wake;
-        let signal = match order {
-            Order::Freeze => return life.signal(Signal::SIGSTOP),
-            Order::Wake => return life.signal(Signal::SIGCONT),
-            Order::Start(_) | Order::Set(_) | Order::Readdress => return,
-            Order::Quit => Signal::SIGTERM,
-            Order::Kill | Order::Wipe | Order::Corrupt | Order::Tear | Order::Revert => Signal::SIGKILL,
-        };
-        self.measure(life, phase);
-        life.signal(signal);
-        life.ending = Some((order, Instant::now()));
+        match order {
+            Order::Freeze => life.signal(Signal::SIGSTOP),
+            Order::Wake => life.signal(Signal::SIGCONT),
+            Order::Stop(how) => {
+                self.measure(life, phase);
+                life.signal(if how == Exit::Quit { Signal::SIGTERM } else { Signal::SIGKILL });
+                life.ending = Some((how, Instant::now()));
+            }
+            Order::Start(_) | Order::Set(_) | Order::Readdress => {}
+        }
     }
 
     async fn hear(&mut self, word: Word, life: &mut Life, phase: Phase) {

@@ -122,7 +122,7 @@ impl Troupe {
                 row.readdress();
                 self.refresh_links();
             }
-            Order::Quit | Order::Kill | Order::Wipe | Order::Corrupt | Order::Tear | Order::Revert => {}
+            Order::Stop(_) => {}
         }
     }
 

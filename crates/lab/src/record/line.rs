@@ -105,7 +105,7 @@ pub enum Exit {
     Quit,
     /// SIGKILL.
     Kill,
-    /// SIGKILL, and its disk was emptied.
+    /// SIGKILL, and its disk was emptied but for its identity and invitation.
     Wipe,
     /// SIGKILL, and its stored state was damaged.
     Corrupt,

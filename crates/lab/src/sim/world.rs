@@ -237,28 +237,20 @@ impl<'a> World<'a> {
         match (order, &mut machine.process) {
             (Order::Start(conditions), None) => self.start(index, conditions)?,
             (Order::Start(conditions), Some(_)) => machine.next_start = Some(conditions),
-            (Order::Quit, _) => {
+            (Order::Stop(Exit::Quit), _) => {
                 machine.leaving_since = Some(now);
                 machine.process.iter_mut().for_each(|process| process.backlog.push_back(Event::Leave));
             }
-            (Order::Kill, _) => self.stop(index, false)?,
-            (Order::Wipe, _) => {
+            (Order::Stop(how), _) => {
                 self.stop(index, false)?;
-                self.machines[index].disk.wipe();
-            }
-            (Order::Corrupt, _) => {
-                self.stop(index, false)?;
-                let machine = &mut self.machines[index];
-                machine.disk.corrupt(&mut machine.rng);
-            }
-            (Order::Tear, _) => {
-                self.stop(index, false)?;
-                self.machines[index].disk.tear();
-            }
-            (Order::Revert, _) => {
-                self.stop(index, false)?;
-                let machine = &mut self.machines[index];
-                machine.backup.iter().for_each(|backup| machine.disk.revert(backup));
+                let Machine { disk, backup, rng, .. } = &mut self.machines[index];
+                match how {
+                    Exit::Wipe => disk.wipe(),
+                    Exit::Corrupt => disk.corrupt(rng),
+                    Exit::Tear => disk.tear(),
+                    Exit::Revert => backup.iter().for_each(|backup| disk.revert(backup)),
+                    _ => {}
+                }
             }
             (Order::Freeze, Some(process)) => {
                 process.freeze(now);
