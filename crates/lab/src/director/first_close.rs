@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::cast::Cast;
+use super::cues::whole_ms;
 use crate::record::{Digest, Entry};
 use crate::scenario::{Activity, Scenario};
 
@@ -71,5 +72,5 @@ fn patience(scenario: &Scenario) -> Duration {
     let batch_s = classes().map(|class| f64::from(class.batch) / class.samples_per_s).fold(0.0, f64::max);
     let thinnest_mbit = classes().flat_map(|class| [class.up_mbit, class.down_mbit]).flatten().fold(1e3, f64::min);
     let transfer_s = 2.0 * 8.0 * (scenario.run.padding_mb + 1.0) / thinnest_mbit;
-    super::whole_ms(180.0 + 10.0 * (scenario.run.target_samples as f64 / samples_per_s + batch_s + transfer_s))
+    whole_ms(180.0 + 10.0 * (scenario.run.target_samples as f64 / samples_per_s + batch_s + transfer_s))
 }

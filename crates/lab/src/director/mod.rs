@@ -6,6 +6,8 @@
 
 mod cast;
 mod churn;
+mod cues;
+mod events;
 mod firing;
 mod first_close;
 mod order;
@@ -14,12 +16,13 @@ mod schedule;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use cast::{Cast, Presence, Return};
 use churn::Arrivals;
+use cues::{Cue, Cues, ceil_ms};
+use events::Events;
 use firing::Firing;
 use first_close::FirstClose;
 pub use order::{Conditions, MissReason, MissedEvent, Order, Outcome, Output};
@@ -27,10 +30,8 @@ pub use partitions::Partitions;
 pub use schedule::{Schedule, Unforeseeable};
 
 use crate::record::{Entry, Exit, Line};
-use crate::scenario::{Deed, Scenario};
+use crate::scenario::Scenario;
 
-/// Of one event's occurrences, at most this many wait for victims. Beyond that the oldest is given up.
-const WAITING_MAX: usize = 4;
 /// An epoch that peers are in the middle of applying at the end gets this long from the last step before it, or
 /// its close would be timed by its fastest peers alone.
 const LINGER_MAX: Duration = Duration::from_secs(10);
@@ -50,31 +51,15 @@ enum Phase {
     Over(Outcome),
 }
 
-enum Cue {
-    Due { event: usize, occurrence: u32 },
-    Undo { peer: usize, deed: Deed, firing: u32 },
-    CalmEnds { event: usize },
-    StayEnds { peer: usize, stay: u32, how: Exit },
-    Arrival { class: usize },
-    End,
-}
-
 /// Plays one scenario. Peers are named by their index in [`Scenario::enrol`].
 pub struct Director {
     scenario: Scenario,
     cast: Cast,
     phase: Phase,
-    /// By time, then in the order in which they were set.
-    cues: BTreeMap<(Duration, u64), Cue>,
-    cues_set: u64,
-    waiting: Vec<Firing>,
-    firings: u32,
-    /// For each event, why it has not fired yet. `None` once it has.
-    unfired: Vec<Option<MissReason>>,
+    cues: Cues,
+    events: Events,
     /// For each class.
     arrivals: Vec<Option<Arrivals>>,
-    /// For each event, how many of its calms are in force.
-    calms: Vec<u32>,
     /// For each peer.
     stays_drawn: Vec<u32>,
     newest_epoch: u64,
@@ -93,18 +78,12 @@ impl Director {
         for (_, peer) in starters {
             cast.bring(peer);
         }
-        // A calm that never comes leaves nothing untested.
-        let unfired = scenario.events.iter().map(|event| (event.deed != Deed::Calm).then_some(MissReason::NeverDue));
         Self {
             scenario: scenario.clone(),
             phase: Phase::Opening(FirstClose::new(scenario, &cast)),
-            cues: BTreeMap::new(),
-            cues_set: 0,
-            waiting: Vec::new(),
-            firings: 0,
-            unfired: unfired.collect(),
+            cues: Cues::default(),
+            events: Events::new(&scenario.events),
             arrivals: (0..scenario.classes.len()).map(|class| Arrivals::new(scenario, class)).collect(),
-            calms: vec![0; scenario.events.len()],
             stays_drawn: vec![0; cast.members.len()],
             newest_epoch: 0,
             applied_at: Duration::ZERO,
@@ -123,7 +102,7 @@ impl Director {
     pub fn deadline(&self) -> Option<Duration> {
         match &self.phase {
             Phase::Opening(first_close) => Some(ceil_ms(first_close.deadline())),
-            Phase::Playing { .. } | Phase::Lingering { .. } => self.cues.first_key_value().map(|((at, _), _)| *at),
+            Phase::Playing { .. } | Phase::Lingering { .. } => self.cues.next_at(),
             Phase::Over(_) => None,
         }
     }
@@ -169,18 +148,18 @@ impl Director {
 
     /// Whether any event is waiting for a victim, so that a peer's line may set it off.
     pub fn is_watching(&self) -> bool {
-        !self.waiting.is_empty()
+        !self.events.waiting.is_empty()
     }
 
     /// Events that are waiting for a victim stop waiting.
     pub fn give_up_waiting(&mut self) {
-        self.waiting.clear();
+        self.events.waiting.clear();
     }
 
     /// Ends a run whose first epoch has closed, as if its duration were over.
     pub fn end_early(&mut self, now: Duration) {
         if let Phase::Playing { .. } = self.phase {
-            self.cue(now, 0.0, Cue::End);
+            self.cues.set(now, 0.0, Cue::End);
         }
     }
 
@@ -200,7 +179,7 @@ impl Director {
         match line.entry {
             Entry::Applied { epoch, .. } if epoch > self.newest_epoch => {
                 self.newest_epoch = epoch;
-                self.waiting.iter_mut().for_each(|firing| firing.epochs_waited += 1);
+                self.events.waiting.iter_mut().for_each(|firing| firing.epochs_waited += 1);
                 self.fire(Firing::draw);
             }
             Entry::Saved { epoch, state, .. } if self.cast.newest_saved.is_none_or(|(newest, _)| epoch > newest) => {
@@ -226,8 +205,7 @@ impl Director {
             }
         }
         self.follow_moves();
-        while let Some(cue) = self.cues.first_entry().filter(|cue| cue.key().0 <= now) {
-            let ((at, _), cue) = cue.remove_entry();
+        while let Some((at, cue)) = self.cues.pop_due(now) {
             self.play(at, cue);
             self.follow_moves();
         }
@@ -236,9 +214,9 @@ impl Director {
     fn begin(&mut self, zero: Duration) {
         self.phase = Phase::Playing { zero };
         self.cast.outputs.push_back(Output::FirstClose);
-        self.cue(zero, self.scenario.duration_s, Cue::End);
+        self.cues.set(zero, self.scenario.duration_s, Cue::End);
         for event in 0..self.scenario.events.len() {
-            self.cue(zero, self.scenario.events[event].at_s, Cue::Due { event, occurrence: 0 });
+            self.cues.set(zero, self.scenario.events[event].at_s, Cue::Due { event, occurrence: 0 });
         }
         for class in 0..self.arrivals.len() {
             self.cue_arrival(zero, class);
@@ -256,22 +234,13 @@ impl Director {
                 self.cast.write_off(peer, Exit::End, Return::LastResort);
             }
         }
-        let missed = |(event, reason): (usize, &Option<MissReason>)| {
-            let (at_s, deed) = (self.scenario.events[event].at_s, self.scenario.events[event].deed);
-            reason.map(|reason| MissedEvent { event, at_s, deed, reason })
-        };
-        let events_missed = self.unfired.iter().enumerate().filter_map(missed).collect();
+        let events_missed = self.events.missed(&self.scenario);
         self.phase = Phase::Over(Outcome { first_close, ended: self.cast.now, events_missed });
-    }
-
-    fn cue(&mut self, from: Duration, after_s: f64, cue: Cue) {
-        self.cues.insert((ceil_ms(from) + whole_ms(after_s), self.cues_set), cue);
-        self.cues_set += 1;
     }
 
     fn cue_arrival(&mut self, from: Duration, class: usize) {
         if let Some(gap_s) = self.arrivals[class].as_mut().map(Arrivals::next_gap_s) {
-            self.cue(from, gap_s, Cue::Arrival { class });
+            self.cues.set(from, gap_s, Cue::Arrival { class });
         }
     }
 
@@ -281,28 +250,24 @@ impl Director {
         let drawn = churn::stay(&self.scenario, class, peer, self.stays_drawn[peer]);
         if let Some((length_s, how)) = drawn.filter(|_| member.is_online()) {
             self.stays_drawn[peer] += 1;
-            self.cue(from, length_s, Cue::StayEnds { peer, stay: member.stays, how });
+            self.cues.set(from, length_s, Cue::StayEnds { peer, stay: member.stays, how });
         }
-    }
-
-    fn is_calm(&self, class: usize) -> bool {
-        let name = &self.scenario.classes[class].name;
-        let covers = |event: &crate::scenario::Event| event.class.as_ref().is_none_or(|class| class == name);
-        self.scenario.events.iter().zip(&self.calms).any(|(event, calms)| *calms > 0 && covers(event))
     }
 
     /// Later cues count from `at`, when this one was due, so that a driver's lateness does not add up.
     fn play(&mut self, at: Duration, cue: Cue) {
         match cue {
-            Cue::Due { event, occurrence } => self.fall_due(at, event, occurrence),
+            Cue::Due { event, occurrence } => {
+                self.events.fall_due(&self.scenario, &mut self.cast, &mut self.cues, at, event, occurrence)
+            }
             Cue::Undo { peer, deed, firing } => self.cast.undo(peer, deed, firing),
-            Cue::CalmEnds { event } => self.calms[event] -= 1,
+            Cue::CalmEnds { event } => self.events.end_calm(event),
             Cue::StayEnds { peer, stay, how } => {
                 let member = &self.cast.members[peer];
                 if !member.is_online() || member.stays != stay {
                     return;
                 }
-                if self.is_calm(member.enrolled.class) {
+                if self.events.is_calm(&self.scenario, member.enrolled.class) {
                     // An exponential stay has no memory, so drawing it anew is the same as pausing it.
                     self.cue_stay_end(at, peer);
                 } else {
@@ -311,7 +276,7 @@ impl Director {
             }
             Cue::Arrival { class } => {
                 let chosen = self.arrivals[class].as_mut().and_then(|arrivals| arrivals.choose(&self.cast));
-                if let Some(peer) = chosen.filter(|_| !self.is_calm(class)) {
+                if let Some(peer) = chosen.filter(|_| !self.events.is_calm(&self.scenario, class)) {
                     self.cast.bring(peer);
                 }
                 self.cue_arrival(at, class);
@@ -320,47 +285,8 @@ impl Director {
         }
     }
 
-    fn fall_due(&mut self, at: Duration, index: usize, occurrence: u32) {
-        let event = self.scenario.events[index].clone();
-        if let Some(every_s) = event.every_s {
-            let next_at_s = event.at_s + every_s * f64::from(occurrence + 1);
-            if event.until_s.is_none_or(|until_s| next_at_s <= until_s) {
-                self.cue(at, every_s, Cue::Due { event: index, occurrence: occurrence + 1 });
-            }
-        }
-        if event.deed == Deed::Calm {
-            self.calms[index] += 1;
-            if let Some(for_s) = event.for_s {
-                self.cue(at, for_s, Cue::CalmEnds { event: index });
-            }
-            return;
-        }
-        self.unfired[index] = self.unfired[index].and(Some(MissReason::NoVictim));
-        let earlier: Vec<u32> = self.waiting.iter().filter(|f| f.event_index == index).map(|f| f.id).collect();
-        if earlier.len() >= WAITING_MAX {
-            self.waiting.retain(|firing| firing.id != earlier[0]);
-        }
-        let id = self.firings;
-        self.firings += 1;
-        self.waiting.push(Firing::new(&self.scenario, &self.cast, id, index, occurrence));
-        self.fire(|firing, cast| if firing.id == id { firing.draw(cast) } else { Vec::new() });
-    }
-
-    /// Strikes the victims that `choose` gives for each waiting firing, oldest first.
     fn fire(&mut self, choose: impl Fn(&mut Firing, &Cast) -> Vec<usize>) {
-        let mut waiting = mem::take(&mut self.waiting);
-        waiting.retain_mut(|firing| {
-            for peer in choose(firing, &self.cast) {
-                self.cast.strike(peer, &firing.event, firing.id, firing.victims.len());
-                firing.victims.insert(peer);
-                self.unfired[firing.event_index] = None;
-                if let Some(for_s) = firing.event.for_s {
-                    self.cue(self.cast.now, for_s, Cue::Undo { peer, deed: firing.event.deed, firing: firing.id });
-                }
-            }
-            !firing.is_done()
-        });
-        self.waiting = waiting;
+        self.events.fire(&mut self.cast, &mut self.cues, choose);
     }
 
     /// Gives newcomers their stays, and lets waiting firings draw again. This ends, since only a strike moves a peer
@@ -377,7 +303,7 @@ impl Director {
     fn linger(&mut self, at: Duration) {
         if let Phase::Playing { zero } = self.phase {
             self.cues.clear();
-            self.waiting.clear();
+            self.events.waiting.clear();
             self.phase = Phase::Lingering { zero, epoch: self.newest_epoch, until: self.applied_at + LINGER_MAX };
         }
         let Phase::Lingering { zero, epoch, until } = self.phase else { return };
@@ -386,18 +312,9 @@ impl Director {
         let yet_to_apply = epochs.iter().filter(|own| **own + 1 == epoch).count();
         // Once nine in ten have applied it, the rest can hardly move its median.
         if at < until && 10 * yet_to_apply > epochs.len() {
-            self.cue(at, LINGER_STEP.as_secs_f64(), Cue::End);
+            self.cues.set(at, LINGER_STEP.as_secs_f64(), Cue::End);
         } else {
             self.end(Some(zero));
         }
     }
-}
-
-/// Deadlines are whole milliseconds, so that a driver with a coarse clock still reaches each of them.
-fn ceil_ms(time: Duration) -> Duration {
-    Duration::from_millis(time.as_nanos().div_ceil(1_000_000) as u64)
-}
-
-fn whole_ms(seconds: f64) -> Duration {
-    Duration::from_millis((seconds * 1e3).round() as u64)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::cues::whole_ms;
 use super::*;
 use crate::record::script::{applied, caught_up, state};
 use crate::scenario::Activity;
@@ -131,8 +132,14 @@ fn the_end_waits_for_an_epoch_that_is_being_applied() {
 
 #[test]
 fn each_exit_is_ordered_at_its_time_and_undone_after_for_s() {
-    use Order::{Corrupt, Freeze, Kill, Quit, Wipe};
-    for (deed, order) in [("quit", Quit), ("kill", Kill), ("wipe", Wipe), ("corrupt", Corrupt), ("sleep", Freeze)] {
+    use Order::{Freeze, Stop};
+    for (deed, order) in [
+        ("quit", Stop(Exit::Quit)),
+        ("kill", Stop(Exit::Kill)),
+        ("wipe", Stop(Exit::Wipe)),
+        ("corrupt", Stop(Exit::Corrupt)),
+        ("sleep", Freeze),
+    ] {
         let mut stage = Stage::playing(&format!("{{ at_s = 10, do = '{deed}', share = 0.5, for_s = 4 }}"), &[]);
         assert_eq!(stage.missed(), []);
         let (gone, back) =

@@ -1,6 +1,6 @@
 //! How links share their bandwidth.
 
-use super::port::QUEUE;
+use super::port::flow::QUEUE;
 use super::*;
 
 const MB: u64 = 1_000_000;
