@@ -209,9 +209,6 @@ impl GroupHost {
                 let notice = Notice { view, orders, swarm_layout, outlook, working, moved };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
-            if word.draft.is_none() {
-                entry.told.is_new_draft(None);
-            }
             if let Some((root, manifest)) = word.draft
                 && entry.seat.is_some()
                 && entry.told.is_new_draft(Some(*root))

@@ -36,6 +36,9 @@ pub(super) struct Relief {
     best: BTreeMap<Seat, BytesPerSecond>,
     /// Since when each owner has seemed to have each failing, without a break.
     suspected: BTreeMap<(Failing, Seat), Time>,
+    /// How many stuck owners were relieved, and when the next may be.
+    relieved: u32,
+    next_relief_at: Time,
 }
 
 impl Relief {
@@ -52,8 +55,9 @@ impl Relief {
     /// Bars the owner that others find too slow, if they go on doing so and no other was relieved just now.
     pub fn bar_stuck(&mut self, cx: &Context, suspect: Option<Seat>, staff: &Candidates) {
         for seat in self.beyond_doubt(cx, Failing::Stuck, suspect.as_slice(), staff) {
-            if self.bar(seat, Failing::Stuck) {
-                self.suspected.clear();
+            if cx.now >= self.next_relief_at && self.bar(seat, Failing::Stuck) {
+                self.relieved += 1;
+                self.next_relief_at = cx.now + RELIEF_GAP * self.relieved;
             }
         }
     }
@@ -74,11 +78,10 @@ impl Relief {
         let Some(&(usual, _)) = shares.get(shares.len() / 2) else { return };
         shares.retain(|(share, seat)| share * COLLAPSE < usual && !self.barred.contains_key(seat));
         let suspects: Vec<Seat> = shares.into_iter().map(|(_, seat)| seat).collect();
+        // Where links falter one after another, the cause is shared.
+        let room = candidates.len().div_ceil(3).saturating_sub(self.barred.len());
         let collapsed = self.beyond_doubt(cx, Failing::Collapsed, &suspects, staff);
-        if !collapsed.is_empty() {
-            self.suspected.clear();
-        }
-        self.barred.extend(collapsed.into_iter().take(1).map(|seat| (seat, Failing::Collapsed)));
+        self.barred.extend(collapsed.into_iter().take(room).map(|seat| (seat, Failing::Collapsed)));
     }
 
     /// Takes these for all who seem to have a failing now, and gives those who have seemed so for long enough.
@@ -95,6 +98,8 @@ impl Relief {
         uplinks.sort_unstable();
         let bytes = DOUBT_CHUNKS * cx.charter.chunk_bytes(Stage::Contribution);
         let time = uplinks.get(uplinks.len() / 2).map(|median| median.time_for(bytes)).unwrap_or_default();
-        time.saturating_sub(DOUBT_WAIVED).min(MAX_DOUBT) + RELIEF_GAP * self.barred.len() as u32
+        // Some owner is always the slowest, and each one less leaves fewer connections to carry the same bytes.
+        let thinned = 2 * self.barred.len() >= staff.len();
+        time.saturating_sub(DOUBT_WAIVED).min(MAX_DOUBT) * if thinned { 3 } else { 1 }
     }
 }

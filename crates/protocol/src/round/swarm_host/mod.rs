@@ -127,8 +127,6 @@ impl SwarmHost {
             self.forecast.set(cx.now, Outlook::Closing);
         } else {
             self.forecast.update(cx, plan.roster.0.len(), self.entries.groups());
-        }
-        if self.draft().is_none() {
             self.stragglers.open_at = cx.now;
         }
     }

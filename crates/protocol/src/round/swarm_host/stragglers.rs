@@ -15,7 +15,7 @@ const SERVERS_PER_STRAGGLER: usize = 16;
 const PATIENCE: Duration = ms(45_000);
 /// A mustered round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
 /// soon, since peers have computed ahead all the while.
-const GRACE_AFTER_MUSTER: Duration = SILENCE;
+const GRACE_AFTER_MUSTER: Duration = ms(9000);
 
 pub(super) struct Stragglers {
     /// How long a seal waits for a seated peer that lacks the state before it.
