@@ -5,18 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rand::Rng;
 use rand::seq::SliceRandom;
-use rand::{Rng, RngExt};
 use swarmstep_tensor::Hash;
 
 use crate::ids::{Contact, PeerId};
 use crate::plan::distance;
+use crate::scope::Scope;
 use crate::time::{Time, ms};
 
 pub(crate) const MAX_ADDRESSES: usize = 384;
+/// The most addresses that one peer tells another at a time.
+pub(crate) const MAX_TOLD: usize = 96;
 const RECENT: usize = 16;
 /// An address is tried again after this long, and one from the invitation after a quarter of it.
 const RETRY: Duration = ms(4000);
+
+/// Counts the news that a book has had.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Edition(u64);
 
 struct Page {
     /// Who was there last.
@@ -24,25 +31,46 @@ struct Page {
     /// When it was last heard of. Addresses that the peer started with have none, and are never forgotten.
     seen: Option<Time>,
     tried: Option<Time>,
+    /// In which edition it was news.
+    since: Edition,
+    /// Where in each patrol its turn comes. Every peer draws its own, or all would miss the same ones.
+    place: u32,
 }
 
 pub(crate) struct AddressBook {
     pages: BTreeMap<SocketAddr, Page>,
     /// Every address, by when it was last heard of.
     by_age: BTreeSet<(Option<Time>, SocketAddr)>,
+    edition: Edition,
+    salt: u64,
+    /// How far the patrol has got, and when.
+    patrolled: (u32, Time),
 }
 
 impl AddressBook {
-    pub fn new(first: &[SocketAddr]) -> Self {
-        let page = |&address| (address, Page { peer: None, seen: None, tried: None });
-        let pages: BTreeMap<_, _> = first.iter().take(MAX_ADDRESSES * 2 / 3).map(page).collect();
-        Self { by_age: pages.keys().map(|&address| (None, address)).collect(), pages }
+    pub fn new(now: Time, salt: u64, first: &[SocketAddr]) -> Self {
+        let (pages, by_age, edition) = Default::default();
+        let mut book = Self { pages, by_age, edition, salt, patrolled: (0, now) };
+        first.iter().take(MAX_ADDRESSES * 2 / 3).for_each(|&address| book.enter(None, address, None));
+        book
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.edition
     }
 
     pub fn add(&mut self, now: Time, address: SocketAddr, peer: Option<PeerId>) {
-        let page = self.pages.entry(address).or_insert(Page { peer, seen: Some(now), tried: None });
+        self.enter(Some(now), address, peer);
+    }
+
+    fn enter(&mut self, seen: Option<Time>, address: SocketAddr, peer: Option<PeerId>) {
+        let page = self.pages.entry(address).or_insert_with(|| {
+            self.edition.0 += 1;
+            let place = Hash::of_value("patrol", &(self.salt, address)).prefix() as u32;
+            Page { peer, seen, tried: None, since: self.edition, place }
+        });
         self.by_age.remove(&(page.seen, address));
-        (page.peer, page.seen) = (peer.or(page.peer), page.seen.and(Some(now)));
+        (page.peer, page.seen) = (peer.or(page.peer), page.seen.and(seen));
         self.by_age.insert((page.seen, address));
         let least = (Some(Time::default()), SocketAddr::from(([0; 4], 0)));
         if self.pages.len() > MAX_ADDRESSES
@@ -61,6 +89,27 @@ impl AddressBook {
 
     pub fn add_contact(&mut self, now: Time, contact: Contact) {
         contact.address.into_iter().for_each(|address| self.add(now, address, Some(contact.id)));
+    }
+
+    /// Adds a contact that others should hear of, even if this peer has known it for long.
+    pub fn add_news(&mut self, now: Time, contact: Contact) {
+        self.add_contact(now, contact);
+        if let Some(page) = contact.address.and_then(|address| self.pages.get_mut(&address)) {
+            self.edition.0 += 1;
+            page.since = self.edition;
+        }
+    }
+
+    /// The newest addresses that are worth telling to a peer that knows `except`, and since when each has been news.
+    pub fn news(&self, except: &BTreeSet<SocketAddr>) -> Vec<(Edition, SocketAddr)> {
+        // In a swarm that spans the world, what works only in this peer's house stays there.
+        let scope = |address: &SocketAddr| Some(Scope::of(address.ip()));
+        let widest = self.pages.keys().chain(except.iter().take(MAX_TOLD)).filter_map(scope).max();
+        let told = self.pages.iter().filter(|(address, _)| scope(address) == widest && !except.contains(address));
+        let mut news: Vec<_> = told.map(|(&address, page)| (page.since, address)).collect();
+        news.sort_unstable_by(|a, b| b.cmp(a));
+        news.truncate(MAX_TOLD);
+        news
     }
 
     pub fn has_other_than(&self, own: Option<SocketAddr>) -> bool {
@@ -90,12 +139,19 @@ impl AddressBook {
         due.into_iter().take(count).map(|(&address, page)| (page.tried = Some(now), address).1).collect()
     }
 
-    /// The addresses whose turn it is, since one drawn at random can be missed for minutes. Every other time they are
-    /// from those heard of last: a long run fills the book with peers that are gone.
+    /// The addresses whose turn has come since the last call, if each is to have one in every `period`.
+    pub fn patrol(&mut self, now: Time, period: Duration, except: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+        let (from, then) = self.patrolled;
+        let stretch = ((now - then).div_duration_f64(period) * f64::from(u32::MAX)) as u32;
+        self.patrolled = (from.wrapping_add(stretch), now);
+        let due = self.pages.iter().filter(|(_, page)| page.place.wrapping_sub(from) < stretch);
+        due.map(|(&address, _)| address).filter(|address| !except.contains(address)).collect()
+    }
+
+    /// Of the addresses heard of last, those tried longest ago. A long run fills the book with peers that are gone.
     pub fn next_to_probe(&self, rng: &mut impl Rng, except: &BTreeSet<SocketAddr>, count: usize) -> Vec<SocketAddr> {
-        let among = if rng.random() { RECENT } else { MAX_ADDRESSES };
         let mut due: Vec<_> =
-            self.newest(MAX_ADDRESSES).filter(|address| !except.contains(address)).take(among).collect();
+            self.newest(MAX_ADDRESSES).filter(|address| !except.contains(address)).take(RECENT).collect();
         due.shuffle(rng);
         due.sort_by_key(|address| self.pages[address].tried);
         due.truncate(count);

@@ -14,6 +14,7 @@ mod contribution;
 mod event;
 #[cfg(test)]
 mod fixtures;
+mod gossip;
 mod ids;
 mod keys;
 mod layout;

@@ -7,21 +7,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
 use crate::action::Action;
-use crate::address_book::{AddressBook, MAX_ADDRESSES};
+use crate::address_book::{AddressBook, MAX_TOLD};
 use crate::branch::Rank;
 use crate::context::{Context, Pulse, SILENCE};
+use crate::gossip::Gossip;
 use crate::ids::{Contact, PeerId};
 use crate::message::{Hail, Message, Standing};
 use crate::plan::{Plan, distance};
 use crate::roster::{Card, MAX_ROSTER};
-use crate::scope::Scope;
 use crate::time::{Millis, Time, ms};
 use crate::turns::{LONGEST_WAIT, Turns};
 
@@ -45,8 +45,10 @@ const ALONE_AFTER: Duration = ms(6000);
 const LOOKUP_GAP: Duration = ms(8000);
 /// The most addresses that are greeted for one reason.
 const GREETINGS: usize = 4;
-const REMEMBER_EVERY: Duration = ms(20_000);
-const REMEMBERED: usize = 96;
+/// A peer in a round greets every address in its book within this long, which leaves half of promise 4's minute.
+const PATROL: Duration = ms(30_000);
+/// Where the round has many heads, they share that work, and each may take this long for every head.
+const PATROL_PER_HEAD: Duration = ms(3000);
 /// How many addresses a hail suggests.
 pub(crate) const HINTS: usize = 3;
 
@@ -97,6 +99,7 @@ struct Search {
 pub(crate) struct Lobby {
     key: Hash,
     book: AddressBook,
+    pub gossip: Gossip,
     callers: BTreeMap<PeerId, Caller>,
     turns: Turns,
     search: Option<Search>,
@@ -104,16 +107,14 @@ pub(crate) struct Lobby {
     has_joined: bool,
     probe_at: Time,
     looked_up: Time,
-    remembered: Option<Time>,
-    /// The new addresses of which its group's host last told it.
-    moved: Vec<SocketAddr>,
 }
 
 impl Lobby {
     pub fn new(cx: &Context, addresses: &[SocketAddr]) -> Self {
         Self {
             key: Hash::of_value("lobby key", &cx.charter.id()),
-            book: AddressBook::new(addresses),
+            book: AddressBook::new(cx.now, cx.me.id.incarnation, addresses),
+            gossip: Gossip::default(),
             callers: BTreeMap::new(),
             turns: Turns::default(),
             search: None,
@@ -121,8 +122,6 @@ impl Lobby {
             has_joined: false,
             probe_at: cx.now,
             looked_up: cx.now,
-            remembered: None,
-            moved: Vec::new(),
         }
     }
 
@@ -198,15 +197,12 @@ impl Lobby {
 
     /// What to pass on to a peer that is joining, so that the way to a lost island does not die with this one.
     pub fn addresses(&self) -> Vec<SocketAddr> {
-        let known: Vec<_> = self.book.newest(REMEMBERED).collect();
-        // In a swarm that spans the world, what works only in this peer's house stays there.
-        let widest = known.iter().map(|address| Scope::of(address.ip())).max();
-        known.into_iter().filter(|address| Some(Scope::of(address.ip())) == widest).collect()
+        self.book.news(rostered(None)).into_iter().map(|(_, address)| address).collect()
     }
 
     pub fn inherit(&mut self, addresses: &[SocketAddr]) {
         // Hearsay ranks below anything that this peer has seen for itself.
-        addresses.iter().take(REMEMBERED).for_each(|&address| self.book.add_if_new(Time::default(), address));
+        addresses.iter().take(MAX_TOLD).for_each(|&address| self.book.add_if_new(Time::default(), address));
     }
 
     /// There is a round to join, so mustering can wait.
@@ -237,35 +233,13 @@ impl Lobby {
         }
     }
 
-    /// Keeps the addresses of those who were in the last round and are not in this one.
-    pub fn on_new_round(&mut self, cx: &mut Context, before: Option<&Plan>, plan: &Plan) {
-        let gone = before.iter().flat_map(|before| before.leavers(plan)).take(MAX_ADDRESSES);
-        gone.for_each(|contact| self.book.add_contact(cx.now, contact));
-        // Where there are few addresses, each may be the only way back, so a new one is written down at once.
-        let (known, now) = (rostered(before), &plan.addresses);
-        if (known.is_empty() || now.len() <= REMEMBERED) && !now.is_subset(known)
-            || self.remembered.is_none_or(|at| cx.now - at > REMEMBER_EVERY)
-        {
-            self.remember(cx, plan);
-        }
+    pub fn on_told(&mut self, cx: &mut Context, addresses: &[SocketAddr]) {
+        self.gossip.on_told(cx, &mut self.book, addresses);
     }
 
-    /// Writes down where mates have moved to. The next roster would say, but a cut may come before it.
-    pub fn on_moved(&mut self, cx: &mut Context, plan: &Plan, moved: &[SocketAddr]) {
-        let moved = &moved[..moved.len().min(HINTS)];
-        if moved.iter().any(|address| !self.moved.contains(address)) {
-            moved.iter().for_each(|&address| self.book.add(cx.now, address, None));
-            self.moved = moved.to_vec();
-            self.remember(cx, plan);
-        }
-    }
-
-    fn remember(&mut self, cx: &mut Context, plan: &Plan) {
-        self.remembered = Some(cx.now);
-        let mut addresses = plan.addresses.iter().copied().sample(&mut cx.rng, REMEMBERED);
-        let earlier = self.book.newest(usize::MAX).filter(|address| !plan.addresses.contains(address));
-        addresses.extend(earlier.take(2 * REMEMBERED - addresses.len()));
-        cx.act(Action::Remember(addresses));
+    /// Writes down and passes on the addresses that it has learnt, and that `plan` does not give.
+    pub fn share(&mut self, cx: &mut Context, plan: &Arc<Plan>) {
+        self.gossip.advance(cx, &mut self.book, plan);
     }
 
     /// Tells a few of the peers that are not in the round, who may be on a worse branch, that there is news.
@@ -275,7 +249,7 @@ impl Lobby {
     }
 
     /// While the round works: looks now and then for peers that are not in it.
-    pub fn probe(&mut self, cx: &mut Context, plan: &Plan) {
+    pub fn probe(&mut self, cx: &mut Context, plan: &Plan, heads: u32) {
         if self.search.take().is_some() {
             self.callers.retain(|_, caller| caller.its_turn <= cx.now);
         }
@@ -290,6 +264,9 @@ impl Lobby {
         let strangers =
             self.book.next_to_probe(&mut cx.rng, &plan.addresses, if plan.roster.0.len() < 8 { GREETINGS } else { 1 });
         self.greet(cx, &strangers);
+        for address in self.book.patrol(cx.now, PATROL.max(PATROL_PER_HEAD * heads), &plan.addresses) {
+            self.greet(cx, &[address]);
+        }
         if cx.now - self.looked_up > 3 * LOOKUP_GAP && plan.decider_ids().first() == Some(&cx.me.id) {
             self.look_up(cx);
         }

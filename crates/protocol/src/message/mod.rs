@@ -5,12 +5,16 @@ mod round;
 mod transfer;
 mod visit;
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::lobby::*;
 pub use self::round::*;
 pub use self::transfer::*;
 pub use self::visit::*;
+use crate::address_book::MAX_TOLD;
+use crate::bounded;
 use crate::branch::Rank;
 use crate::ids::RoundId;
 use crate::seal::UncheckedSeal;
@@ -47,6 +51,8 @@ pub enum Message {
     Visit(Box<Visit>),
     /// Says nothing. It opens a connection that will soon be needed.
     Knock,
+    /// Where peers listen, or have listened, who are not in the sender's roster.
+    Addresses(#[serde(deserialize_with = "bounded::list::<MAX_TOLD, _, _, _>")] Vec<SocketAddr>),
 }
 
 /// What a message's bytes are spent on.

@@ -1,6 +1,5 @@
 //! The messages within one round. Most say how things are, and are repeated, so a lost one is made good by the next.
 
-use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
@@ -121,8 +120,6 @@ pub struct Notice {
     pub outlook: Outlook,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
     pub working: Option<(Millis, u32)>,
-    /// Where members listen who have moved since the roster was made.
-    pub moved: Vec<SocketAddr>,
 }
 
 /// See [`RoundMessage::Tally`].

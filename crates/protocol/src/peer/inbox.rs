@@ -30,6 +30,7 @@ impl Peer {
                     round.on_ack(cx, from, part, kept);
                 }
             }
+            (Message::Addresses(addresses), None) => self.lobby.on_told(cx, &addresses),
             (Message::Knock, None) => {}
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
@@ -70,11 +71,6 @@ impl Peer {
     fn on_round_message(&mut self, from: PeerId, id: RoundId, message: RoundMessage) {
         match self.round.as_mut().filter(|round| round.plan.id == id) {
             Some(round) => {
-                if let RoundMessage::Notice(notice) = &message
-                    && round.host() == from
-                {
-                    self.lobby.on_moved(&mut self.cx, &round.plan, &notice.moved);
-                }
                 round.on_message(&mut self.cx, from, message);
                 self.cx.wake_soon();
             }

@@ -22,7 +22,7 @@ use crate::event::Event;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::lobby::Lobby;
 use crate::mark::Mark;
-use crate::message::{Label, RoundMessage};
+use crate::message::{Label, Message, RoundMessage};
 use crate::note::{Activity, Note};
 use crate::payload::{Manifest, Payload};
 use crate::plan::Plan;
@@ -103,13 +103,20 @@ impl Peer {
             _ if self.life != Life::Running => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
                 self.cx.heard(from);
+                // Gossip alone must not keep two peers talking.
+                if !matches!(message, Message::Addresses(_)) {
+                    self.lobby.gossip.on_heard(&mut self.cx, from);
+                }
                 self.on_message(from, message, payload);
             }
             Event::Received { .. } => {}
             Event::Heard(peer) => self.cx.heard(peer),
             Event::Met(contact) => self.on_met(contact),
             Event::Lost(peer) => self.on_lost(peer),
-            Event::Reachable(address) => self.cx.me.address = address,
+            Event::Reachable(address) => {
+                self.cx.me.address = address;
+                self.cx.wake_soon();
+            }
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
             }
@@ -176,6 +183,7 @@ impl Peer {
         self.uplink.lost(&self.cx, peer);
         self.exchange.lost(peer);
         self.lender.lost(peer);
+        self.lobby.gossip.on_lost(peer);
         self.round.iter_mut().for_each(|round| round.lost(self.cx.now, peer));
         self.cx.wake_soon();
     }

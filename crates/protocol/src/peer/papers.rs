@@ -242,7 +242,7 @@ impl Peer {
             if plan.term > 0 {
                 self.desk.mustered_at = self.cx.now;
             }
-            self.lobby.on_new_round(&mut self.cx, left.as_ref().map(|round| &*round.plan), &plan);
+            self.lobby.share(&mut self.cx, &plan);
             let round = Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
             self.replica.awaits_round = false;
             self.desk.has_sat |= round.seat.is_some();
@@ -312,8 +312,9 @@ impl Peer {
     /// Looks for other branches while the round works, and for a round when it does not.
     pub(super) fn look_around(&mut self) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
-        if self.turnout().is_some() {
-            return self.lobby.probe(&mut self.cx, &plan);
+        self.lobby.share(&mut self.cx, &plan);
+        if let Some(turnout) = self.turnout() {
+            return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
         }
         let standing = self.standing();
         if let Some(cards) = self.lobby.search(&mut self.cx, &standing, &plan) {

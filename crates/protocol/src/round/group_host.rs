@@ -11,7 +11,6 @@ use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
 use crate::ids::{BytesPerSecond, Contact, PeerId, Samples, Seat};
 use crate::layout::Layout;
-use crate::lobby::HINTS;
 use crate::message::{Ask, CheckIn, Counts, GroupTally, Notice, Orders, RoundMessage, View};
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
@@ -195,9 +194,6 @@ impl GroupHost {
     }
 
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
-        let seated = self.entries.values().filter(|entry| entry.seat.is_some());
-        let addresses = seated.filter_map(|entry| entry.check_in.entry.card.contact.address);
-        let moved: Vec<_> = addresses.filter(|address| !plan.addresses.contains(address)).take(HINTS).collect();
         for (&peer, entry) in &mut self.entries {
             let owns = entry.seat.is_some_and(|seat| self.reducer.is_owner(seat));
             let Some(orders) = self.reducer.orders(owns) else { return };
@@ -205,8 +201,7 @@ impl GroupHost {
             let gist = (orders.clone(), swarm_layout.clone(), word.working.is_some());
             if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
-                let (outlook, moved) = (word.outlook, moved.clone());
-                let notice = Notice { view, orders, swarm_layout, outlook, working, moved };
+                let notice = Notice { view, orders, swarm_layout, outlook: word.outlook, working };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
             if let Some((root, manifest)) = word.draft

@@ -1,5 +1,6 @@
 //! Tests of the protocol's pure parts, a file for each.
 
+mod addresses;
 mod bitmap;
 mod contribution;
 mod layout;

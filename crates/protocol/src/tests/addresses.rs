@@ -1,0 +1,87 @@
+//! Which addresses a peer tries, writes down and passes on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use swarmstep_tensor::Hash;
+
+use crate::context::Context;
+use crate::fixtures::{card, context, peer, roster};
+use crate::lobby::Lobby;
+use crate::plan::Plan;
+use crate::time::ms;
+use crate::{Action, Message, PeerId};
+
+fn plan(size: u32) -> Arc<Plan> {
+    Arc::new(Plan::new(Hash::default(), size, roster(size)))
+}
+
+fn address(index: u32) -> SocketAddr {
+    card(index, true, 0).contact.address.unwrap()
+}
+
+/// Whom a survivor greets in 35 s, after the roster has shrunk from 160 peers to `heads`.
+fn greeted_by(survivor: u32, heads: u32) -> BTreeSet<SocketAddr> {
+    let (mut cx, left) = (context(peer(survivor)), plan(heads));
+    let mut lobby = Lobby::new(&cx, &[]);
+    lobby.share(&mut cx, &plan(160));
+    lobby.share(&mut cx, &left);
+    for _ in 0..140 {
+        cx.set_time(cx.now + ms(250));
+        lobby.probe(&mut cx, &left, heads);
+    }
+    cx.actions.iter().filter_map(|action| if let Action::Greet(at) = action { Some(*at) } else { None }).collect()
+}
+
+#[test]
+fn survivors_greet_everyone_who_has_left_well_within_a_minute() {
+    for heads in [1, 4, 16, 60] {
+        let greeted: BTreeSet<_> = (0..heads).flat_map(|survivor| greeted_by(survivor, heads)).collect();
+        assert_eq!(greeted, (heads..160).map(address).collect(), "{heads} survivors");
+    }
+    assert!(greeted_by(0, 60).len() < 50, "many survivors share the work");
+}
+
+/// Lets a second pass. Gives what is then told to whom, and what is written down.
+fn share(lobby: &mut Lobby, cx: &mut Context, plan: &Arc<Plan>) -> (BTreeMap<PeerId, Vec<SocketAddr>>, Vec<SocketAddr>) {
+    cx.set_time(cx.now + ms(1000));
+    lobby.share(cx, plan);
+    let (mut told, mut written) = Default::default();
+    for action in cx.actions.drain(..) {
+        match action {
+            Action::Send { to, message: Message::Addresses(news), .. } => _ = BTreeMap::insert(&mut told, to.id, news),
+            Action::Remember(addresses) => written = addresses,
+            _ => {}
+        }
+    }
+    (told, written)
+}
+
+#[test]
+fn a_new_address_is_written_down_and_told_once_to_each_neighbour_and_again_after_a_lost_connection() {
+    let (mut cx, plan) = (context(peer(0)), plan(4));
+    let mut lobby = Lobby::new(&cx, &[address(1)]);
+    [1, 2].into_iter().for_each(|index| lobby.gossip.on_heard(&mut cx, peer(index)));
+    assert!(share(&mut lobby, &mut cx, &plan).0.is_empty(), "the roster says it all");
+
+    lobby.on_told(&mut cx, &[address(3), address(9)]);
+    let (told, written) = share(&mut lobby, &mut cx, &plan);
+    assert_eq!(told, [1, 2].map(|index| (peer(index), vec![address(9)])).into());
+    assert!(written.contains(&address(9)));
+
+    lobby.on_told(&mut cx, &[address(9)]);
+    assert_eq!(share(&mut lobby, &mut cx, &plan), Default::default());
+
+    lobby.gossip.on_lost(peer(2));
+    lobby.gossip.on_heard(&mut cx, peer(2));
+    assert_eq!(share(&mut lobby, &mut cx, &plan).0, [(peer(2), vec![address(9)])].into());
+}
+
+#[test]
+fn a_swarm_with_many_addresses_does_not_gossip() {
+    let (mut cx, plan) = (context(peer(0)), plan(200));
+    let mut lobby = Lobby::new(&cx, &[address(300)]);
+    lobby.gossip.on_heard(&mut cx, peer(1));
+    assert!(share(&mut lobby, &mut cx, &plan).0.is_empty());
+}
