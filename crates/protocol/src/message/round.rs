@@ -1,6 +1,5 @@
 //! The messages within one round. Most say how things are, and are repeated, so a lost one is made good by the next.
 
-
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 

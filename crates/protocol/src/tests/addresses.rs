@@ -44,7 +44,11 @@ fn survivors_greet_everyone_who_has_left_well_within_a_minute() {
 }
 
 /// Lets a second pass. Gives what is then told to whom, and what is written down.
-fn share(lobby: &mut Lobby, cx: &mut Context, plan: &Arc<Plan>) -> (BTreeMap<PeerId, Vec<SocketAddr>>, Vec<SocketAddr>) {
+fn share(
+    lobby: &mut Lobby,
+    cx: &mut Context,
+    plan: &Arc<Plan>,
+) -> (BTreeMap<PeerId, Vec<SocketAddr>>, Vec<SocketAddr>) {
     cx.set_time(cx.now + ms(1000));
     lobby.share(cx, plan);
     let (mut told, mut written) = Default::default();
