@@ -6,7 +6,7 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 # No test or demo may ask a real router for anything.
 export SWARMSTEP_UPNP := 0
 
-.PHONY: demo test test-python planted
+.PHONY: demo test test-python planted audit lock
 
 demo:
 	@.ci/toolchain
@@ -34,3 +34,13 @@ test-python:
 planted:
 	@.ci/toolchain
 	crates/lab/planted/hunt
+
+# The dependencies' licences and advisories. Needs cargo-deny, pip-audit and the internet.
+audit:
+	cargo deny --locked check
+	pip-audit --strict --requirement .ci/constraints.txt --no-deps --disable-pip
+
+# Moves the Python tests' dependencies to their newest versions. Needs uv.
+lock:
+	uv pip compile --quiet --upgrade --universal --python-version 3.10 --group test --no-annotate \
+		--custom-compile-command "make lock" --output-file .ci/constraints.txt
