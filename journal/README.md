@@ -20,6 +20,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
 | [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
+| [simpler-rules](simpler-rules.md) | three general rules that lost to the special cases that they would have replaced |
 | [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
 | [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
 | [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
