@@ -122,8 +122,8 @@ pub enum Work {
     Carry {
         /// The state before.
         state: Vec<Option<Payload>>,
-        /// The mean gradient.
-        update: Arc<[Payload]>,
+        /// The mean gradient. A band that lacks a chunk of this is lost too.
+        update: Vec<Option<Payload>>,
         /// How many epochs are closed once this step is taken.
         number: u64,
     },

@@ -18,6 +18,11 @@ impl Bitmap {
         self.0.len() == len.div_ceil(64) && (len.is_multiple_of(64) || self.0[len / 64] >> (len % 64) == 0)
     }
 
+    /// Whether a chunk is in it.
+    pub fn contains(&self, index: u32) -> bool {
+        self.0[index as usize / 64] >> (index % 64) & 1 == 1
+    }
+
     /// Adds or removes a chunk, and says whether it was there.
     pub fn set(&mut self, index: u32, present: bool) -> bool {
         let word = &mut self.0[index as usize / 64];

@@ -115,6 +115,12 @@ impl Plan {
         }
     }
 
+    /// The least uplink that counts as strong in a group: half of the best that can be dialled.
+    pub(crate) fn strong_uplink(&self, group: u32) -> u32 {
+        let members = self.groups[group as usize].seats.iter().map(|&seat| self.card(seat));
+        members.filter(|card| card.contact.address.is_some()).map(|card| card.uplink.0 / 2).max().unwrap_or_default()
+    }
+
     /// Those who stand in line to host a key.
     pub fn hosts(&self, key: Key) -> &[Seat] {
         match key {

@@ -104,21 +104,26 @@ pub fn step(charter: &Charter, state: &[Payload], update: &[Payload], number: u6
     Ok(lineage.after(makeup))
 }
 
-/// What a step makes of the bands of `state` that are whole. All that is there must fit into one whole state.
+/// What a step makes of the bands of `state` that are whole. All that is there must fit into one whole state, and one
+/// whole update.
 pub fn carry(
     charter: &Charter,
     state: &[Option<Payload>],
-    update: &[Payload],
+    update: &[Option<Payload>],
     number: u64,
 ) -> Result<Vec<Payload>, Breach> {
     let Some(Meaning::State(lineage)) = state.iter().flatten().next().map(|chunk| Symbol::of(chunk).meaning) else {
         return Err(Breach::Misplaced(0));
     };
+    let known = update.iter().flatten().next().ok_or(Breach::WrongLength(0))?;
+    let whole_update: Vec<_> =
+        (0..).zip(update).map(|(index, ours)| ours.clone().unwrap_or_else(|| symbol::sibling(known, index))).collect();
     let filled =
         state.iter().zip(symbol::state(&charter.model, lineage)).map(|(ours, due)| ours.clone().unwrap_or(due));
-    let mut next = symbol::state(&charter.model, step(charter, &filled.collect::<Vec<_>>(), update, number)?);
+    let mut next = symbol::state(&charter.model, step(charter, &filled.collect::<Vec<_>>(), &whole_update, number)?);
     for band in charter.model.bands() {
-        if band.state().any(|index| state[index as usize].is_none()) {
+        let lacks_update = band.gradient().any(|index| update[index as usize].is_none());
+        if lacks_update || band.state().any(|index| state[index as usize].is_none()) {
             band.state().for_each(|index| next[index as usize] = Payload::hollow(Hash::default()));
         }
     }

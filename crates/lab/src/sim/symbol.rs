@@ -167,6 +167,12 @@ pub fn sum(parts: &[Payload], divisor: Option<Samples>, format: Format) -> Optio
     Some(Symbol::payload(first.index, meaning, first.value_count, format, peak))
 }
 
+/// A chunk with the same meaning as `chunk`, for another place.
+pub fn sibling(chunk: &Payload, index: u32) -> Payload {
+    let chunk = Symbol::of(chunk);
+    Symbol::payload(index, chunk.meaning, chunk.value_count, chunk.format, chunk.peak)
+}
+
 /// The chunk with some of its bytes flipped.
 pub fn damaged(chunk: &Payload, salt: u64) -> Payload {
     let chunk = Symbol::of(chunk);

@@ -82,9 +82,9 @@ impl Driver {
                 let columns = columns.iter().map(|parts| parts.iter().map(page).collect()).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
-            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), &update, number),
-            Work::Rehearse { state, update, number } => self.step(job, Manner::Rehearse, all(&state), &update, number),
-            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, &update, number),
+            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), all(&update), number),
+            Work::Rehearse { state, update, number } => self.step(job, Manner::Rehearse, all(&state), all(&update), number),
+            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, update, number),
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {
                 let state = state.iter().map(page).collect();
@@ -95,10 +95,10 @@ impl Driver {
         }
     }
 
-    fn step(&self, job: JobId, manner: Manner, state: Vec<Option<Payload>>, update: &[Payload], number: u64) {
+    fn step(&self, job: JobId, manner: Manner, state: Vec<Option<Payload>>, update: Vec<Option<Payload>>, number: u64) {
         // The payloads go before the step begins, or it would take them for holders of the state.
-        let state = state.into_iter().map(|payload| payload.as_ref().map(page)).collect();
-        let update = update.iter().map(page).collect();
+        let pages = |chunks: Vec<Option<Payload>>| chunks.into_iter().map(|chunk| chunk.as_ref().map(page)).collect();
+        let [state, update] = [state, update].map(pages);
         self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update, number }));
     }
 

@@ -21,7 +21,7 @@ pub(super) enum Manner {
 pub(super) struct Step {
     pub manner: Manner,
     pub state: Vec<Option<Page>>,
-    pub update: Vec<Page>,
+    pub update: Vec<Option<Page>>,
     pub number: u64,
 }
 
@@ -43,11 +43,11 @@ impl Step {
         }
         let whole = |band: Band| {
             let pages: Vec<_> = band.state().map(|index| self.state[index as usize].take()).collect();
-            Some((band, pages.into_iter().collect::<Option<Vec<Page>>>()?))
+            let update: Option<Vec<_>> = band.gradient().map(|index| self.update[index as usize].take()).collect();
+            Some((band, pages.into_iter().collect::<Option<Vec<Page>>>()?, update?))
         };
         let bands = model.bands().into_iter().filter_map(whole).collect();
-        let stepped = cores::map(model, bands, |_, (band, pages)| {
-            let update = &self.update[band.gradient().start as usize..band.gradient().end as usize];
+        let stepped = cores::map(model, bands, |_, (band, pages, update)| {
             let decode = || update.iter().map(|page| Ok(page.read()?.decode())).collect::<io::Result<Vec<_>>>();
             let update = counters.charge(Labour::Decode, decode)?;
             let after = counters.charge(Labour::Step, || self.take_band(model, shelf, &band, pages, &update))?;
@@ -103,7 +103,7 @@ mod tests {
 
     fn take(manner: Manner, state: Vec<Option<Page>>) -> Vec<Payload> {
         let ((model, _, update), folder) = (example(), tempfile::tempdir().unwrap());
-        let step = Step { manner, state, update: update.into_iter().map(Page::new).collect(), number: 2 };
+        let step = Step { manner, state, update: pages(update), number: 2 };
         step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use crate::contribution::Contribution;
-use crate::ids::{Epoch, Samples, Seat};
+use crate::ids::{Contact, Epoch, Samples, Seat};
 use crate::keys::Signature;
 use crate::layout::{Layout, SliceId};
 use crate::payload::Manifest;
@@ -119,6 +119,8 @@ pub struct Notice {
     pub outlook: Outlook,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
     pub working: Option<(Millis, u32)>,
+    /// Peers that are fetching a large state, and whom the receiver must dial if it is to serve them.
+    pub newcomers: Vec<Contact>,
 }
 
 /// See [`RoundMessage::Tally`].

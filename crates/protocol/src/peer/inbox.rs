@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::ids::{PeerId, RoundId};
+use crate::lobby::HINTS;
 use crate::message::{Label, Message, RoundMessage, Ticket, encoded_len};
 use crate::note::Refusal;
 use crate::payload::Payload;
@@ -71,6 +72,13 @@ impl Peer {
     fn on_round_message(&mut self, from: PeerId, id: RoundId, message: RoundMessage) {
         match self.round.as_mut().filter(|round| round.plan.id == id) {
             Some(round) => {
+                if let RoundMessage::Notice(notice) = &message
+                    && round.host() == from
+                {
+                    for &newcomer in notice.newcomers.iter().take(HINTS) {
+                        self.exchange.offer(&self.cx, newcomer);
+                    }
+                }
                 round.on_message(&mut self.cx, from, message);
                 self.cx.wake_soon();
             }

@@ -4,7 +4,7 @@
 //! that have arrived take the same step as everyone's, and the download goes on with the rest of the next state.
 //! Whether it was whole or not, a chunk that comes out of a step is kept only if the seal names it.
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Band, Hash};
 
 use super::{Held, Replica};
 use crate::action::{Action, JobId, Work};
@@ -46,22 +46,38 @@ impl Replica {
         };
         exchange.withdraw(seal.state_root());
         let applied = Some(Manifest::of(&update).root());
-        let job = cx.run(Work::Carry { state: state.iter().cloned().map(Some).collect(), update, number: to.closed });
+        let [state, update] = [state, update].map(|chunks| chunks.iter().cloned().map(Some).collect());
+        let job = cx.run(Work::Carry { state, update, number: to.closed });
         (self.carry, self.spent, self.step) = (Some(Carry { job, to, applied, output: None }), Some(seal), None);
     }
 
-    /// Moves a download on by one seal, once that seal's update is here.
+    /// Moves a download on by one seal, once it has what it needs of that seal's update.
     pub(super) fn carry_download(&mut self, cx: &mut Context, exchange: &mut Exchange) {
         let Some(target) = &self.target else { return };
         let Some([to, ..]) = self.chain.after(target.hash()) else { return };
         let Some(root) = to.update_root() else { return self.target = Some(to.clone()) };
-        let Some(update) = exchange.whole(root).cloned() else { return };
+        let Some(update) = exchange.sufficient(root).map(<[_]>::to_vec) else { return };
         let state = exchange.withdraw(target.state_root());
         if state.iter().any(Option::is_some) {
             let job = cx.run(Work::Carry { state, update, number: to.closed });
             self.carry = Some(Carry { job, to: to.clone(), applied: None, output: None });
         }
         self.target = Some(to.clone());
+    }
+
+    /// Once a download has been overtaken by a seal, it begins no more bands. Of the updates since, it needs only the
+    /// chunks for those that it has begun.
+    pub(super) fn narrow_download(&self, cx: &Context, exchange: &mut Exchange) {
+        let Some(target) = &self.target else { return };
+        let since = self.chain.after(target.hash()).unwrap_or_default();
+        let (state, updates) = (target.state_root(), since.iter().filter_map(|seal| seal.update_root()));
+        if updates.clone().next().is_none() || crate::transfer::x("B") == 0 {
+            return;
+        }
+        let mut bands = cx.charter.model.bands();
+        bands.retain(|band| !band.state().any(|index| exchange.expects(state, index)));
+        exchange.skip(cx, state, bands.iter().flat_map(Band::state));
+        updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
     }
 
     /// Takes what a step has given, if it has ended.

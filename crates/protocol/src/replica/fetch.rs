@@ -63,6 +63,9 @@ impl Replica {
             exchange.want(cx, target.state_root(), &target.state, true);
             needed.push(target.state_root());
         }
+        if cx.one_state && !self.is_ready() {
+            self.narrow_download(cx, exchange);
+        }
         // Only a peer that can be dialled is likely to be asked for what it has finished with. While an epoch
         // is `closing` its parts and its update need the memory, and whoever is still asking keeps the old one alive.
         let updates = self.chain.newest(kept_updates + usize::from(cx.me.address.is_some() && !closing)).iter();

@@ -194,14 +194,21 @@ impl GroupHost {
     }
 
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
+        let behind = self.entries.values().map(|entry| &entry.check_in.entry).filter(|entry| cx.one_state && !entry.ready && crate::transfer::x("A") > 0);
+        let newcomers: Vec<_> =
+            behind.map(|entry| entry.card.contact).filter(|contact| contact.address.is_some()).take(HINTS).collect();
+        let strong = plan.strong_uplink(self.group);
         for (&peer, entry) in &mut self.entries {
+            let card = &entry.check_in.entry.card;
+            let is_spare = card.contact.address.is_none() && card.uplink.0 >= strong;
             let owns = entry.seat.is_some_and(|seat| self.reducer.is_owner(seat));
             let Some(orders) = self.reducer.orders(owns) else { return };
             let swarm_layout = word.swarm_layout.filter(|_| owns).cloned();
             let gist = (orders.clone(), swarm_layout.clone(), word.working.is_some());
             if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
-                let notice = Notice { view, orders, swarm_layout, outlook: word.outlook, working };
+                let newcomers = if is_spare { newcomers.clone() } else { Vec::new() };
+                let notice = Notice { view, orders, swarm_layout, outlook: word.outlook, working, newcomers };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
             if let Some((root, manifest)) = word.draft

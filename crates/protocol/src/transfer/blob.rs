@@ -62,8 +62,10 @@ pub(super) struct Blob {
     /// Only chunks that match the manifest, so whatever is here may be served or used (promise 4).
     chunks: Vec<Option<Payload>>,
     have: Bitmap,
-    /// What is here or on order.
+    /// What is here, on order, or skipped.
     covered: Bitmap,
+    /// What is missing, and not needed for now.
+    skipped: Bitmap,
     /// How many chunks are here, and how many more are on order.
     count: usize,
     ordered: usize,
@@ -101,6 +103,7 @@ impl Blob {
             chunks: vec![None; len],
             have: Bitmap::new(len),
             covered: Bitmap::new(len),
+            skipped: Bitmap::new(len),
             count: 0,
             ordered: 0,
             whole: None,
@@ -121,6 +124,7 @@ impl Blob {
         }
     }
 
+    pub fn dbg(&self, cx: &Context) -> String { format!("{:.4} {}/{} c{} ord{} nb{} src{:?}{}", self.root, self.count, self.chunks.len(), self.catching_up as u8, self.ordered, self.neighbours.len(), self.neighbours.values().filter(|n| n.has.as_ref().is_some_and(|h| h.exceeds(&self.have))).map(|n| n.uplink.0 as i64 / 125000 * if n.contact.address.is_some() {1} else {-1}).collect::<Vec<_>>(), if self.declined_at.is_some_and(|at| cx.now - at < ms(1000)) {" decl"} else {""}) } //DBG
     pub fn chunk(&self, index: u32) -> Option<&Payload> {
         self.chunks.get(index as usize)?.as_ref()
     }
@@ -139,8 +143,35 @@ impl Blob {
         (self.catching_up && !self.turns.is_empty()).then(|| (1000 * self.count / self.chunks.len()) as u32)
     }
 
-    pub fn into_chunks(self) -> Vec<Option<Payload>> {
-        self.chunks
+    /// Orders none of `chunks` until [`skip_none`](Self::skip_none). To need nothing more is not to have stalled.
+    pub fn skip(&mut self, now: Time, chunks: impl IntoIterator<Item = u32>) {
+        for index in chunks {
+            if !self.covered.set(index, true) {
+                self.skipped.set(index, true);
+            }
+        }
+        if self.is_sufficient() {
+            self.progress_at = now;
+        }
+    }
+
+    pub fn skip_none(&mut self) {
+        let skipped = std::mem::replace(&mut self.skipped, Bitmap::new(self.chunks.len()));
+        skipped.without(&self.skipped).for_each(|index| _ = self.covered.set(index, false));
+    }
+
+    /// Whether all is here that is not skipped.
+    pub fn is_sufficient(&self) -> bool {
+        self.count + self.skipped.count() == self.chunks.len()
+    }
+
+    /// Whether a chunk is here or on order.
+    pub fn expects(&self, index: u32) -> bool {
+        self.covered.contains(index) && !self.skipped.contains(index)
+    }
+
+    pub fn chunks(&self) -> &[Option<Payload>] {
+        &self.chunks
     }
 
     /// Moves an update that is kept only for stragglers to the disk.
@@ -173,7 +204,8 @@ impl Blob {
         if self.chunks[index as usize].is_none() {
             self.chunks[index as usize] = Some(payload.clone());
             self.have.set(index, true);
-            self.ordered -= usize::from(self.covered.set(index, true));
+            let was_skipped = self.skipped.set(index, false);
+            self.ordered -= usize::from(self.covered.set(index, true) && !was_skipped);
             (self.count, self.all_told) = (self.count + 1, false);
             self.progress_at = now;
             if 2 * self.count <= self.chunks.len() {
@@ -202,6 +234,14 @@ impl Blob {
                 told: None,
                 tellings: 0,
             });
+        }
+    }
+
+    /// Tells `contact` unasked what is here, and again each time until it answers.
+    pub fn offer(&mut self, cx: &Context, contact: Contact) {
+        self.introduce(cx, contact);
+        if let Some(neighbour) = self.neighbours.get_mut(&contact.id).filter(|neighbour| neighbour.has.is_none()) {
+            neighbour.told.take_if(|(at, _)| cx.now - *at >= RETELL / 2);
         }
     }
 
@@ -332,12 +372,15 @@ impl Blob {
         let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = room > 0 && self.spares_spent(cx);
+        let spares = cx.one_state && cx.me.address.is_some() && claim.urgency > Urgency::Seeding && (super::x("P") == 2 || super::x("A") == 2 && self.catching_up);
+        let relief = self.neighbours.values().filter(|n| spares && cx.since(self.progress_at) < ms(1000) && n.contact.address.is_none() && n.has.iter().any(|has| has.exceeds(&self.covered))).map(|n| n.uplink.0).max().unwrap_or(0);
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
                 let free = neighbour.orders.len() < neighbour.allowance.max(least_allowance(neighbour.uplink))
                     && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
+                    && !(relief > 0 && neighbour.contact.address.is_some() && neighbour.uplink.0 / 2 <= relief)
                     && !(spares_spent && neighbour.spent)
                     && neighbour.has.iter().any(|has| has.exceeds(covered))
             });
@@ -352,6 +395,8 @@ impl Blob {
             let Some(index) = has.without(covered).min_by_key(rarity) else { break };
             orders.push((index, now));
             let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
+            let low = cx.one_state && cx.me.address.is_some() && contact.address.is_some() && urgency > Urgency::Seeding && if self.catching_up { super::x("A") == 3 } else { super::x("P") == 1 && urgency == Urgency::Choosy };
+            let urgency = if low { Urgency::Following } else { urgency };
             requests.entry((contact.id, urgency)).or_default().push(index);
             self.covered.set(index, true);
             self.ordered += 1;

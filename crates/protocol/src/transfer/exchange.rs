@@ -71,6 +71,8 @@ pub(crate) struct Exchange {
     /// Orders to serve: from the round, and from peers that are catching up.
     queues: [VecDeque<Order>; 2],
     turn: u64,
+    owed: i64,
+    dbg: Time, //DBG
     /// The thousandths that it last had of a state that outlasts epochs. Donors serve the furthest first: each such
     /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
     headway: u32,
@@ -98,6 +100,7 @@ impl Exchange {
             self.blobs.insert(root, blob);
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");
+        blob.skip_none();
         blob.catching_up = catching_up && blob.whole.is_none();
         blob.restraint.overdue = blob.catching_up && self.arrears.go_on(cx);
         if new {
@@ -110,6 +113,29 @@ impl Exchange {
         new
     }
 
+    /// Does without some chunks of `root`, until it is next wanted.
+    pub fn skip(&mut self, cx: &Context, root: Hash, chunks: impl IntoIterator<Item = u32>) {
+        if let Some(blob) = self.blobs.get_mut(&root) {
+            blob.skip(cx.now, chunks);
+        }
+    }
+
+    /// Whether a chunk is here or on order.
+    pub fn expects(&self, root: Hash, index: u32) -> bool {
+        self.blobs.get(&root).is_some_and(|blob| blob.expects(index))
+    }
+
+    /// The chunks under `root`, once all are here that are not skipped.
+    pub fn sufficient(&self, root: Hash) -> Option<&[Option<Payload>]> {
+        self.blobs.get(&root).filter(|blob| blob.is_sufficient()).map(Blob::chunks)
+    }
+
+    /// Tells a peer that cannot dial this one of all that it could have from here.
+    pub fn offer(&mut self, cx: &Context, contact: Contact) {
+        let whole = self.blobs.iter_mut().filter(|(root, blob)| blob.whole.is_some() && self.kept.contains(root));
+        whole.for_each(|(_, blob)| blob.offer(cx, contact));
+    }
+
     /// Keeps what is here under `root`, if anything is, without fetching it if it is not.
     pub fn keep(&mut self, root: Hash) {
         if self.whole(root).is_some() {
@@ -119,7 +145,7 @@ impl Exchange {
 
     /// Stops serving and fetching `root` at once, and gives what was here of it.
     pub fn withdraw(&mut self, root: Hash) -> Vec<Option<Payload>> {
-        self.blobs.remove(&root).map(Blob::into_chunks).unwrap_or_default()
+        self.blobs.remove(&root).map(|blob| blob.chunks().to_vec()).unwrap_or_default()
     }
 
     /// Has the chunks of `root` go to the disk as they arrive.
@@ -191,6 +217,10 @@ impl Exchange {
     /// Ends a tick: drops what is no longer wanted, and finds more sources, with `donor`, for what has stalled.
     pub fn sweep(&mut self, cx: &mut Context, uplink: &Uplink, mut donor: impl FnMut(&mut Context) -> Option<Contact>) {
         self.kept = std::mem::take(&mut self.wanted);
+        if x("DBG") > 0 && cx.now - self.dbg > ms(2000) && self.blobs.values().any(|b| b.headway().is_some()) && cx.now.0.as_secs() > 0 { //DBG
+            self.dbg = cx.now; //DBG
+            eprintln!("DBG {:04x}{} {:.0} {}", cx.me.id.incarnation & 0xffff, if cx.me.address.is_some() {"D"} else {"N"}, cx.now.0.as_secs_f64(), self.kept.iter().filter_map(|r| self.blobs.get(r)).filter(|b| b.whole.is_none()).map(|b| b.dbg(cx)).collect::<Vec<_>>().join(" | ")); //DBG
+        } //DBG
         let unwanted = self.blobs.iter().filter(|(root, _)| !self.kept.contains(root));
         let mut unwanted: Vec<_> = unwanted.map(|(&root, blob)| (blob.wanted_at, root)).collect();
         unwanted.sort_unstable();
@@ -211,7 +241,7 @@ impl Exchange {
             let fresh = blob.catching_up && blob.hunted_at.is_none();
             if blob.whole.is_none() && self.kept.contains(root) && (fresh || waited > patience) {
                 blob.hunted_at = Some(cx.now);
-                for _ in 0..if fresh { 4 } else { 2 } {
+                for _ in 0..if fresh { 4 + if cx.one_state { x("N") } else { 0 } } else { 2 } {
                     donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
                 }
             }
@@ -348,6 +378,8 @@ impl Exchange {
             if !blob.catching_up {
                 self.update_time = 2 * cx.since(blob.half_at);
             }
+        }
+        if blob.is_sufficient() {
             cx.wake_soon();
         }
         blob.tell(cx, uplink.advertised());
@@ -360,9 +392,15 @@ impl Exchange {
     }
 
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
-    pub fn is_catch_up_turn(&mut self) -> bool {
+    pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
+        if cx.one_state && x("C") > 0 && x("T") == 1 { return false; }
         self.turn += 1;
         self.turn.is_multiple_of(CATCH_UP_TURN)
+    }
+
+    /// Whether peers that are catching up are owed bytes.
+    pub fn owes_catch_up(&self, cx: &Context) -> bool {
+        cx.one_state && x("C") > 0 && self.owed >= 0 && self.queues[0].iter().all(|order| order.urgency > Urgency::Seeding)
     }
 
     /// Sends one ordered chunk, if there is one whose receiver is taking them.
@@ -374,6 +412,8 @@ impl Exchange {
         if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
             let send = if urgency <= Urgency::Seeding { Uplink::send } else { Uplink::send_to_anyone };
             send(uplink, cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
+            let b = chunk.bytes() as i64;
+            self.owed = (self.owed + if catching_up { -b * (100 - x("C") as i64) } else { b * x("C") as i64 }).clamp(-200 << 20, 200 << 20);
             if catching_up {
                 self.served_state_at = Some(cx.now);
                 self.ration.give(cx, chunk.format());
@@ -382,3 +422,4 @@ impl Exchange {
         true
     }
 }
+pub(crate) fn x(name: &str) -> u64 { static V: std::sync::LazyLock<BTreeMap<String, u64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k, v.parse().ok()?))).filter(|(k, _)| k.len() < 4).collect()); V.get(name).copied().unwrap_or(0) } //DBG

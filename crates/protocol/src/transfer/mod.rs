@@ -15,4 +15,5 @@ mod uploads;
 pub(crate) use claim::Claim;
 pub use download::Download;
 pub(crate) use exchange::Exchange;
+pub(crate) use exchange::x; //DBG
 pub(crate) use uplink::Uplink;

@@ -22,12 +22,13 @@ pub(super) struct Stragglers {
     grace: Duration,
     /// When the round last lacked samples. Every wait is counted from then.
     pub open_at: Time,
+    crowded_at: std::cell::Cell<Option<Time>>,
 }
 
 impl Stragglers {
     pub fn new(now: Time, parent: &Seal) -> Self {
         let follows_muster = parent.lineage.branch() == parent.round;
-        Self { grace: if follows_muster { GRACE_AFTER_MUSTER } else { SILENCE }, open_at: now }
+        Self { grace: if follows_muster { GRACE_AFTER_MUSTER } else { SILENCE }, open_at: now, crowded_at: None.into() }
     }
 
     /// Whether to wait, as a host that has heard of `heads` peers in the `age` since it began.
@@ -48,7 +49,10 @@ impl Stragglers {
         let waited = cx.since(self.open_at);
         // A round can have its samples before those who are behind have had the time to say so.
         let unheard = age < HEARTBEAT && heads < plan.roster.0.len();
+        if many && uplink.is_busy(cx) { self.crowded_at.set(Some(cx.now)); }
+        let h = crate::transfer::x("H");
         unheard
+            || cx.one_state && waited < PATIENCE + ms(1000 * crate::transfer::x("G")) && self.crowded_at.get().is_some_and(|at| cx.since(at) < ms(1000 * h)) && entries.counts().any(|counts| counts.lagging.1)
             || waited < self.grace && entries.counts().any(|counts| counts.lagging.1)
             || waited < PATIENCE && many && uplink.is_busy(cx)
     }
