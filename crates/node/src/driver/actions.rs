@@ -83,7 +83,9 @@ impl Driver {
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
             Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), all(&update), number),
-            Work::Rehearse { state, update, number } => self.step(job, Manner::Rehearse, all(&state), all(&update), number),
+            Work::Rehearse { state, update, number } => {
+                self.step(job, Manner::Rehearse, all(&state), all(&update), number)
+            }
             Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, update, number),
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {

@@ -143,6 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn a_missing_chunk_of_the_update_costs_only_its_own_band() {
+        let ((model, state, update), folder, mut due) = (example(), tempfile::tempdir().unwrap(), due());
+        let mut update = pages(update);
+        update[2] = None;
+        [2, 5, 8].into_iter().for_each(|index| due[index] = Hash::default());
+        let step = Step { manner: Manner::Carry, state: pages(state), update, number: 2 };
+        assert_eq!(hashes(&step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()), due);
+    }
+
+    #[test]
     fn a_rehearsal_gives_only_hashes_and_leaves_the_state_in_memory() {
         let held = pages(example().1);
         let next = take(Manner::Rehearse, held.clone());

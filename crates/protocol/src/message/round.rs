@@ -123,6 +123,11 @@ pub struct Notice {
     pub newcomers: Vec<Contact>,
 }
 
+impl Notice {
+    /// The most newcomers that a notice names.
+    pub const MAX_NEWCOMERS: usize = 3;
+}
+
 /// See [`RoundMessage::Tally`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tally {

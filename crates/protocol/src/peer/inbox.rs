@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::ids::{PeerId, RoundId};
-use crate::lobby::HINTS;
-use crate::message::{Label, Message, RoundMessage, Ticket, encoded_len};
+use crate::message::{Label, Message, Notice, RoundMessage, Ticket, encoded_len};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::time::ms;
@@ -75,7 +74,7 @@ impl Peer {
                 if let RoundMessage::Notice(notice) = &message
                     && round.host() == from
                 {
-                    for &newcomer in notice.newcomers.iter().take(HINTS) {
+                    for &newcomer in notice.newcomers.iter().take(Notice::MAX_NEWCOMERS) {
                         self.exchange.offer(&self.cx, newcomer);
                     }
                 }

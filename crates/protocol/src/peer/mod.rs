@@ -284,7 +284,7 @@ impl Peer {
     /// Sends the most urgent chunk that there is. The running round goes first.
     fn send_chunk(&mut self) -> bool {
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
-        exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
+        exchange.is_catch_up_turn() && exchange.serve(cx, uplink, true)
             || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
             || exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true)

@@ -71,7 +71,7 @@ impl Replica {
         let Some(target) = &self.target else { return };
         let since = self.chain.after(target.hash()).unwrap_or_default();
         let (state, updates) = (target.state_root(), since.iter().filter_map(|seal| seal.update_root()));
-        if updates.clone().next().is_none() || crate::transfer::x("B") == 0 {
+        if updates.clone().next().is_none() {
             return;
         }
         let mut bands = cx.charter.model.bands();
@@ -183,6 +183,26 @@ mod tests {
         replica.on_finished(&cx, job, Some(&[]));
         replica.advance(&mut cx, &mut exchange, None);
         assert!(matches!(cx.actions.back(), Some(Action::Adopt { .. })));
+    }
+
+    #[test]
+    fn a_download_that_a_seal_overtakes_needs_only_the_part_of_the_update_for_what_it_has() {
+        let (mut cx, mut exchange, genesis) = (context(peer(0)), Exchange::default(), Seal::genesis(&CHARTER));
+        let (mut replica, seal) =
+            (Replica::new(genesis.clone(), Mark::new(Epoch(0))), sealed(closing(&genesis, 1, &chunks(5.0))));
+        cx.one_state = true;
+        replica.fetch(&mut cx, &mut exchange, &[], true, false);
+        exchange.seed(&cx, genesis.state_root(), [(1, &chunks(0.0)[1])]);
+        replica.chain.extend(vec![seal.clone()], CHARTER.staleness).unwrap();
+        let update = chunks(1.0);
+        let steps_with = [None, Some((1, &update[1]))].map(|chunk| {
+            replica.fetch(&mut cx, &mut exchange, &[], true, false);
+            exchange.seed(&cx, seal.update_root().unwrap(), chunk);
+            replica.advance(&mut cx, &mut exchange, None);
+            replica.carry.is_some()
+        });
+        assert_eq!(steps_with, [false, true]);
+        assert!(exchange.whole(seal.update_root().unwrap()).is_none());
     }
 
     #[test]

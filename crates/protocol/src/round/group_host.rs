@@ -193,10 +193,15 @@ impl GroupHost {
         seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect()
     }
 
+    /// Those who lack the state, and could have it from the strong members that cannot be dialled.
+    fn dialable_newcomers(&self) -> Vec<Contact> {
+        let behind = self.entries.values().map(|entry| &entry.check_in.entry).filter(|entry| !entry.ready);
+        let dialable = behind.map(|entry| entry.card.contact).filter(|contact| contact.address.is_some());
+        dialable.take(Notice::MAX_NEWCOMERS).collect()
+    }
+
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
-        let behind = self.entries.values().map(|entry| &entry.check_in.entry).filter(|entry| cx.one_state && !entry.ready && crate::transfer::x("A") > 0);
-        let newcomers: Vec<_> =
-            behind.map(|entry| entry.card.contact).filter(|contact| contact.address.is_some()).take(HINTS).collect();
+        let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
         let strong = plan.strong_uplink(self.group);
         for (&peer, entry) in &mut self.entries {
             let card = &entry.check_in.entry.card;

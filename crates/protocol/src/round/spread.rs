@@ -39,7 +39,6 @@ impl Round {
         let worth =
             status.pace.map_or(0.0, |pace| f64::from(pace.batch) * 60.0 / pace.period.get().max(ms(1)).as_secs_f64());
         let worth = if urgency == Urgency::Seeding || hard_pressed { f64::MAX } else { worth };
-        let worth = if cx.one_state && hard_pressed && crate::transfer::x("W") > 0 { f64::from(u32::MAX - status.card.uplink.0) } else { worth };
         Claim { urgency, worth: worth as u32, stripe: place.map(|place| (place as u32, count)) }
     }
 
@@ -96,9 +95,6 @@ impl Round {
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
     pub(super) fn fetch_updates(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange) {
         let redrafted = std::mem::take(&mut self.redrafted);
-        if cx.one_state && crate::transfer::x("W") == 2 && self.draft.is_some() && status.behind_for.is_none() && exchange.claim.worth > u32::MAX / 2 {
-            exchange.claim.worth -= u32::MAX / 2;
-        }
         let live = self.keys().any(|follower| follower.outlook.at(cx.now) == Outlook::Drafted);
         let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
         let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));

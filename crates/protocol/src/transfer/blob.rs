@@ -1,20 +1,20 @@
 //! One state or update as it is fetched and shared: which chunks are here, who has the rest, and what is on order.
 
+mod ordering;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::seq::IteratorRandom;
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::Hash;
 
-use super::claim::Claim;
 use super::ration::Restraint;
 use crate::action::Action;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Have, Message, Request, Urgency};
+use crate::message::{Have, Message};
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
 
@@ -25,9 +25,6 @@ const HINTS: usize = 3;
 /// The most chunks on order from one neighbour, at first and ever.
 const FIRST_ALLOWANCE: usize = 2;
 const MAX_ALLOWANCE: usize = 48;
-/// What a decider may order from each before it has seen any delivered: so many chunks, and so much of its uplink's time.
-/// All deciders ask at once, and what a weak owner has given to one, the others get sooner from that one.
-const DECIDERS_ALLOWANCE: (usize, Duration) = (8, ms(100));
 /// An order is taken back after this long if the neighbour is silent, and after four times as long in any case.
 const ORDER_TIMEOUT: Duration = ms(1200);
 /// A neighbour that has declined is left alone for this long.
@@ -124,7 +121,6 @@ impl Blob {
         }
     }
 
-    pub fn dbg(&self, cx: &Context) -> String { format!("{:.4} {}/{} c{} ord{} nb{} src{:?}{}", self.root, self.count, self.chunks.len(), self.catching_up as u8, self.ordered, self.neighbours.len(), self.neighbours.values().filter(|n| n.has.as_ref().is_some_and(|h| h.exceeds(&self.have))).map(|n| n.uplink.0 as i64 / 125000 * if n.contact.address.is_some() {1} else {-1}).collect::<Vec<_>>(), if self.declined_at.is_some_and(|at| cx.now - at < ms(1000)) {" decl"} else {""}) } //DBG
     pub fn chunk(&self, index: u32) -> Option<&Payload> {
         self.chunks.get(index as usize)?.as_ref()
     }
@@ -313,15 +309,6 @@ impl Blob {
         offers.any(|has| has.exceeds(&self.have))
     }
 
-    /// Whether spent donors are to be passed over for now.
-    fn spares_spent(&mut self, cx: &Context) -> bool {
-        if !self.catching_up || !self.neighbours.values().any(|neighbour| neighbour.spent) {
-            return false;
-        }
-        let starved = !self.has_source(|other| !other.spent && other.shunned_until <= cx.now);
-        !self.restraint.insists(cx, starved, self.count as f64 / self.chunks.len() as f64)
-    }
-
     pub fn forget(&mut self, peer: PeerId) {
         self.cancel(peer, |_, _| true);
         if let Some(has) = self.neighbours.remove(&peer).and_then(|neighbour| neighbour.has) {
@@ -362,60 +349,6 @@ impl Blob {
                 self.forget(peer);
             }
         }
-    }
-
-    /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
-    pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
-        let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
-
-        let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
-        let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
-        let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
-        let spares_spent = room > 0 && self.spares_spent(cx);
-        let spares = cx.one_state && cx.me.address.is_some() && claim.urgency > Urgency::Seeding && (super::x("P") == 2 || super::x("A") == 2 && self.catching_up);
-        let relief = self.neighbours.values().filter(|n| spares && cx.since(self.progress_at) < ms(1000) && n.contact.address.is_none() && n.has.iter().any(|has| has.exceeds(&self.covered))).map(|n| n.uplink.0).max().unwrap_or(0);
-        for _ in 0..room {
-            let (now, covered) = (cx.now, &self.covered);
-            let open = self.neighbours.values_mut().filter(|neighbour| {
-                let free = neighbour.orders.len() < neighbour.allowance.max(least_allowance(neighbour.uplink))
-                    && neighbour.rests_until <= now;
-                free && neighbour.shunned_until <= now
-                    && !(relief > 0 && neighbour.contact.address.is_some() && neighbour.uplink.0 / 2 <= relief)
-                    && !(spares_spent && neighbour.spent)
-                    && neighbour.has.iter().any(|has| has.exceeds(covered))
-            });
-            let best = open.max_by_key(|neighbour| neighbour.uplink.0 as usize / (neighbour.orders.len() + 1));
-            let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
-            // Ties are broken at random, so that peers with the same view do not all order the same chunk.
-            let salt = cx.rng.random::<u32>() | 1;
-            let rarity = |&index: &u32| {
-                let turn = self.turns.get(index as usize);
-                (turn, !claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
-            };
-            let Some(index) = has.without(covered).min_by_key(rarity) else { break };
-            orders.push((index, now));
-            let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
-            let low = cx.one_state && cx.me.address.is_some() && contact.address.is_some() && urgency > Urgency::Seeding && if self.catching_up { super::x("A") == 3 } else { super::x("P") == 1 && urgency == Urgency::Choosy };
-            let urgency = if low { Urgency::Following } else { urgency };
-            requests.entry((contact.id, urgency)).or_default().push(index);
-            self.covered.set(index, true);
-            self.ordered += 1;
-        }
-        let ordered = requests.values().map(Vec::len).sum();
-        for ((peer, urgency), chunks) in requests {
-            self.ordered_at = cx.now;
-            let insists = self.neighbours[&peer].spent;
-            let request = Request {
-                root: self.root,
-                chunks,
-                urgency,
-                worth: if urgency > Urgency::Seeding { claim.worth } else { 0 },
-                catching_up: self.catching_up,
-                insists,
-            };
-            cx.send(self.neighbours[&peer].contact, Message::Request(request));
-        }
-        ordered
     }
 
     /// Tells each neighbour what we have, if it is new to us or could use what we have gained.

@@ -4,16 +4,17 @@
 //! A peer serves each chunk as soon as it has verified it, so stragglers feed each other, and it declines what it
 //! cannot send at once, so that orders drift to whoever has room.
 
+mod serving;
 #[cfg(test)]
 mod tests;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
+use self::serving::Order;
 use super::blob::Blob;
 use super::claim::Claim;
 use super::download::Download;
@@ -22,7 +23,7 @@ use super::uplink::Uplink;
 use crate::action::Action;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
-use crate::message::{Have, Label, Message, Request, Urgency};
+use crate::message::{Have, Request, Urgency};
 use crate::note::Refusal;
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
@@ -36,28 +37,9 @@ const MAX_EARLY: usize = 256;
 /// A peer keeps on order what it received in this long, and a few chunks more.
 const ORDER_TIME: Duration = ms(600);
 const MIN_ON_ORDER: usize = 6;
-/// Orders wait for the uplink for about this long at most.
-const QUEUE_TIME: Duration = ms(150);
-/// Deciders fetch from the few owners, and have nowhere else to go.
-const MAX_DECIDERS_ORDERS: usize = 128;
-/// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
-const CATCH_UP_TURN: u64 = 8;
-
-struct Order {
-    from: PeerId,
-    root: Hash,
-    index: u32,
-    urgency: Urgency,
-    worth: u32,
-    at: Time,
-}
-
-impl Order {
-    /// The least is served first.
-    fn rank(&self) -> (Urgency, Reverse<u32>) {
-        (self.urgency, Reverse(self.worth))
-    }
-}
+/// How many donors a peer that is catching up tries at once. With a large state each has less to spare.
+const FIRST_DONORS: usize = 4;
+const FIRST_DONORS_OF_LARGE: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
@@ -71,8 +53,8 @@ pub(crate) struct Exchange {
     /// Orders to serve: from the round, and from peers that are catching up.
     queues: [VecDeque<Order>; 2],
     turn: u64,
-    owed: i64,
-    dbg: Time, //DBG
+    /// The bytes by which those who are catching up have had less than their share of late, or more if negative.
+    owed_bytes: i64,
     /// The thousandths that it last had of a state that outlasts epochs. Donors serve the furthest first: each such
     /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
     headway: u32,
@@ -217,10 +199,6 @@ impl Exchange {
     /// Ends a tick: drops what is no longer wanted, and finds more sources, with `donor`, for what has stalled.
     pub fn sweep(&mut self, cx: &mut Context, uplink: &Uplink, mut donor: impl FnMut(&mut Context) -> Option<Contact>) {
         self.kept = std::mem::take(&mut self.wanted);
-        if x("DBG") > 0 && cx.now - self.dbg > ms(2000) && self.blobs.values().any(|b| b.headway().is_some()) && cx.now.0.as_secs() > 0 { //DBG
-            self.dbg = cx.now; //DBG
-            eprintln!("DBG {:04x}{} {:.0} {}", cx.me.id.incarnation & 0xffff, if cx.me.address.is_some() {"D"} else {"N"}, cx.now.0.as_secs_f64(), self.kept.iter().filter_map(|r| self.blobs.get(r)).filter(|b| b.whole.is_none()).map(|b| b.dbg(cx)).collect::<Vec<_>>().join(" | ")); //DBG
-        } //DBG
         let unwanted = self.blobs.iter().filter(|(root, _)| !self.kept.contains(root));
         let mut unwanted: Vec<_> = unwanted.map(|(&root, blob)| (blob.wanted_at, root)).collect();
         unwanted.sort_unstable();
@@ -233,6 +211,7 @@ impl Exchange {
         }
         self.early.retain(|(at, _, have)| cx.now - *at < EARLY_FOR && !self.blobs.contains_key(&have.root));
 
+        let first_donors = if cx.one_state { FIRST_DONORS_OF_LARGE } else { FIRST_DONORS };
         for (root, blob) in &mut self.blobs {
             blob.expire(cx);
             // Those who can be dialled hunt first, since what they find the others can get from them.
@@ -241,7 +220,7 @@ impl Exchange {
             let fresh = blob.catching_up && blob.hunted_at.is_none();
             if blob.whole.is_none() && self.kept.contains(root) && (fresh || waited > patience) {
                 blob.hunted_at = Some(cx.now);
-                for _ in 0..if fresh { 4 + if cx.one_state { x("N") } else { 0 } } else { 2 } {
+                for _ in 0..if fresh { first_donors } else { 2 } {
                     donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
                 }
             }
@@ -250,23 +229,7 @@ impl Exchange {
             }
             blob.tell(cx, uplink.advertised());
         }
-        for (queue, catching_up) in self.queues.iter_mut().zip([false, true]) {
-            while let Some(Order { from, root, index, urgency, worth, .. }) =
-                queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
-            {
-                cx.send(
-                    from.into(),
-                    Message::Decline(Request {
-                        root,
-                        chunks: vec![index],
-                        urgency,
-                        worth,
-                        catching_up,
-                        insists: false,
-                    }),
-                );
-            }
-        }
+        self.decline_overdue(cx);
         self.order(cx, uplink);
     }
 
@@ -313,33 +276,6 @@ impl Exchange {
         self.order(cx, uplink);
     }
 
-    /// `busy` says that the round's own parts will fill the uplink for a while.
-    pub fn on_request(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, mut request: Request, busy: bool) {
-        // The asker's picture of this peer is out of date if it has dropped the chunks, or begun to fetch them anew.
-        let has_all = |blob: &&mut Blob| request.chunks.iter().all(|&index| blob.chunk(index).is_some());
-        let Some(blob) = self.blobs.get_mut(&request.root).filter(has_all) else {
-            return cx.send(from.into(), Message::Decline(Request { chunks: Vec::new(), ..request }));
-        };
-        let Some(chunk) = request.chunks.first().and_then(|&index| blob.chunk(index)) else { return };
-        let chunk_bytes = cx.charter.full_chunk_bytes(chunk.format());
-        blob.wanted_at = Some(cx.now);
-        if request.catching_up && !request.insists && self.ration.is_spent(cx) {
-            return cx.send(from.into(), Message::Spent(request));
-        }
-        let queue = &mut self.queues[usize::from(request.catching_up)];
-        let spare = if uplink.has_room(cx) { 3 } else { usize::from(!busy || request.catching_up) };
-        let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
-        request.chunks.truncate(256);
-        let Request { root, urgency, worth, .. } = request;
-        let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
-        let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
-        let taken = request.chunks.drain(..room.saturating_sub(ahead).min(request.chunks.len()));
-        queue.extend(taken.map(|index| Order { from, root, index, urgency, worth, at: cx.now }));
-        if !request.chunks.is_empty() {
-            cx.send(from.into(), Message::Decline(request));
-        }
-    }
-
     pub fn on_decline(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, request: Request) {
         match self.blobs.get_mut(&request.root) {
             Some(blob) if request.chunks.is_empty() => blob.forget(from),
@@ -374,10 +310,8 @@ impl Exchange {
         } else {
             cx.refuse(Some(from), Refusal::WrongChunk);
         }
-        if blob.whole.is_some() {
-            if !blob.catching_up {
-                self.update_time = 2 * cx.since(blob.half_at);
-            }
+        if blob.whole.is_some() && !blob.catching_up {
+            self.update_time = 2 * cx.since(blob.half_at);
         }
         if blob.is_sufficient() {
             cx.wake_soon();
@@ -390,36 +324,4 @@ impl Exchange {
         self.blobs.values_mut().for_each(|blob| blob.forget(peer));
         self.queues.iter_mut().for_each(|queue| queue.retain(|order| order.from != peer));
     }
-
-    /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
-    pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
-        if cx.one_state && x("C") > 0 && x("T") == 1 { return false; }
-        self.turn += 1;
-        self.turn.is_multiple_of(CATCH_UP_TURN)
-    }
-
-    /// Whether peers that are catching up are owed bytes.
-    pub fn owes_catch_up(&self, cx: &Context) -> bool {
-        cx.one_state && x("C") > 0 && self.owed >= 0 && self.queues[0].iter().all(|order| order.urgency > Urgency::Seeding)
-    }
-
-    /// Sends one ordered chunk, if there is one whose receiver is taking them.
-    pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
-        let queue = &mut self.queues[usize::from(catching_up)];
-        let taking = (0..queue.len()).filter(|&at| uplink.is_open_to(cx, queue[at].from));
-        let next = taking.min_by_key(|&at| queue[at].rank());
-        let Some(Order { from, root, index, urgency, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
-        if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
-            let send = if urgency <= Urgency::Seeding { Uplink::send } else { Uplink::send_to_anyone };
-            send(uplink, cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
-            let b = chunk.bytes() as i64;
-            self.owed = (self.owed + if catching_up { -b * (100 - x("C") as i64) } else { b * x("C") as i64 }).clamp(-200 << 20, 200 << 20);
-            if catching_up {
-                self.served_state_at = Some(cx.now);
-                self.ration.give(cx, chunk.format());
-            }
-        }
-        true
-    }
 }
-pub(crate) fn x(name: &str) -> u64 { static V: std::sync::LazyLock<BTreeMap<String, u64>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k, v.parse().ok()?))).filter(|(k, _)| k.len() < 4).collect()); V.get(name).copied().unwrap_or(0) } //DBG

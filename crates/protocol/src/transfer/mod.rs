@@ -15,5 +15,4 @@ mod uploads;
 pub(crate) use claim::Claim;
 pub use download::Download;
 pub(crate) use exchange::Exchange;
-pub(crate) use exchange::x; //DBG
 pub(crate) use uplink::Uplink;

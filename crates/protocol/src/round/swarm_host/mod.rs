@@ -167,6 +167,9 @@ impl SwarmHost {
 
     /// Tells each delegate how things are, if that is due.
     pub fn brief(&mut self, cx: &mut Context, plan: &Plan, view: View, uplink: &Uplink) {
+        if self.stage().is_some() {
+            self.stragglers.watch(cx, plan, &self.entries, self.register.heads(), uplink);
+        }
         let heads = self.turnout(cx, plan, uplink);
         let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();

@@ -17,18 +17,31 @@ const PATIENCE: Duration = ms(45_000);
 /// soon, since peers have computed ahead all the while.
 const GRACE_AFTER_MUSTER: Duration = ms(9000);
 
+/// With a large state, newcomers take most of the uplinks for a minute or two, and a peer that is left behind must
+/// fetch that state again. So a seal waits longer for the seated, and the last of them get a while on free uplinks.
+const PATIENCE_WITH_LARGE_STATE: Duration = ms(75_000);
+const GRACE_AFTER_SHORTAGE: Duration = ms(10_000);
+
 pub(super) struct Stragglers {
     /// How long a seal waits for a seated peer that lacks the state before it.
     grace: Duration,
     /// When the round last lacked samples. Every wait is counted from then.
     pub open_at: Time,
-    crowded_at: std::cell::Cell<Option<Time>>,
+    /// When a seal that was due last had too few uplinks for its stragglers.
+    short_at: Option<Time>,
 }
 
 impl Stragglers {
     pub fn new(now: Time, parent: &Seal) -> Self {
         let follows_muster = parent.lineage.branch() == parent.round;
-        Self { grace: if follows_muster { GRACE_AFTER_MUSTER } else { SILENCE }, open_at: now, crowded_at: None.into() }
+        Self { grace: if follows_muster { GRACE_AFTER_MUSTER } else { SILENCE }, open_at: now, short_at: None }
+    }
+
+    /// Notes whether uplinks are short, now that the round has its samples.
+    pub fn watch(&mut self, cx: &Context, plan: &Plan, entries: &Entries, heads: usize, uplink: &Uplink) {
+        if are_uplinks_short(cx, plan, entries, heads, uplink) {
+            self.short_at = Some(cx.now);
+        }
     }
 
     /// Whether to wait, as a host that has heard of `heads` peers in the `age` since it began.
@@ -43,17 +56,19 @@ impl Stragglers {
         (heads, age): (usize, Duration),
         uplink: &Uplink,
     ) -> bool {
-        let lagging: usize = entries.counts().map(|counts| counts.lagging.0 as usize).sum();
-        // An uplink that has only one peer to send to looks full whichever end is slow.
-        let many = lagging + heads > 2 && lagging * SERVERS_PER_STRAGGLER >= plan.servers.len();
         let waited = cx.since(self.open_at);
         // A round can have its samples before those who are behind have had the time to say so.
         let unheard = age < HEARTBEAT && heads < plan.roster.0.len();
-        if many && uplink.is_busy(cx) { self.crowded_at.set(Some(cx.now)); }
-        let h = crate::transfer::x("H");
+        let was_short = cx.one_state && self.short_at.is_some_and(|at| cx.since(at) < GRACE_AFTER_SHORTAGE);
+        let grace = if was_short { PATIENCE_WITH_LARGE_STATE } else { self.grace };
         unheard
-            || cx.one_state && waited < PATIENCE + ms(1000 * crate::transfer::x("G")) && self.crowded_at.get().is_some_and(|at| cx.since(at) < ms(1000 * h)) && entries.counts().any(|counts| counts.lagging.1)
-            || waited < self.grace && entries.counts().any(|counts| counts.lagging.1)
-            || waited < PATIENCE && many && uplink.is_busy(cx)
+            || waited < grace && entries.counts().any(|counts| counts.lagging.1)
+            || waited < PATIENCE && are_uplinks_short(cx, plan, entries, heads, uplink)
     }
+}
+
+fn are_uplinks_short(cx: &Context, plan: &Plan, entries: &Entries, heads: usize, uplink: &Uplink) -> bool {
+    let lagging: usize = entries.counts().map(|counts| counts.lagging.0 as usize).sum();
+    // An uplink that has only one peer to send to looks full whichever end is slow.
+    lagging + heads > 2 && lagging * SERVERS_PER_STRAGGLER >= plan.servers.len() && uplink.is_busy(cx)
 }

@@ -1,0 +1,94 @@
+//! Which chunks of a state or update to order next, and from whom.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmstep_tensor::Stage;
+
+use super::{Blob, Neighbour};
+use crate::context::Context;
+use crate::ids::{BytesPerSecond, PeerId};
+use crate::message::{Message, Request, Urgency};
+use crate::time::ms;
+use crate::transfer::Claim;
+
+/// What a decider may order from each before it has seen any delivered: so many chunks, and so much of its uplink's time.
+/// All deciders ask at once, and what a weak owner has given to one, the others get sooner from that one.
+const DECIDERS_ALLOWANCE: (usize, Duration) = (8, ms(100));
+/// Once nothing has arrived for this long, no source is spared for being dialable.
+const RELIEF_PATIENCE: Duration = ms(1000);
+
+impl Blob {
+    /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
+    pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
+        let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
+
+        let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
+        let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
+        let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
+        let spares_spent = room > 0 && self.spares_spent(cx);
+        let relief = self.relief(cx, claim);
+        for _ in 0..room {
+            let (now, covered) = (cx.now, &self.covered);
+            let open = self.neighbours.values_mut().filter(|neighbour| {
+                let free = neighbour.orders.len() < neighbour.allowance.max(least_allowance(neighbour.uplink))
+                    && neighbour.rests_until <= now;
+                free && neighbour.shunned_until <= now
+                    && !(neighbour.contact.address.is_some() && Some(neighbour.uplink.0 / 2) < relief)
+                    && !(spares_spent && neighbour.spent)
+                    && neighbour.has.iter().any(|has| has.exceeds(covered))
+            });
+            let best = open.max_by_key(|neighbour| neighbour.uplink.0 as usize / (neighbour.orders.len() + 1));
+            let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
+            // Ties are broken at random, so that peers with the same view do not all order the same chunk.
+            let salt = cx.rng.random::<u32>() | 1;
+            let rarity = |&index: &u32| {
+                let turn = self.turns.get(index as usize);
+                (turn, !claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
+            };
+            let Some(index) = has.without(covered).min_by_key(rarity) else { break };
+            orders.push((index, now));
+            let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
+            requests.entry((contact.id, urgency)).or_default().push(index);
+            self.covered.set(index, true);
+            self.ordered += 1;
+        }
+        let ordered = requests.values().map(Vec::len).sum();
+        for ((peer, urgency), chunks) in requests {
+            self.ordered_at = cx.now;
+            let insists = self.neighbours[&peer].spent;
+            let request = Request {
+                root: self.root,
+                chunks,
+                urgency,
+                worth: if urgency > Urgency::Seeding { claim.worth } else { 0 },
+                catching_up: self.catching_up,
+                insists,
+            };
+            cx.send(self.neighbours[&peer].contact, Message::Request(request));
+        }
+        ordered
+    }
+
+    /// Whether spent donors are to be passed over for now.
+    fn spares_spent(&mut self, cx: &Context) -> bool {
+        if !self.catching_up || !self.neighbours.values().any(|neighbour| neighbour.spent) {
+            return false;
+        }
+        let starved = !self.has_source(|other| !other.spent && other.shunned_until <= cx.now);
+        !self.restraint.insists(cx, starved, self.count as f64 / self.chunks.len() as f64)
+    }
+
+    /// The best uplink among the sources that cannot be dialled, if dialable ones that are not much better should be
+    /// left alone. A large model fills the dialable uplinks, and they are all that undialable peers have.
+    fn relief(&self, cx: &Context, claim: Claim) -> Option<u32> {
+        let can_wait = claim.urgency > Urgency::Seeding && cx.since(self.progress_at) < RELIEF_PATIENCE;
+        if !(cx.one_state && cx.me.address.is_some() && can_wait) {
+            return None;
+        }
+        let undialable = self.neighbours.values().filter(|neighbour| neighbour.contact.address.is_none());
+        let sources = undialable.filter(|neighbour| neighbour.has.iter().any(|has| has.exceeds(&self.covered)));
+        sources.map(|neighbour| neighbour.uplink.0).max()
+    }
+}

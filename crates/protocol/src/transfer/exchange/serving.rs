@@ -1,0 +1,123 @@
+//! The donor's side of the exchange: which orders it takes, and in which order it serves them.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use super::Exchange;
+use crate::context::Context;
+use crate::ids::PeerId;
+use crate::message::{Label, Message, Request, Urgency};
+use crate::time::{Time, ms};
+use crate::transfer::Uplink;
+use crate::transfer::blob::Blob;
+
+/// Orders wait for the uplink for about this long at most.
+const QUEUE_TIME: Duration = ms(150);
+/// Deciders fetch from the few owners, and have nowhere else to go.
+const MAX_DECIDERS_ORDERS: usize = 128;
+/// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
+const CATCH_UP_TURN: u64 = 8;
+/// With a large state they get this many bytes for each that goes to the round's trainers, as a fraction. A download
+/// that drags on needs more updates, so to serve it slowly costs more in all. The seal waits for the trainers.
+const CATCH_UP_WEIGHT: (i64, i64) = (7, 3);
+/// Neither side saves up more than this while the other asks for nothing.
+const MAX_OWED_BYTES: i64 = 6 << 20;
+
+pub(super) struct Order {
+    pub from: PeerId,
+    root: Hash,
+    index: u32,
+    urgency: Urgency,
+    worth: u32,
+    at: Time,
+}
+
+impl Order {
+    /// The least is served first.
+    fn rank(&self) -> (Urgency, Reverse<u32>) {
+        (self.urgency, Reverse(self.worth))
+    }
+}
+
+impl Exchange {
+    /// `busy` says that the round's own parts will fill the uplink for a while.
+    pub fn on_request(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, mut request: Request, busy: bool) {
+        // The asker's picture of this peer is out of date if it has dropped the chunks, or begun to fetch them anew.
+        let has_all = |blob: &&mut Blob| request.chunks.iter().all(|&index| blob.chunk(index).is_some());
+        let Some(blob) = self.blobs.get_mut(&request.root).filter(has_all) else {
+            return cx.send(from.into(), Message::Decline(Request { chunks: Vec::new(), ..request }));
+        };
+        let Some(chunk) = request.chunks.first().and_then(|&index| blob.chunk(index)) else { return };
+        let chunk_bytes = cx.charter.full_chunk_bytes(chunk.format());
+        blob.wanted_at = Some(cx.now);
+        if request.catching_up && !request.insists && self.ration.is_spent(cx) {
+            return cx.send(from.into(), Message::Spent(request));
+        }
+        let queue = &mut self.queues[usize::from(request.catching_up)];
+        let spare = if uplink.has_room(cx) { 3 } else { usize::from(!busy || request.catching_up) };
+        let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
+        request.chunks.truncate(256);
+        let Request { root, urgency, worth, .. } = request;
+        let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
+        let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
+        let taken = request.chunks.drain(..room.saturating_sub(ahead).min(request.chunks.len()));
+        queue.extend(taken.map(|index| Order { from, root, index, urgency, worth, at: cx.now }));
+        if !request.chunks.is_empty() {
+            cx.send(from.into(), Message::Decline(request));
+        }
+    }
+
+    /// Gives back the orders that have waited too long.
+    pub(super) fn decline_overdue(&mut self, cx: &mut Context) {
+        for (queue, catching_up) in self.queues.iter_mut().zip([false, true]) {
+            while let Some(Order { from, root, index, urgency, worth, .. }) =
+                queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
+            {
+                cx.send(
+                    from.into(),
+                    Message::Decline(Request {
+                        root,
+                        chunks: vec![index],
+                        urgency,
+                        worth,
+                        catching_up,
+                        insists: false,
+                    }),
+                );
+            }
+        }
+    }
+
+    /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
+    pub fn is_catch_up_turn(&mut self) -> bool {
+        self.turn += 1;
+        self.turn.is_multiple_of(CATCH_UP_TURN)
+    }
+
+    /// Whether peers that are catching up go ahead of the round's orders. They never do of a decider's or a seeder's.
+    pub fn owes_catch_up(&self, cx: &Context) -> bool {
+        cx.one_state && self.owed_bytes >= 0 && self.queues[0].iter().all(|order| order.urgency > Urgency::Seeding)
+    }
+
+    /// Sends one ordered chunk, if there is one whose receiver is taking them.
+    pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
+        let queue = &mut self.queues[usize::from(catching_up)];
+        let taking = (0..queue.len()).filter(|&at| uplink.is_open_to(cx, queue[at].from));
+        let next = taking.min_by_key(|&at| queue[at].rank());
+        let Some(Order { from, root, index, urgency, .. }) = next.and_then(|at| queue.remove(at)) else { return false };
+        if let Some(chunk) = self.blobs.get(&root).and_then(|blob| blob.chunk(index)) {
+            let send = if urgency <= Urgency::Seeding { Uplink::send } else { Uplink::send_to_anyone };
+            send(uplink, cx, from.into(), Label::Piece { root, index, catching_up }, chunk.clone());
+            let (bytes, (ours, theirs)) = (chunk.bytes() as i64, CATCH_UP_WEIGHT);
+            let change = if catching_up { -bytes } else { bytes * ours / theirs };
+            self.owed_bytes = (self.owed_bytes + change).clamp(-MAX_OWED_BYTES, MAX_OWED_BYTES);
+            if catching_up {
+                self.served_state_at = Some(cx.now);
+                self.ration.give(cx, chunk.format());
+            }
+        }
+        true
+    }
+}
