@@ -206,7 +206,7 @@ impl SwarmHost {
         }
         // A count that is still filling up would make the round look smaller than it is.
         let presumed = if self.tenure.is_early(cx) { plan.roster.0.len() } else { 0 };
-        (quorate && !wedged).then(|| self.register.heads().max(presumed) as u32)
+        (quorate && !wedged).then(|| self.register.peers().max(presumed) as u32)
     }
 
     /// Those present who stand next in line for this key.

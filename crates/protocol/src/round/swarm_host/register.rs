@@ -19,22 +19,43 @@ const EVIDENCE_LIFE: Duration = ms(1200);
 pub(in crate::round) struct Register {
     /// Each proposer's last roll: cards, each with whether that peer is seated.
     rolls: BTreeMap<PeerId, (Time, Vec<(Card, bool)>)>,
+    mentions: Mentions,
+}
+
+/// How many lines of the rolls name each key.
+#[derive(Default)]
+struct Mentions(BTreeMap<PeerKey, u32>);
+
+impl Mentions {
+    fn add(&mut self, card: &Card) {
+        *self.0.entry(card.contact.id.key).or_default() += 1;
+    }
+
+    fn remove(&mut self, card: &Card) {
+        match self.0.get_mut(&card.contact.id.key) {
+            Some(lines @ 2..) => *lines -= 1,
+            _ => _ = self.0.remove(&card.contact.id.key),
+        }
+    }
 }
 
 impl Register {
     pub fn enter(&mut self, now: Time, proposer: PeerId, roll: Vec<(Card, bool)>) {
-        self.rolls.insert(proposer, (now, roll));
+        roll.iter().for_each(|(card, _)| self.mentions.add(card));
+        let (_, old) = self.rolls.insert(proposer, (now, roll)).unwrap_or_default();
+        old.iter().for_each(|(card, _)| self.mentions.remove(card));
     }
 
     /// Removes a peer that is known to be gone.
     pub fn strike(&mut self, peer: PeerId) {
         if let Some((_, roll)) = self.rolls.get_mut(&peer) {
-            roll.retain(|(card, _)| card.contact.id != peer);
+            roll.extract_if(.., |(card, _)| card.contact.id == peer).for_each(|(card, _)| self.mentions.remove(&card));
         }
     }
 
     pub fn expire(&mut self, cx: &Context) {
-        self.rolls.retain(|_, (at, _)| cx.since(*at) < ROLL_LIFE);
+        let expired = self.rolls.extract_if(.., |_, (at, _)| cx.since(*at) >= ROLL_LIFE);
+        expired.flat_map(|(_, (_, roll))| roll).for_each(|(card, _)| self.mentions.remove(&card));
     }
 
     fn lines(&self) -> impl Iterator<Item = &(Card, bool)> {
@@ -48,6 +69,12 @@ impl Register {
         rolls.into_iter().flat_map(|(_, roll)| roll).map(|(card, _)| card.clone())
     }
 
+    /// How many peers are present, each counted once.
+    pub fn peers(&self) -> usize {
+        self.mentions.0.len()
+    }
+
+    /// The lines of all rolls. For a while after a group changes its proposer, its members have two each.
     pub fn heads(&self) -> usize {
         self.rolls.values().map(|(_, roll)| roll.len()).sum()
     }
@@ -65,5 +92,26 @@ impl Register {
         }
         let (checkpoint, holders) = holders.into_iter().rfind(|(_, holders)| holders.len() >= HOLDERS_TO_SAVE)?;
         Some((checkpoint, holders.into_iter().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{card, context, peer};
+
+    #[test]
+    fn a_peer_on_the_rolls_of_an_old_and_a_new_proposer_is_counted_once() {
+        let roll = |indices: std::ops::Range<u32>| indices.map(|index| (card(index, true, 1), true)).collect();
+        let (mut register, mut cx) = (Register::default(), context(peer(0)));
+        register.enter(cx.now, peer(0), roll(0..10));
+        cx.now = cx.now + ROLL_LIFE;
+        register.enter(cx.now, peer(1), roll(1..6));
+        register.enter(cx.now, peer(1), roll(1..8));
+        assert_eq!(register.peers(), 10);
+        register.strike(peer(0));
+        assert_eq!(register.peers(), 9);
+        register.expire(&cx);
+        assert_eq!(register.peers(), 7);
     }
 }
