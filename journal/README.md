@@ -1,6 +1,9 @@
 # The journal
 
 One file for each design decision: the problem, what was tried, the numbers, and what we got wrong.
+An entry speaks of the code as it was at the commits that it names. [docs/](../docs/README.md) says how it is now.
+
+## Where it began
 
 | entry | about |
 | --- | --- |
@@ -8,36 +11,66 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [prior-work](prior-work.md) | what we take from hivemind and Moshpit SGD, and what we leave |
 | [one-commit-point](one-commit-point.md) | why only the seal commits, and where we left the first design |
 | [baseline](baseline.md) | the first whole version, and its figures |
-| [reproducible-step](reproducible-step.md) | the same bits on every machine |
-| [transport](transport.md) | libp2p, and what it costs |
-| [link-emulation](link-emulation.md) | home links without root |
-| [many-hosts](many-hosts.md) | one scenario on many machines that cannot talk, and what that changes |
-| [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
-| [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
-| [simulator](simulator.md) | virtual time, and how close it comes to real processes |
-| [real-machines](real-machines.md) | the faults that only a hundred machines showed |
-| [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
+
+## Speed, and the three failures
+
+| entry | about |
+| --- | --- |
 | [spreading](spreading.md) | where an epoch's time went, who gets the update first, and why the rate stops where it does |
 | [trade-offs](trade-offs.md) | group size, reshuffling, overshoot, a dead owner's chunks, and who reduces |
+| [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
 | [collapsing-links](collapsing-links.md) | owners that die, freeze or slow down in mid-round |
 | [simpler-rules](simpler-rules.md) | three general rules that lost to the special cases that they would have replaced |
-| [stampede](stampede.md) | short seals, paced reports and turns at the lobby; the DHT ratio that we miss |
-| [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
-| [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
-| [planted-bugs](planted-bugs.md) | whether the fuzzer can fail |
+| [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
+| [real-machines](real-machines.md) | the faults that only a hundred machines showed |
+| [against-hivemind](against-hivemind.md) | how both systems are measured alike, and what was tried to give hivemind its best |
+
+## The network
+
+| entry | about |
+| --- | --- |
+| [transport](transport.md) | libp2p, and what it costs |
+| [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
+| [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
+| [invitations](invitations.md) | who gets a connection, at no extra round trip |
+| [slow-links-and-caps](slow-links-and-caps.md) | where the volunteer's caps act, and when a link is too slow |
+
+## Training
+
+| entry | about |
+| --- | --- |
+| [reproducible-step](reproducible-step.md) | the same bits on every machine |
+| [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
+| [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |
+| [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
+
+## Large models
+
+| entry | about |
+| --- | --- |
+| [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
+| [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
+| [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
+| [one-state](one-state.md) | how a 400M model's peer makes do with one state, and a newcomer with a swarm that moves on |
+| [big-model](big-model.md) | how fast the 400M model trains with each codec, and what that leaves for newcomers |
+
+## The lab
+
+| entry | about |
+| --- | --- |
+| [link-emulation](link-emulation.md) | home links without root |
+| [simulator](simulator.md) | virtual time, and how close it comes to real processes |
+| [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
+| [many-hosts](many-hosts.md) | one scenario on many machines that cannot talk, and what that changes |
+
+## Checking the promises
+
+| entry | about |
+| --- | --- |
 | [fault-scenarios](fault-scenarios.md) | the bugs that scripted faults found |
+| [fuzzing](fuzzing.md) | the bugs that random storms found, and the seeds that still fail |
+| [planted-bugs](planted-bugs.md) | whether the fuzzer can fail |
 | [model-checking](model-checking.md) | exhaustive models, hostile peers and fuzzed decoders |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |
-| [slow-links-and-caps](slow-links-and-caps.md) | where the volunteer's caps act, and when a link is too slow |
-| [invitations](invitations.md) | who gets a connection, at no extra round trip |
-| [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
-| [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
-| [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
-| [one-state](one-state.md) | how a 400M model's peer makes do with one state, and a newcomer with a swarm that moves on |
-| [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
-| [big-model](big-model.md) | how fast the 400M model trains with each codec, and what that leaves for newcomers |
-| [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
-| [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |
-| [against-hivemind](against-hivemind.md) | how both systems are measured alike, and what was tried to give hivemind its best |
