@@ -1,6 +1,7 @@
 //! Bad input: real peers in mid-round are sent mutated, replayed and flooded messages, by one of their own and by a
 //! stranger. The swarm itself asserts that every adopted state is exactly right.
 
+mod aborts;
 mod collisions;
 mod forger;
 mod swarm;
