@@ -39,7 +39,7 @@ use self::delegate::Delegate;
 use self::group_host::{GroupHost, Word};
 use self::member::Member;
 pub(crate) use self::member::Status;
-use self::swarm_host::{Draft, SwarmHost};
+use self::swarm_host::{Draft, Forbearance, SwarmHost};
 use crate::branch::Checkpoint;
 use crate::context::Context;
 use crate::ids::{Contact, Seat};
@@ -76,6 +76,8 @@ pub(crate) struct Round {
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
     /// The states that this epoch's gradients may be computed on.
+    /// Handed on from the round before.
+    pub forbearance: Forbearance,
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.
     vouched_at: Time,
@@ -111,6 +113,7 @@ impl Round {
         Self {
             seat,
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
+            forbearance: Forbearance::default(),
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
@@ -196,6 +199,7 @@ impl Round {
             return;
         }
         host.advance(cx, &self.plan, exchange, &mut self.bequest);
+        host.forbear(cx, &self.plan, &mut self.forbearance);
         host.brief(cx, &self.plan, delegate.follower.view, status.uplink);
         if host.followers().count() > 1 {
             delegate.follower.claim(cx, &self.plan);

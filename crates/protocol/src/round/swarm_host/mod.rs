@@ -5,6 +5,7 @@
 //! [`stragglers`]. All that it wants of the others goes out in briefs.
 
 mod entries;
+mod forbearance;
 mod forecast;
 mod receipts;
 mod register;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use self::entries::Entries;
+pub(crate) use self::forbearance::Forbearance;
 use self::forecast::Forecast;
 use self::register::Register;
 use self::reserve::Reserve;
@@ -225,6 +227,10 @@ impl SwarmHost {
         let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
         let states = present.filter(|(_, (update, _))| *update == root).map(|(_, (_, state))| state);
         states.clone().find(|&state| 2 * states.clone().filter(|&other| other == state).count() > plan.deciders.len())
+    }
+
+    pub fn forbear(&mut self, cx: &Context, plan: &Plan, forbearance: &mut Forbearance) {
+        self.stragglers.forbear(cx, plan, &self.entries, forbearance);
     }
 
     /// Whether to hold the seal back.

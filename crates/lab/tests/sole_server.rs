@@ -1,0 +1,41 @@
+//! A swarm in which one peer serves all, and cannot tell its own troubles from its stragglers'.
+
+use swarmstep_lab::record::Entry;
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Mischief, Options, Played, Trick};
+
+fn play(seed: u64, event: &str, mischief: Vec<Mischief>) -> Played {
+    let text = format!(
+        r#"
+        seed = {seed}
+        duration_s = 400
+        run = {{ target_samples = 40, padding_mb = 1.5, checkpoint_every = 10, staleness = 1 }}
+        class = [
+            {{ name = "server", count = 1, samples_per_s = 6.0, up_mbit = 35, down_mbit = 300, latency_ms = 25 }},
+            {{ name = "nat", count = 2, samples_per_s = 3.0, up_mbit = 35, down_mbit = 300, latency_ms = 60, reachable = false }},
+        ]
+        event = [{event}]
+        "#
+    );
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { mischief, ..Options::default() });
+    assert!(played.report.passed() && played.halt.is_none(), "seed {seed}: {}", played.report);
+    played
+}
+
+#[test]
+fn nobody_is_left_behind_while_the_server_is_throttled_or_serves_wrong_bytes() {
+    for seed in 1..=3 {
+        play(seed, r#"{ at_s = 70, do = "throttle", class = "server", up_mbit = 0.7, for_s = 25 }"#, Vec::new());
+        play(seed, "", vec![Mischief { trick: Trick::WrongBytes, machines: vec![0], during_s: 70.0..95.0 }]);
+    }
+}
+
+#[test]
+fn a_peer_that_stays_slow_holds_the_others_up_only_once() {
+    let seals = |played: Played| {
+        played.lines.iter().filter(|line| line.t > 100.0 && matches!(line.entry, Entry::Sealed(_))).count()
+    };
+    let slow = seals(play(1, r#"{ at_s = 20, do = "throttle", class = "nat", down_mbit = 0.3 }"#, Vec::new()));
+    let gone = seals(play(1, r#"{ at_s = 20, do = "kill", class = "nat" }"#, Vec::new()));
+    assert!(10 * slow >= 9 * gone, "{slow} seals beside a slow peer, and {gone} without it");
+}
