@@ -277,9 +277,9 @@ impl Cast {
     }
 
     fn link_line(&mut self, peer: usize) {
-        let Link { up_mbit, down_mbit, .. } = self.members[peer].conditions().link;
+        let Link { up_mbit, down_mbit, latency_ms, .. } = self.members[peer].conditions().link;
         let Enrolled { reachable, bootstrap, .. } = self.members[peer].enrolled;
-        self.line(peer, Entry::Link { up_mbit, down_mbit, reachable, bootstrap });
+        self.line(peer, Entry::Link { up_mbit, down_mbit, latency_ms, reachable, bootstrap });
     }
 
     fn line(&mut self, peer: usize, entry: Entry) {

@@ -51,7 +51,14 @@ pub enum Entry {
     },
     /// How the peer is connected, before its first `online` and whenever that changes. The invitation leads to it if
     /// it is a `bootstrap` peer.
-    Link { up_mbit: Option<f64>, down_mbit: Option<f64>, reachable: bool, bootstrap: bool },
+    Link {
+        up_mbit: Option<f64>,
+        down_mbit: Option<f64>,
+        #[serde(default)]
+        latency_ms: f64,
+        reachable: bool,
+        bootstrap: bool,
+    },
     /// The peer's disk fills up, so that it can write nothing, or has room again.
     DiskFull { on: bool },
     /// A contribution is handed over for averaging.

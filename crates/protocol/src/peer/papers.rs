@@ -243,7 +243,8 @@ impl Peer {
                 self.desk.mustered_at = self.cx.now;
             }
             self.lobby.share(&mut self.cx, &plan);
-            let mut round = Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
+            let mut round =
+                Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
             round.forbearance = left.as_ref().map(|left| left.forbearance).unwrap_or_default();
             self.replica.awaits_round = false;
             self.desk.has_sat |= round.seat.is_some();

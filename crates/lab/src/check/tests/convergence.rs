@@ -4,7 +4,7 @@ use super::*;
 use crate::scenario::Deed;
 
 fn link(down_mbit: f64, reachable: bool, bootstrap: bool) -> Entry {
-    Entry::Link { up_mbit: None, down_mbit: Some(down_mbit), reachable, bootstrap }
+    Entry::Link { up_mbit: None, down_mbit: Some(down_mbit), latency_ms: 0.0, reachable, bootstrap }
 }
 
 /// Peer r stops at epoch 3, and the others go on to this epoch.
@@ -179,6 +179,29 @@ fn a_peer_that_has_slept_must_be_found_by_a_newcomer_who_was_told_of_it() {
         match has_met_p {
             true => assert_broken(&script, CatchingUp, Some("r"), "is at epoch 3"),
             false => assert_kept(&script),
+        }
+    }
+}
+
+#[test]
+fn a_newcomer_is_told_nothing_before_a_handshake_could_have_ended() {
+    for (latency_ms, dies_at_s, is_allowed) in [(20.0, 31.19, true), (20.0, 31.21, false), (0.0, 31.001, false)] {
+        let mut script = clean();
+        for peer in ["p", "q", "r", "new"] {
+            let bootstrap = peer == "p";
+            script.add(
+                1.0,
+                peer,
+                Entry::Link { up_mbit: None, down_mbit: None, latency_ms, reachable: true, bootstrap },
+            );
+        }
+        script.add(31.0, "new", Entry::Online);
+        script.add(dies_at_s, "p", Entry::Offline { how: Exit::Kill });
+        script.close_all('a', 4..=12, &["q", "r"]);
+        script.close(50.0, "b1", "a0", &["new"]);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("new"), "is at epoch 1"),
         }
     }
 }
