@@ -90,3 +90,11 @@ also demands, as it did not before, that some refusal falls within the poisoning
 A review agreed that the old assertion was wrong, and found the first replacement too loose: a poisoned pile could have been
 offered just after the poison ended. Its version, which also looks at the states that later offers were computed on, is the one in use.
 The peer sits out 11 s after its link recovers, which is a weakness in speed.
+
+## A newcomer that was cut off before any reply
+
+Fuzz seed 1009535 blamed a newcomer for not finding peers whose addresses it "could have been told". It was cut off 38 ms after
+its start, and a round trip took 40 ms. The checker now lets a new process tell and be told nothing until five flights, those of
+TCP's and Noise's handshakes, could have crossed the shortest path in the run. A peer that wakes, moves or is healed gets no
+such time, and nor does one on links without latency. The record's `link` line gained `latency_ms` for this. The change has
+not been reviewed yet.

@@ -63,7 +63,7 @@ once, and seals the next while the others are still fetching the last.
 Seed 2931 came back once more after that, and for another reason: a freeze had stopped the host measuring its uplink, so
 it never thought it full.
 
-## What still fails
+## What failed next
 
 Eight of the 30,000 seeds from 10000 on failed at 9eee316, all against promise 4. None gave a wrong answer. We thought
 that in five of them the swarm could keep the promise only by not sealing. They were two bugs, and pass at b295868:
@@ -74,7 +74,7 @@ that in five of them the swarm could keep the promise only by not sealing. They 
 | 35737 | A slow update made peers ask for the state as well. When the update did come, that stalled download was all that they lacked, so they gave up the tip. It is now dropped instead |
 | 270, once the charter named a codec and so dealt other roles | A dialable peer moved 3.9 s before a cut, and its new address would only have come with the next roster. A group's host now passes it on at once, and members write it down |
 
-These are not fixed:
+These were not fixed then:
 
 | seeds | what happens |
 | --- | --- |
@@ -91,6 +91,36 @@ traced further. On the way, the donors' ration and a shorter wait for stragglers
 With codecs, 2 of the seeds 1000000..1010000 failed promise 4 at 54bd3fe: 1009080, after nine tenths of the swarm was wiped, and
 1009535, where a peer came back on an old disk and went on alone. In both the peer was late to find the others. Neither is
 traced further. At c936895 the same two fail, while seeds 0..10000 pass, and so do 4,000 with `--one-state`.
+
+## From 2 in 10,000 downwards
+
+At 532af87, 20 of 96,000 fresh seeds failed. Most had one of three causes. A seed that passes after a change proves little,
+since any change moves its timing, so each cause has a test that fails without its mend.
+
+| seeds | bug | test |
+| --- | --- | --- |
+| 106238, 106870, 1104937, 1109674, 126708, 28336 | A guest's address, or that of a group's host that had moved, reached the others only with the next roster, and a cut came first. Every address that the roster does not give is now written down and told to all neighbours (`gossip.rs`). That replaces the host's notice of moves | `only_way_in.rs` |
+| 1009080 | After 143 of 159 peers were wiped, each survivor probed their addresses one at a time, and all in the order of the same search. Each now greets its whole book in 30 s, or in 3 s for every head, in an order of its own | `tests/addresses.rs` |
+| 25230, 115515, 122099 | The only server was throttled, or served wrong bytes, and sealed on because its uplink did not look full at that instant. With three servers or fewer, a seated straggler now gets up to 45 s whatever the cause (`forbearance.rs`) | `sole_server.rs` |
+
+For the last we first tried to judge the uplink better. On 1,200 storms that only throttled or spoilt a swarm of at most
+three servers, these many failed:
+
+| rule | throttled, of 600 | wrong bytes, of 600 |
+| --- | --- | --- |
+| as it was | 19 | 4 |
+| a link also counts as full if its chunks are far apart, or several receivers wait | 14 | 4 |
+| and stays so for 3 s | 9 | 2 |
+| and the seal waits whenever half the swarm lags | 7 | 2 |
+| none of those, but forbearance (swarms of up to 16, not 24, where the old rule failed 18 and 4) | 4 | 0 |
+
+What is left of these causes:
+
+- A throttled sole server's heartbeats can stick behind its chunks. Its stragglers then give it up, it takes them for gone, and
+  seals without them.
+- A new peer's address is passed on only once it has been dialled back, some seven round trips after its start, and the checker
+  allows two and a half. In seed 109757 it was killed in between, 2.4 s after its start on a link of 480 ms.
+- The checker takes a healed cut as used at once. In seed 2050541 the only way in moved 1 ms after it healed.
 
 ## Wrong guesses
 
