@@ -41,3 +41,23 @@ its twelve runs had slow epochs with no fault, and we did not find out why.
 
 The harness left our codec to `init`, whose default changed between hivemind's runs and ours. The gauges gave it away: DSL peers
 counted in epochs of 17 s, which at f32 they cannot. Those runs are reported as int8, and the harness now names the codec.
+ Before
+the twelve runs were repeated at 532af87, we read the codec back from `init`.
+
+## Too few samples at int8
+
+In the int8 runs the gauge read up to 4% under the target. Had the update really held too few, that would have broken promise 2.
+So we had the harness's peers print their seals as well, and ran six of them with a target of 300, at 532af87.
+
+| first eleven epochs | seals' samples | the gauge's | peers for whom they differ |
+| --- | --- | --- | --- |
+| f32 | 310-315 | the same in each | none |
+| int8, epochs 1 to 9 | 310-315 | 260-280 | the first peer, by 30 to 50 |
+| int8, epoch 10 | 315 | 310 | the first peer, by 5 |
+| int8, epoch 11 | 310 | 310 | none |
+
+int8 gives each 256 values one scale. The step counter's gradient is 8, and the first peer's first 94 marks lie in its block (we kept
+that alignment in the small model). A mark, a batch's share of the epoch, is a fraction of that block's unit of 8/127, so unbiased
+rounding mostly makes it zero. The gap closed in the epoch in which that peer passed its 94th batch, as we had predicted. It also fits the
+forty: the shortfall is about one peer's share, and it is nearly gone after the fault, when those marks had been used up.
+So the gauge was at fault. It is exact at f32, which is all that the harness now runs.
