@@ -4,15 +4,16 @@
 fails by breaking that patch's promise. A stall, a panic or another promise does not count, and the seed must pass
 without the patch. The five were chosen before any was run, and none was exchanged. Each changes one line.
 
-| promise | bug | seen as | seeds, at 21f54c1 | before the new faults, at b141745 |
-| --- | --- | --- | --- | --- |
-| 1 | an epoch is announced while its mark is still being written | an epoch falls from 12 to 11 | **895** | 967 |
-| 2 | the search for overlaps misses ranges that begin at the same sample | a seal counts a contribution twice | **58** | 58 |
-| 3 | vouchers are compared with each other, not with the named set | a state is not made of what its seal lists | **522** | 810 |
-| 4 | a peer that is catching up does not check chunks' hashes | a damaged chunk is used | **88** | 88 |
-| 5 | a holder lists a checkpoint that is not yet synced or read back | "saved" with two copies | **30** | **not in 1,000** |
+| promise | bug | seen as | seeds, at 2990acf | at 21f54c1 | before the new faults, at b141745 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | an epoch is announced while its mark is still being written | an epoch falls from 3 to 2 | **1,050** | 895 | 967 |
+| 2 | the search for overlaps misses ranges that begin at the same sample | a seal counts a contribution twice | **5** | 58 | 58 |
+| 3 | vouchers are compared with each other, not with the named set | a state is not made of what its seal lists | **223** | 522 | 810 |
+| 4 | a peer that is catching up does not check chunks' hashes | a damaged chunk is used | **88** | 88 | 88 |
+| 5 | a holder lists a checkpoint that is not yet synced or read back | "saved" with no copy | **5** | 30 | **not in 1,000** |
 
-At 9eee316 the five were found after 967, 24, 722, 88 and 5 seeds.
+At 9eee316 the five were found after 967, 24, 722, 88 and 5 seeds, and at cdad738, with the lab tidied, after 641, 7, 118,
+88 and 30.
 
 The rules of 2 and 3 are enforced by group hosts, the swarm's host and everyone who checks a seal, but all call one
 function, so one line removes every check. A bug in that function has no second line of defence.
@@ -31,7 +32,7 @@ Both new faults are drawn after all others, so every seed keeps the faults that 
 
 - **The counts are luck as much as measurement.** A few small changes to the protocol, from 8f8f234 to b141745, took
   bug 1 from 128 seeds to 967, and bug 2 from 5 to 58.
-- **The 300 seeds of `make test` would miss bugs 1 and 3.** After a change to marks or sums, run thousands.
+- **The 300 seeds of `make test` would miss bug 1, and at three of these five commits bug 3.** After a change to marks or sums, run thousands.
 - **A lost mark seldom shows.** The checker sees only what peers announce, and a restarted peer nearly always catches up
   past its old epoch first. Slow marks hardly helped. Nothing compares an announcement with the simulated disk.
 - **The second round is thinly tested.** Only 6% of the seeds have 49 peers or more, and so several groups.
