@@ -55,13 +55,71 @@ turn for catching up evenly, and it went on the updates. The same run, over its 
 | that, and a third of the bytes | 71 | 7 | 5 |
 | that, and half of the bytes | 66 | 9 | 10 |
 
-More bytes only move the shortage to those who are seated. The last two were trials, and were not committed.
+More bytes only moved the shortage to those who are seated. The last two were trials, and were not committed.
+All four runs broke promise 4, 2 to 5 times each.
+
+## Newcomers at their own speed
+
+We printed each download's sources and progress every two seconds. Three things showed.
+
+- Newcomers that could be dialled took the state from dialable fibre alone, while undialable fibre idled.
+- At each seal the download stopped until the *whole* update was there. One newcomer with 4% of the state waited over 50 s for it.
+- Seated peers were often two epochs behind for some seconds, since the seal's wait ended while the last were still fetching.
+
+The options are in bb63788, behind switches, and 94f2b32 keeps the winners. Each row is 25 minutes at 64 online with seed 1, which is
+short of dialable fibre. The times are medians for cable and for fibre, both behind a NAT.
+
+| | epochs an hour | cable, s | fibre, s | seated peers that fell behind | violations |
+| --- | --- | --- | --- | --- | --- |
+| before | 70 | 384 | 394 | 57 | 6 |
+| **all that we kept** | 68 | 154 | 103 | 2 | 1 |
+| but half of the bytes for catching up, not 70% | 69 | 177 | 176 | 4 | 1 |
+| but 4 first donors, not 12 | 71 | 230 | 164 | 4 | 2 |
+| but dialable peers do not prefer undialable sources | 63 | 150 | 106 | 5 | 1 |
+| but the seal waits 45 s at most, not 75 s | 64 | 164 | 110 | 128 | 25 |
+| and among those who are behind, the weakest link first | 63 | 147 | 104 | 0 | 0 |
+
+Every row but the first fetches only the needed part of each update. Telling undialable fibre whom to dial gave 89 epochs an
+hour on seeds 2 and 3, against 85 and 87 without.
+
+| median and slowest, s | epochs an hour | fibre | cable | DSL | median without DSL, by thirds | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 64 online, an hour, seed 1: before | 68 | 426, 1,127 | 544, 1,078 | 3,193 | 347, 553, 942 | 13 |
+| after | 68 | 110, 196 | 159, 250 | 1,054, 1,274 | 149, 149, 175 | 1 |
+| the same with `rot1-4`, seed 2: before | 84 | 301, 548 | 298, 446 | 2,531 | 221, 330, 320 | 9 |
+| after, on a draft | 92 | 94, 118 | 155, 175 | 1,218, 1,386 | 152, 149, 148 | 0 |
+| `rot1-4`, seed 5: after | 99 | 115, 144 | 155, 183 | 1,455, 1,552 | 123, 149, 157 | 0 |
+| 200 online, seed 1: before, 20 minutes | 76 | 187, 247 | 258, 618 | none | 199, 229, 325 | 8 |
+| after, an hour, on a draft | 82 | 95, 122 | 150, 184 | 1,119, 1,164 | 148, 146, 147 | 0 |
+
+Arrivals go on until five minutes before the end. [The capacity plan](../docs/capacity.md#a-newcomer) has more seeds, and 800 online.
+States under 512 MB are served as before. The village gave 184, 174 and 176 epochs an hour before and 183, 175 and 176 after (seeds 2 to 4),
+five-donors 229 and 230, and death-mid-round 262 and 263.
+
+### Wrong guesses
+
+- We had taken more bytes for newcomers to move the shortage to the seated. It does only if the seal will not wait for them.
+  Served quickly, a newcomer needs fewer updates, and on most seeds the swarm got faster.
+- We hoped that partial updates would be enough. Alone, on a quarter of the model and of the links, they made things worse:
+  14 violations against 7.
+- We expected undialable fibre to matter most for newcomers' states. Telling it of newcomers gained nothing by itself on
+  seed 1 (63 epochs an hour either way). The gain came once every dialable peer preferred it, for updates too.
+
+## The first epoch
+
+One first epoch at 800 online took 543 s (`rot1-2`, seed 401, at 532af87). Nobody was downloading: simulated peers all have the first
+state. The roster is mustered, and chunks are dealt, before any uplink is measured, so cable and DSL host and own as much as fibre.
+When the sums began to flow, over a hundred owners were replaced within 30 s, each time with parts to be sent again. That took
+the complete samples back under the target, and the next close came 460 s later. We did not change it.
 
 ## What is still wrong
 
-- **All four of those runs break promise 4**, 2 to 5 times each: an undialable newcomer on fibre is not there after 60 s
-  and the 77 s that its own link needs. With 4 bits down, donors have too little to spare.
-- With `rot2-4` at 200 peers no rule was broken, but somebody comes or goes so often there that the sixty seconds seldom
-  run out. Newcomers on fibre and cable who had to download took 2 to 8.5 minutes, and longer as the run went on. So the
-  82 of a ten-minute run flatters, and we do not know that 75 lasts for hours.
-- A newcomer on DSL gains about 3% of the state an epoch, since the updates take most of its downlink. None finished in any run.
+- **DSL breaks promise 4 in a long calm.** The checker allows 60 s and the state's 640 s. If an update takes the share *u* of an epoch,
+  the least is about 640 s × −ln(1 − *u*) / *u*, or 990 s at 44 s an epoch. We take about 15% more, since the link idles during each
+  step. With the calm from 520 s on, seed 1 at 64 had three such violations and no other. We left the rule alone, since we do not
+  meet that bound either.
+- With seed 1 at 64, dialable fibre fell to one peer for eleven undialable ones. A newcomer on cable was then late, and on a draft
+  one on fibre too. The scenario of the regression test (`crates/lab/tests/big_model.rs`) is as tight: of seeds 1 to 3, the third was 14 s late.
+- A seated peer is still two epochs behind for a few seconds now and then: 11 times in the hour at 200, mostly DSL. In a calm that would be a violation.
+- A real peer that joins before the first seal without the first weights downloads AdamW's slots, though they are all zero.
+- None of this has run on real processes at 400M.

@@ -29,7 +29,7 @@ Simulated, with 1,600 MB of padding under AdamW, `rot2-2`, 12 fibre and 18 cable
 | 60 Mbit/s | 640 s | 1,066 s | 1,253 s |
 
 That run fails the checker, which gives the DSL peer 60 s and the time of the state alone. No peer that also follows the
-updates can meet that. The rule was left as it is.
+updates can meet that. The rule was left as it is. A newcomer has since come to [fetch only part of each update](big-model.md#newcomers-at-their-own-speed).
 
 ## Everything else goes to the disk
 
