@@ -1,7 +1,7 @@
 //! The states on this peer's disk: the checkpoints that it holds for the swarm, and where it last left off.
 //!
 //! A checkpoint goes on the peer's card only while it is synced and verified, which is what "saved" is counted from. One
-//! that may have been called saved is deleted only after a seal names a newer one as saved (promise 5).
+//! that may have been called saved is deleted only while three peers hold a newer one that is (promise 5).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -136,7 +136,10 @@ impl Checkpoints {
 
     pub fn advance(&mut self, cx: &mut Context, replica: &Replica, exchange: &mut Exchange) {
         if let Some(held) = replica.held().filter(|held| self.attended != Some(held.seal.hash())) {
-            self.attended = Some(held.seal.hash());
+            // The first state after a start or a download may be old news.
+            if self.attended.replace(held.seal.hash()) == Some(held.seal.parent) {
+                self.delete_superseded(cx, replica.tip());
+            }
             self.attend(cx, held);
         }
         if self.loading.is_none() {
@@ -161,28 +164,33 @@ impl Checkpoints {
         }
     }
 
-    /// A holder's duties at each seal: store a new checkpoint, delete old ones, and replace holders that have left.
+    /// A holder's duties at each seal: store a new checkpoint, and replace holders that have left.
     fn attend(&mut self, cx: &mut Context, Held { seal, state, .. }: &Held) {
         let is_checkpoint = seal.update.is_some() && seal.closed.is_multiple_of(cx.charter.checkpoint_every);
         let has_room = self.stored.values().filter(|stored| stored.is_savable()).count() < MAX_HELD;
         if is_checkpoint && has_room && first_holders(seal).any(|member| member.card.contact.id == cx.me.id) {
             self.store(cx, seal, state, true);
         }
-        if let Some(saved) = seal.saved {
-            let older = |rank: &Rank| rank.epoch < saved.rank.epoch && rank.closed <= saved.rank.closed;
-            self.delete(cx, |stored| stored.checkpoint && older(&stored.seal.rank()));
-        }
+
         // The newest one that any member holds is the one worth having.
         let listed = seal.roster.0.iter().flat_map(|member| &member.card.checkpoints);
         let Some(&newest) = listed.filter(|name| seal.descends_from(name.rank)).max() else { return };
         let holds = |member: &&Member| member.card.checkpoints.contains(&newest);
-        let lacking = HOLDERS.saturating_sub(seal.roster.0.iter().filter(holds).count());
+        let lacking = HOLDERS.saturating_sub(seal.roster.holders_of(&newest));
         let held = self.stored.get(&newest.rank).is_some_and(|stored| stored.condition == Condition::Verified);
         if lacking > 0 && held && !(is_checkpoint && has_room) {
             let recruits = chosen(seal, newest.rank.seal).filter(|member| !holds(member)).take(lacking);
             let recruits = recruits.map(|member| member.card.contact).filter(|contact| contact.id != cx.me.id);
             self.passing =
                 Some((newest.rank, recruits.collect::<Vec<_>>())).filter(|(_, recruits)| !recruits.is_empty());
+        }
+    }
+
+    /// Deletes what is older than the saved checkpoint, unless that has lost holders since and is not yet safe again.
+    fn delete_superseded(&mut self, cx: &mut Context, tip: &Seal) {
+        if let Some(saved) = tip.saved.filter(|saved| tip.roster.holders_of(saved) >= HOLDERS_TO_SAVE) {
+            let older = |rank: &Rank| rank.epoch < saved.rank.epoch && rank.closed <= saved.rank.closed;
+            self.delete(cx, |stored| stored.checkpoint && older(&stored.seal.rank()));
         }
     }
 
@@ -293,4 +301,30 @@ fn chosen(seal: &Seal, key: Hash) -> impl Iterator<Item = &Member> {
     });
     let mut seen = BTreeSet::new();
     members.into_iter().filter(move |member| seen.insert(member.card.contact.id.key))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, card, chunks, closing, context, peer, sealed};
+    use crate::{Body, Epoch, Roster};
+
+    #[test]
+    fn an_old_checkpoint_stays_while_the_saved_one_has_fewer_than_three_holders() {
+        let old = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
+        let new = sealed(closing(&old, 1, &chunks(2.0)));
+        let saved = Checkpoint { rank: new.rank(), state: new.state_root() };
+        for (holders, stays) in [(2, true), (3, false)] {
+            let mut cards = [0, 1, 2].map(|index| card(index, true, 1000));
+            cards[..holders].iter_mut().for_each(|card| card.checkpoints.push(saved));
+            let roster = Roster::default().succeed(cards, Epoch(0));
+            let tip = sealed(Body { saved: Some(saved), roster, ..closing(&new, 1, &chunks(3.0)) });
+            let mut checkpoints = Checkpoints::default();
+            let stored = Stored { seal: old.clone(), checkpoint: true, condition: Condition::Verified };
+            checkpoints.stored.insert(old.rank(), stored);
+
+            checkpoints.delete_superseded(&mut context(peer(0)), &tip);
+            assert_eq!(checkpoints.seal_of(old.rank()).is_some(), stays, "{holders} holders");
+        }
+    }
 }

@@ -55,6 +55,11 @@ pub struct Member {
 pub struct Roster(pub Arc<[Member]>);
 
 impl Roster {
+    /// How many members list `checkpoint` on their cards.
+    pub(crate) fn holders_of(&self, checkpoint: &Checkpoint) -> usize {
+        self.0.iter().filter(|member| member.card.checkpoints.contains(checkpoint)).count()
+    }
+
     /// The roster that follows this one, given who is present now.
     ///
     /// Peers stay in their group where they can, which keeps connections warm. Taken from the strongest to the

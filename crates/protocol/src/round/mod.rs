@@ -125,7 +125,7 @@ impl Round {
             draft: None,
             redrafted: false,
             bequest: None,
-            saved: parent.saved,
+            saved: verdict::still_saved(&parent, &plan),
             stage: None,
             stepped_down: false,
             warm: false,

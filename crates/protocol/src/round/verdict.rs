@@ -76,6 +76,12 @@ pub(super) enum Ending {
     Skip(Epoch),
 }
 
+/// The saved checkpoint that a round takes over from its parent. A muster may go on from an old seal, whose checkpoint
+/// has since been deleted for a newer one, so it names only one that is still held.
+pub(super) fn still_saved(parent: &Seal, plan: &Plan) -> Option<Checkpoint> {
+    parent.saved.filter(|saved| plan.term == 0 || plan.roster.holders_of(saved) > 0)
+}
+
 pub(super) fn body(
     cx: &Context,
     plan: &Plan,
@@ -100,5 +106,25 @@ pub(super) fn body(
         state,
         roster,
         saved,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{CHARTER, card, chunks, closing, sealed};
+
+    #[test]
+    fn a_muster_calls_its_parents_checkpoint_saved_only_if_somebody_still_holds_it() {
+        let first = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
+        let saved = Checkpoint { rank: first.rank(), state: first.state_root() };
+        let parent = sealed(Body { saved: Some(saved), ..closing(&first, 1, &chunks(2.0)) });
+        let muster = |checkpoints| {
+            let roster = Roster::default().succeed([Card { checkpoints, ..card(0, true, 1000) }], parent.epoch);
+            still_saved(&parent, &Plan::new(parent.hash(), 1, roster))
+        };
+
+        assert_eq!(muster(vec![saved]), Some(saved));
+        assert_eq!(muster(Vec::new()), None);
     }
 }
