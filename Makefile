@@ -13,7 +13,7 @@ demo:
 	cargo run --locked --release --bin swarmstep -- lab run scenarios/demo.toml --out out/demo
 
 test:
-	@.ci/toolchain fmt clippy browser patch
+	@.ci/toolchain fmt clippy browser patch strace
 	@.ci/routers
 	cargo fmt --all --check
 	cargo clippy --locked --workspace --all-targets -- -D warnings

@@ -61,12 +61,10 @@ fn replace_with<E: From<io::Error>>(
     attempt(&unfinished).inspect_err(|_| _ = fs::remove_file(&unfinished))
 }
 
-/// Makes a folder if it is missing, durably.
+/// Makes a folder and those above it if they are missing, durably.
 pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    fs::create_dir_all(path).and_then(|()| sync_name(path)).map_err(FolderError::at(path))
+    let missing: Vec<_> = path.ancestors().take_while(|it| !it.as_os_str().is_empty() && !it.is_dir()).collect();
+    fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name)).map_err(FolderError::at(path))
 }
 
 /// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.
@@ -107,6 +105,11 @@ pub(super) fn checksummed(value: &impl Serialize) -> Vec<u8> {
 
 /// The value that [`checksummed`] was given, if not a bit has changed.
 pub(super) fn verified<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    postcard::from_bytes(intact(bytes)?).ok()
+}
+
+/// The same, still encoded.
+pub(super) fn intact(bytes: &[u8]) -> Option<&[u8]> {
     let (hash, bytes) = bytes.split_first_chunk()?;
-    (Hash::of(bytes).0 == *hash).then(|| postcard::from_bytes(bytes).ok())?
+    (Hash::of(bytes).0 == *hash).then_some(bytes)
 }

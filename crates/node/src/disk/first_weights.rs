@@ -19,6 +19,11 @@ pub fn write_first_weights(folder: &Path, model: &Model, state: &[Chunk]) -> Res
     file::replace(&folder.join(FILE), |file| weights::write(file, model, state, Slots::Without, Default::default()))
 }
 
+/// Clears away what a crash left of them, which may be large and would never be written again.
+pub(super) fn clear_fragment(folder: &Path) {
+    let _ = std::fs::remove_file(folder.join(FILE).with_extension(file::UNFINISHED));
+}
+
 /// The state at epoch 0, if the folder has it and it is the charter's.
 pub(crate) fn read_first_weights(folder: &Path, charter: &Charter) -> Option<Vec<Chunk>> {
     let path = folder.join(FILE);

@@ -10,6 +10,7 @@ use swarmstep_trust::{Invitation, Run, SignedCharter};
 use super::addresses::Addresses;
 use super::error::FolderError;
 use super::file;
+use super::first_weights;
 use super::last_epoch;
 use super::mark::Mark;
 use super::seal_log::SealLog;
@@ -116,6 +117,7 @@ impl Survey {
             file::write_secret(&folder.join(INVITATION_FILE), format!("{invitation}\n").as_bytes())?;
         }
         last_epoch::forget(folder)?;
+        first_weights::clear_fragment(folder);
         let mark = Mark::of(folder);
         let marked = mark.read()?;
         mark.repair(marked)?;

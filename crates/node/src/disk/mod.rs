@@ -9,7 +9,8 @@
 //! | `revocations`, `passes` | who has been expelled, and whose peers are whose |
 //! | `mark.0`, `mark.1` | two copies of the highest epoch that the peer has announced |
 //! | `seals.log` | the chain of seals |
-//! | `addresses` | where the swarm was last seen |
+//! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
+//! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
 //! | `traffic` | the bytes that it has moved this month |
 //! | `first-weights.safetensors` | the weights at epoch 0, if the peer was there then |

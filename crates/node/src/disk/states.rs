@@ -1,11 +1,12 @@
 //! States on the disk: safetensors files, each with its seal in its metadata.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use swarmstep_protocol::{Charter, Contents, Seal, StoredState, UncheckedSeal};
+use swarmstep_protocol::{Charter, Contents, Seal, StoredState};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::{Chunk, Hash, Model};
 use tracing::warn;
@@ -28,11 +29,11 @@ pub fn state_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
 
 /// The state in `folder` with the best seal, of those that match theirs. Nothing is changed.
 pub(crate) fn best_state(folder: &Path, charter: &Charter) -> Option<(Seal, Vec<Chunk>)> {
-    let seal = |path: PathBuf| read_header(File::open(path).ok()?).ok()?.seal.check(charter, &Ed25519Verifier).ok();
+    let seal = |path: PathBuf| read_header(File::open(path).ok()?).ok()??.seal.check(charter, &Ed25519Verifier).ok();
     let mut seals: Vec<Seal> = state_files(folder).ok()?.into_iter().filter_map(seal).collect();
     seals.sort_by_key(|seal| seal.rank());
     seals.into_iter().rev().find_map(|seal| {
-        let state = States(folder.join(FOLDER)).load(&charter.model, &seal).ok()?;
+        let state = States::of(folder).load(&charter.model, &seal).ok()?;
         (Chunk::root(&state) == seal.state_root()).then_some((seal, state))
     })
 }
@@ -47,33 +48,46 @@ fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-pub(crate) struct States(PathBuf);
+pub(crate) struct States {
+    folder: PathBuf,
+    /// The seals of those whose last reading failed for a reason that may pass, such as a lack of file descriptors.
+    unread: HashSet<Hash>,
+}
 
 impl States {
-    /// Lists the stored states, and clears away files that were never finished or cannot be made sense of.
+    fn of(folder: &Path) -> Self {
+        Self { folder: folder.join(FOLDER), unread: HashSet::new() }
+    }
+
+    /// Lists the stored states, and clears away files that were never finished or whose headers are damaged.
     pub(super) fn open(folder: &Path) -> Result<(Self, Vec<StoredState>), FolderError> {
-        let states = Self(folder.join(FOLDER));
-        file::create_folder(&states.0)?;
-        let list = |extension| files(&states.0, extension).map_err(FolderError::at(&states.0));
+        let states = Self::of(folder);
+        file::create_folder(&states.folder)?;
+        let list = |extension| files(&states.folder, extension).map_err(FolderError::at(&states.folder));
         let mut useless = list(file::UNFINISHED)?;
         let mut stored = Vec::new();
         for path in list(EXTENSION)? {
             match File::open(&path).map_err(checkpoint::Error::Io).and_then(read_header) {
-                Ok(state) if is_of(&path, state.seal.proposal.hash()) => stored.push(state),
+                Ok(Some(state)) if is_of(&path, state.seal.proposal.hash()) => stored.push(state),
+                Ok(_) => warn!("{} was renamed, or written by another version, and is left alone", path.display()),
                 // The file itself may be sound, and may be somebody's third copy of a checkpoint.
                 Err(checkpoint::Error::Io(error)) => warn!("cannot read {}: {error}", path.display()),
-                _ => useless.push(path),
+                Err(_) => useless.push(path),
             }
         }
         for path in useless {
             warn!("removing {}, which is torn or damaged", path.display());
             file::patiently(|| fs::remove_file(&path)).map_err(FolderError::at(&path))?;
         }
+        // The last life may have been killed between naming a state and syncing the name.
+        if let Some(Err(error)) = list(EXTENSION)?.last().map(|path| file::sync_name(path)) {
+            warn!("cannot sync {}: {error}", states.folder.display());
+        }
         Ok((states, stored))
     }
 
     fn path(&self, seal: &Seal) -> PathBuf {
-        self.0.join(format!("{:012}-{}.{EXTENSION}", seal.epoch.0, seal.hash()))
+        self.folder.join(format!("{:012}-{}.{EXTENSION}", seal.epoch.0, seal.hash()))
     }
 
     /// Lets go of each page as soon as it is written, so that the next step finds few of them held.
@@ -98,7 +112,21 @@ impl States {
     }
 
     /// Reads a state through, and gives pages that lie in its file. They are in memory as well if it is to be `kept`.
-    pub(crate) fn open_state(&self, model: &Model, seal: &Seal, kept: bool) -> Result<Vec<Page>, checkpoint::Error> {
+    pub(crate) fn open_state(
+        &mut self,
+        model: &Model,
+        seal: &Seal,
+        kept: bool,
+    ) -> Result<Vec<Page>, checkpoint::Error> {
+        let pages = self.read_pages(model, seal, kept);
+        match pages {
+            Err(checkpoint::Error::Io(_)) => self.unread.insert(seal.hash()),
+            _ => self.unread.remove(&seal.hash()),
+        };
+        pages
+    }
+
+    fn read_pages(&self, model: &Model, seal: &Seal, kept: bool) -> Result<Vec<Page>, checkpoint::Error> {
         let reader = File::open(self.path(seal))?;
         let header_bytes = reader.metadata()?.len().checked_sub(model.state_values() * size_of::<f32>() as u64);
         let mut offset = header_bytes.ok_or(checkpoint::Error::Torn)?;
@@ -111,8 +139,12 @@ impl States {
         Ok(pages)
     }
 
-    pub(crate) fn delete(&self, seal: Hash) -> io::Result<()> {
-        files(&self.0, EXTENSION)?
+    /// The protocol has any state deleted that fails to load. One that was not found damaged is kept for the next life.
+    pub(crate) fn delete(&mut self, seal: Hash) -> io::Result<()> {
+        if self.unread.remove(&seal) {
+            return Ok(());
+        }
+        files(&self.folder, EXTENSION)?
             .iter()
             .filter(|path| is_of(path, seal))
             .try_for_each(|path| file::patiently(|| fs::remove_file(path)))
@@ -123,10 +155,10 @@ fn is_of(path: &Path, seal: Hash) -> bool {
     path.file_stem().is_some_and(|stem| stem.to_string_lossy().ends_with(&seal.to_string()))
 }
 
-fn read_header(file: File) -> Result<StoredState, checkpoint::Error> {
+/// `None` if the header is intact, but holds no seal that this version can decode.
+fn read_header(file: File) -> Result<Option<StoredState>, checkpoint::Error> {
     let metadata = checkpoint::read_metadata(file)?;
     let bytes = metadata.get(SEAL_KEY).and_then(|text| hex::decode(text).ok());
-    let (seal, checkpoint): (UncheckedSeal, bool) =
-        bytes.and_then(|bytes| file::verified(&bytes)).ok_or(checkpoint::Error::Header)?;
-    Ok(StoredState { seal, checkpoint })
+    let bytes = bytes.filter(|bytes| file::intact(bytes).is_some()).ok_or(checkpoint::Error::Header)?;
+    Ok(file::verified(&bytes).map(|(seal, checkpoint)| StoredState { seal, checkpoint }))
 }

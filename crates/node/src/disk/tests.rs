@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use swarmstep_protocol::{Ballot, Charter, Contents, Epoch, Manifest, Samples, Seal, Staleness, UncheckedSeal};
-use swarmstep_tensor::{Chunk, Codec, Model};
+use swarmstep_tensor::{Chunk, Codec, Model, checkpoint};
 use swarmstep_trust::Organiser;
 use tempfile::tempdir;
 
@@ -160,6 +160,45 @@ fn a_damaged_body_fails_to_load_and_a_damaged_header_is_cleared_away() {
     fs::write(file.with_extension(file::UNFINISHED), b"half").unwrap();
     assert!(open(home.path()).unwrap().stored.is_empty());
     assert_eq!(fs::read_dir(file.parent().unwrap()).unwrap().count(), 0);
+}
+
+#[test]
+fn a_state_that_could_not_be_read_for_a_moment_is_not_deleted_as_damaged() {
+    let (home, charter) = (tempdir().unwrap(), charter("ours"));
+    let (seal, mut states) = (Seal::genesis(&charter), open(home.path()).unwrap().states);
+    states.store(&charter.model, &seal, pages(), true).unwrap();
+    let (file, aside) = (state_files(home.path()).unwrap().remove(0), home.path().join("aside"));
+    fs::rename(&file, &aside).unwrap();
+    assert!(states.open_state(&charter.model, &seal, false).is_err());
+    fs::rename(&aside, &file).unwrap();
+    states.delete(seal.hash()).unwrap();
+    assert_eq!(open(home.path()).unwrap().stored.len(), 1);
+
+    edit(&file, |bytes| *bytes.last_mut().unwrap() ^= 1);
+    assert!(states.open_state(&charter.model, &seal, false).is_err());
+    states.delete(seal.hash()).unwrap();
+    assert!(!file.exists());
+}
+
+#[test]
+fn an_intact_state_that_another_version_wrote_or_a_user_renamed_is_left_alone() {
+    let (home, charter) = (tempdir().unwrap(), charter("ours"));
+    open(home.path()).unwrap().states.store(&charter.model, &Seal::genesis(&charter), pages(), true).unwrap();
+    let file = state_files(home.path()).unwrap().remove(0);
+    fs::rename(&file, file.with_file_name("copy.safetensors")).unwrap();
+    let metadata = [("swarmstep.seal".into(), hex::encode(file::checksummed(&"a seal of another form")))].into();
+    checkpoint::write(&mut fs::File::create(&file).unwrap(), &charter.model, &state(), &metadata).unwrap();
+    assert!(open(home.path()).unwrap().stored.is_empty());
+    assert_eq!(state_files(home.path()).unwrap().len(), 2);
+}
+
+#[test]
+fn first_weights_that_a_crash_left_unfinished_are_cleared_away() {
+    let home = tempdir().unwrap();
+    let fragment = home.path().join("first-weights").with_extension(UNFINISHED);
+    fs::write(&fragment, b"half").unwrap();
+    open(home.path()).unwrap();
+    assert!(!fragment.exists());
 }
 
 #[test]

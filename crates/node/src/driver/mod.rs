@@ -174,7 +174,13 @@ impl Driver {
 
     /// Runs until the peer has left. A trainer in mid-batch is not waited for.
     pub(crate) async fn run(mut self) -> Result<(), StopError> {
-        self.drive().await?;
+        match self.drive().await {
+            // The thread that is stuck may be one that would be waited for.
+            Err(stuck @ StopError::Backlog(_)) => return Err(stuck),
+            // The folder must not pass to another life while this one's writes are under way.
+            Err(cause) => self.cause = Some(cause),
+            Ok(()) => {}
+        }
         self.network.close().await;
         self.storage.files.submit(storage::Task::Paperwork(self.watcher.last_paperwork(self.cause.as_ref())));
         self.admission.save().unwrap_or_else(|error| warn!("{error}"));

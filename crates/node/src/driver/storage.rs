@@ -37,7 +37,7 @@ impl Storage {
         mut resumes: bool,
         reports: &Reports,
     ) -> io::Result<Self> {
-        let Folder { lock, path, mark, mut seals, addresses, states, .. } = folder;
+        let Folder { lock, path, mark, mut seals, addresses, mut states, .. } = folder;
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
             reports.finish(job, format_args!("mark epoch {epoch}"), mark.write(epoch).map(|()| Vec::new()));
         })?;

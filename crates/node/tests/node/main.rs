@@ -5,5 +5,7 @@ mod codecs;
 mod joining;
 mod refusals;
 mod status;
+#[cfg(target_os = "linux")]
+mod syncs;
 mod toy;
 mod training;

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use swarmstep_node::disk::{read_seals, state_files};
-use swarmstep_node::{Batch, Config, Ed25519Verifier, Node, StopError, Trainer};
+use swarmstep_node::{Batch, Config, Ed25519Verifier, Node, Status, StopError, Trainer};
 use swarmstep_protocol::{Note, Seal};
 use tempfile::tempdir;
 
@@ -125,4 +125,6 @@ fn a_trainer_that_panics_stops_its_node() {
     let home = tempdir().unwrap();
     let node = Node::start(founder(home.path()), Some(Broken), ()).unwrap();
     assert!(matches!(node.wait(), Err(StopError::Panicked("trainer"))));
+    let cause = Status::from_folder(home.path()).and_then(|status| status.stopped_because);
+    assert_eq!(cause, Some(StopError::Panicked("trainer").to_string()), "its writes were not finished");
 }
