@@ -47,7 +47,7 @@ class Peers:
         self.out, self.processes = out, dict[int, subprocess.Popen[bytes]]()
         self.loop = [sys.executable, "-m", "bench.full_size.peer", args.text, str(args.layers)]
         self.environment = ENVIRONMENT | {"OMP_NUM_THREADS": str(args.threads)}
-        self.addresses = [free_address() for _ in range(args.peers)]
+        self.addresses = [free_address() for _ in range(args.dialable)]
         self.folders = [out / "organiser" / "first-peer", *(out / f"peer-{peer}" for peer in range(1, args.peers))]
         swarmstep.save_weights(GPT(PRESETS["400M"]._replace(layers=args.layers)), out / "weights.safetensors")
         (out / "run.toml").write_text(RECIPE.format(**vars(args)))
@@ -62,7 +62,8 @@ class Peers:
         return json.loads(subprocess.check_output(self.loop, env=self.environment))["peak_gb"]
 
     def start(self, peer: int) -> None:
-        words = [*self.loop, "--folder", self.folders[peer], "--listen", self.addresses[peer]]
+        words = [*self.loop, "--folder", self.folders[peer]]
+        words += ["--listen", self.addresses[peer]] if peer < len(self.addresses) else []
         words += ["--invitation", self.out / "invitation"] if peer else []
         with (self.out / f"{peer}.jsonl").open("a") as notes, (self.out / f"{peer}.log").open("a") as log:
             self.processes[peer] = subprocess.Popen(words, env=self.environment, stdout=notes, stderr=log)
@@ -145,6 +146,7 @@ def main() -> None:
     parser.add_argument("--text", type=Path, default=text.GCIDE)
     parser.add_argument("--layers", type=int, default=PRESETS["400M"].layers, help="8 make 100M parameters")
     parser.add_argument("--peers", type=int, default=4)
+    parser.add_argument("--dialable", type=int, default=4, help="these few own every chunk, so fewer hold more each")
     parser.add_argument("--threads", type=int, default=2, help="PyTorch's, in each peer")
     parser.add_argument("--codec", default="rot2-4")
     parser.add_argument("--target", type=int, default=24)

@@ -19,6 +19,8 @@ from examples.gpt.model import GPT, PRESETS
 BATCH_ROWS = 2
 ROW_BYTES = 17
 BATCHES_ALONE = 24
+# Its calls come from 127.0.0.1, where a call back finds nobody.
+UNREACHABLE = "[::1]:0"
 
 
 def bits(tensors: Iterable[torch.Tensor]) -> str:
@@ -51,7 +53,7 @@ def main() -> None:
             model.zero_grad()
         return note()
 
-    addresses = {"listen": args.listen, "public_address": args.listen}
+    addresses = {"listen": args.listen or UNREACHABLE, "public_address": args.listen}
     optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder, **addresses)
     noted = None
     for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, BATCH_ROWS)):
