@@ -35,24 +35,50 @@ updates can meet that. The rule was left as it is. A newcomer has since come to 
 
 The node's chunks are handles whose values can move to a nameless file, and are checked against their hash when read back.
 A step moves those that anything else still holds. A stored state is served from its own file. A peer that downloads a
-state moves its own out first, which is free if it came from a file. In an ordinary epoch nothing is written.
+state moves its own out first, which is free if it came from a file. It is read back on the shelf's own thread
+before it is announced.
+
+## What is in transit
+
+With `rot2-2` a peer took 7.8 GB, of which the state and the pile are 6.45. A throwaway allocator counted live blocks by
+size, four times a second. With the default, `rot2-4`, in GB, on drafts that had the allocator below:
+
+| a peer of four, at its peak | an ordinary epoch | with top-ups | with top-ups, and the bounds below |
+| --- | --- | --- | --- |
+| state, pile, and bands in a step | 6.46 | 6.45 | 6.46 |
+| two updates, and sums | 0.49 | 0.53 | 0.55 |
+| its contributions, and others' parts | 0.17 | 0.56 | 0.19 |
+| small things, and what is resident beyond live blocks and the trainer's 3.93 | 0.21 | 0.19 | 0.23 |
+| beside the trainer | 7.33 | 7.73 | 7.43 |
+
+**Top-ups made the peak**, and nothing bounded them or an owner's parts. Now these go to the shelf: parts of a sum beyond a
+sixteenth of the state (0.3 GB), a peer's contributions but the newest, and an update that is kept only because a
+straggler asks for it. A peer that owns little and cuts once writes nothing. An owner of a sixth of 32 contributions
+writes 0.25 GB an epoch (worked out). We left the two updates in memory, since every peer would write 0.2 GB at every epoch.
+
+**The allocator** was our first suspect, as a Python process has glibc's many arenas. With `--layers 8`, one run each, peers
+took 2.03 to 2.09 GB as they were, 1.95 to 2.06 with one arena, 2.03 to 2.07 with `malloc_trim` every 3 s, and 2.00 to 2.06
+with each chunk mapped by itself. Top-ups blur those peaks. But at them glibc held 0.2 to 0.4 GB free in the first three,
+and 0.04 in the last. So a large model's peer [gives freed chunks' pages back](../crates/node/src/allocator.rs), which
+leaves the trainer's allocator alone. We have no full-size run of `rot2-4` without it.
 
 ## Measured
 
-`python -m bench.full_size`: four PyTorch peers on loopback, `rot2-2`, one killed for six epochs. The machine's load
-average was 35 to 80 on 32 cores, so the epochs' times say little.
+`python -m bench.full_size`: four PyTorch peers on loopback, one killed for six epochs. With `--dialable 1` one peer owns every
+chunk, so that its parts pass their bound and it makes whole sums, six times as large as an owner's in a full group. In every
+run all peers had the same bits at each epoch, and four files held those of the saved checkpoint. The machine's load average
+was 18 to 80 on 32 cores, so the epochs' times say little. The peers' folders were in a tmpfs (two of them in the first run).
 
-| on 9564554 | peak GB | beside the trainer's 3.93 | encode | sum | decode | step | core-seconds an epoch |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| first peer | 11.75 | **7.82** | 1.44 | 0.85 | 1.11 | 5.81 | **9.2** |
-| second | 11.69 | 7.76 | 1.54 | 0.90 | 1.10 | 5.26 | 8.8 |
-| third | 11.66 | 7.73 | 1.58 | 0.90 | 0.92 | 4.34 | 7.7 |
-| the killed one | 11.64 | 7.71 | 1.59 | 0.72 | 1.03 | 5.67 | 9.0 |
+| run | GB beside the trainer's 3.93 | encode | sum | decode | step | core-seconds an epoch | s an epoch | restart to state, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9564554, `rot2-2` | 7.71 to 7.82 | 1.4-1.6 | 0.7-0.9 | 0.9-1.1 | 4.3-5.8 | 7.7 to 9.2 | 8.4-9.0 | 22 |
+| a2c0b78, `rot2-4` | **7.42 to 7.58** | 1.7-1.8 | 0.8-1.2 | 1.1-1.4 | 4.1-5.0 | 7.6 to 8.9 | 7.6-8.8 | 24 |
+| the same with `--dialable 1`: the owner | **7.66** | 1.6 | 3.4 | 1.4 | 5.3 | 11.7 | 11.1 | |
+| and the three others | 7.07 to 7.17 | 0.9-1.4 | 0 | 0.7-0.9 | 2.4-2.8 | 4.5 to 4.6 | 6.9-8.6 | 30 |
+| b914066, `rot2-4` | **7.41 to 7.48** | 2.0-2.1 | 0.8-1.6 | 1.3-1.8 | 4.5-6.1 | 8.6 to 11.4 | 8.4-10.2 | 34 |
 
-In a swarm of four every peer is a decider, so decoding and stepping are counted up to twice. Epochs took 8.4 to 9.0 s. The
-killed peer had the swarm's state 22 s after its restart, and its samples counted 7 s later. All had the same bits up to
-epoch 18, and four files held those of the saved epoch 16. Two peers' folders were in a tmpfs, for want of disk. An earlier
-run was stopped at its checkpoint because the disk filled. It had reached 7.4 to 7.6 GB, and its catching up took 39 s.
+Deciders decode and step twice, and up to four threads share the work. The draft in the table above that had no bounds took up
+to 10.7 core-seconds, at a load average of 50.
 
 With `--layers 8` (100M, a state of 1.2 GB) peers first took 2.2 to 2.8 GB beside the trainer, and 2.9 to 3.2 GB in a slower
 run. We guessed at fragmentation, but the peak jumped by one whole state in one epoch: a batch that waited in a queue held
@@ -61,12 +87,18 @@ every second epoch, so that the killed peer loads a state, shelves it and downlo
 
 `swarmstep lab fuzz --one-state` plays the usual storms this way at small sizes. Seeds 0 to 600 and 1,000,000 to 1,000,400 pass.
 
+With `--wrong-steps`, up to a quarter of the machines also miscalculate one chunk of each step for 5 to 30 s. Of seeds 0 to 400,
+**eight fail** (36, 70, 94, 184, 204, 267, 302, 363), and with `--one-state` three (70, 184, 204). In each the machine that
+erred was its round's only decider, since it was cut off or at most two could be dialled. So its wrong state was sealed.
+
 ## What is weak
 
-- An owner in a full group holds more parts than one of four peers does. That was not measured at this size, and
-  there is only 0.2 GB to spare: a sixth of 32 contributions is 0.55 GB, where these peers held about 0.1.
-- LAMB, or slots that only some large tensors have, makes bands too wide. Such a run keeps two states or more.
+- **A round with one decider believes that machine's arithmetic**, as those seeds show. With one state the swarm then stalls.
+- A peer that has neither a donor nor a stored state must be restarted after a wrong step.
+- No PyTorch peer was measured in a full group. The lab's stand-in makes its pile only as it cuts, so it says less of memory.
+- The bounds need a disk that has room and keeps up. What is shelved may stay in the kernel's cache, which we do not count,
+  and a shelved chunk that is served is read on the network's thread.
+- LAMB, or slots that only some large tensors have, makes bands too wide. Such a run keeps two states or more, and `init` says
+  how much memory that takes, by arithmetic.
 - A peer keeps one pile: a batch for another epoch drops what had not been cut. What that costs in samples was not measured.
-- The fuzzer makes no wrong steps; two unit tests do. A peer that has neither a donor nor a stored state must be restarted after one.
 - The simulator gives shelving no time. A real step waits for it while a visitor borrows the newest state.
-- A peer that gives up a download before it has announced its own state reads that back on the network's thread.
