@@ -26,6 +26,7 @@ mod payload;
 mod peer;
 mod plan;
 mod progress;
+mod pulse;
 mod receipt;
 mod replica;
 mod roster;

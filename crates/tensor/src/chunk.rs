@@ -23,13 +23,8 @@ impl Chunk {
         Self(Arc::new(Shared { values, hash: OnceLock::new(), peak: OnceLock::new() }))
     }
 
-    /// Copies little-endian bytes. `None` if they are not a whole number of values.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (values, rest) = bytes.as_chunks();
-        rest.is_empty().then(|| Self::from_values(values.iter().map(|value| f32::from_le_bytes(*value)).collect()))
-    }
-
-    /// Reads `len` little-endian values straight into a new chunk. For asynchronous readers see [`ChunkBuffer`].
+    /// Reads `len` little-endian values straight into a new chunk.
+    /// For asynchronous readers see [`CodedBuffer`](crate::CodedBuffer).
     pub fn read_from(reader: &mut impl Read, len: usize) -> io::Result<Self> {
         let mut buffer = ChunkBuffer::new(len);
         reader.read_exact(buffer.bytes_mut())?;
@@ -72,17 +67,21 @@ impl Chunk {
 
     /// The largest magnitude, or infinity if any value is NaN, computed once.
     pub fn peak(&self) -> f32 {
-        *self.0.peak.get_or_init(|| {
-            // Without its sign a float orders as its bits do, with NaN above infinity. Integer maxima vectorise.
-            let magnitudes = self.values().iter().map(|value| value.to_bits() as i32 & i32::MAX);
-            f32::from_bits((magnitudes.fold(0, i32::max) as u32).min(f32::INFINITY.to_bits()))
-        })
+        *self.0.peak.get_or_init(|| peak(self.values()))
     }
 
     /// The root of the state or update that `chunks` make up.
     pub fn root(chunks: &[Chunk]) -> Hash {
         Hash::root(&chunks.iter().map(Chunk::hash).collect::<Vec<_>>())
     }
+}
+
+/// The largest magnitude, or infinity if any value is NaN.
+#[inline(always)]
+pub(crate) fn peak(values: &[f32]) -> f32 {
+    // Without its sign a float orders as its bits do, with NaN above infinity. Integer maxima vectorise.
+    let magnitudes = values.iter().map(|value| value.to_bits() as i32 & i32::MAX);
+    f32::from_bits((magnitudes.fold(0, i32::max) as u32).min(f32::INFINITY.to_bits()))
 }
 
 impl AsRef<[f32]> for Chunk {
@@ -107,7 +106,7 @@ impl fmt::Debug for Chunk {
 }
 
 /// The memory of a chunk to be, for a socket or a file to fill.
-pub struct ChunkBuffer(Vec<f32>);
+pub(crate) struct ChunkBuffer(Vec<f32>);
 
 impl ChunkBuffer {
     /// Room for `len` values.

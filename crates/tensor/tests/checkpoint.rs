@@ -39,7 +39,7 @@ fn the_safetensors_library_finds_each_tensor_and_slot_under_its_name() {
     for (name, shape, range) in expected {
         let tensor = parsed.tensor(name).unwrap();
         assert_eq!((tensor.dtype(), tensor.shape()), (Dtype::F32, shape));
-        assert_eq!(Chunk::from_bytes(tensor.data()).unwrap().values(), &values[range]);
+        assert_eq!(tensor.data(), &*Chunk::from_values(values[range].to_vec()).bytes());
     }
 }
 

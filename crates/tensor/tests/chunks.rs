@@ -72,8 +72,6 @@ proptest! {
         prop_assert_eq!(&*chunk.bytes(), &bytes);
         prop_assert_eq!(chunk.hash(), Hash::of(&bytes));
         prop_assert_eq!(&Chunk::read_from(&mut &bytes[..], bits.len()).unwrap(), &chunk);
-        prop_assert_eq!(Chunk::from_bytes(&bytes), Some(chunk));
-        prop_assert_eq!(Chunk::from_bytes(&[bytes, vec![0]].concat()), None);
     }
 
     #[test]

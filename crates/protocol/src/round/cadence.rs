@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use crate::context::{Context, Pulse};
+use crate::context::Context;
 use crate::ids::BytesPerSecond;
+use crate::pulse::Pulse;
 use crate::time::Time;
 use crate::turns::HOST_REQUESTS_PER_S;
 
-/// A stronger one gets another for each so many bytes a second of its uplink.
+/// A strong host can take one request a second for each so many bytes a second of its uplink.
 const UPLINK_PER_REQUEST: u32 = 25_000;
 
 /// The time between two reports of each of `followers`, if they are to keep within their host's means.

@@ -9,12 +9,13 @@ use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
 use super::member::Status;
 use super::owner::Owner;
-use crate::context::{Context, Pulse};
+use crate::context::Context;
 use crate::ids::Seat;
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Holding, RoundMessage, Tally};
 use crate::plan::{Key, Plan};
 use crate::progress::{Dated, FIRST_HORIZON};
+use crate::pulse::Pulse;
 use crate::time::{Time, ms};
 
 /// The second round's owners are dialled when the close is this near, so that no handshake is left for then.

@@ -7,10 +7,11 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::follower::HEARTBEAT;
-use crate::context::{Context, Pulse, SILENCE};
+use crate::context::{Context, SILENCE};
 use crate::ids::{BytesPerSecond, Seat};
 use crate::plan::Plan;
 use crate::progress::{Dated, Outlook};
+use crate::pulse::Pulse;
 use crate::roster::Card;
 use crate::time::Time;
 

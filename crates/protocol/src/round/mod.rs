@@ -75,9 +75,9 @@ pub(crate) struct Round {
     pub seat: Option<Seat>,
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
-    /// The states that this epoch's gradients may be computed on.
     /// Handed on from the round before.
     pub forbearance: Forbearance,
+    /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.
     vouched_at: Time,

@@ -8,6 +8,8 @@ mod lender;
 #[cfg(test)]
 mod tests;
 mod visitor;
+mod wish;
 
 pub(crate) use lender::Lender;
-pub use visitor::{StateCopy, VisitError, Visitor, Wish};
+pub use visitor::Visitor;
+pub use wish::{StateCopy, VisitError, Wish};

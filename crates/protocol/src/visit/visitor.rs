@@ -1,4 +1,6 @@
-//! The visitor: finds out which state to take and who has it, borrows it, and verifies every chunk against its seal.
+//! The visitor: calls on peers, borrows the state that its [`survey`] picks, and verifies every chunk against the seal.
+
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
@@ -7,8 +9,9 @@ use std::time::Duration;
 
 use super::download::Download;
 use super::lender::MAX_ADDRESSES;
+use super::wish::{StateCopy, VisitError, Wish};
 use crate::action::Action;
-use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
+use crate::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::charter::Charter;
 use crate::event::Event;
 use crate::ids::{BytesPerSecond, Epoch, PeerId, PeerKey};
@@ -22,8 +25,6 @@ use crate::time::{Time, ms};
 
 /// Every peer is asked what it has this often, and an address that has not answered is tried a quarter as often.
 const INQUIRE_EVERY: Duration = ms(500);
-/// After the first answer, the others are waited for this long.
-const SURVEY: Duration = ms(3000);
 /// A peer that has said nothing for this long is hung up on. A state without a lender for this long is given up.
 const SILENCE: Duration = ms(6000);
 /// The visit fails after this long without a new chunk. A peer that has restarted alone needs half of it to answer.
@@ -36,40 +37,6 @@ const MAX_ADDRESSES_KEPT: usize = 256;
 const MAX_LENDERS: usize = 5;
 const MAX_BORROWED: usize = 64;
 const MAX_DOWNLOADS: u32 = 5;
-
-/// Which state a visitor wants.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Wish {
-    /// The newest checkpoint that a seal calls saved, or that three peers say that they hold.
-    Saved,
-    /// The newest state that any peer has verified. A better branch may yet replace it.
-    Newest,
-}
-
-/// What a visitor came for.
-#[derive(Debug)]
-pub struct StateCopy {
-    /// The seal that names the state.
-    pub seal: Seal,
-    /// The chunks that were wanted, by index. Each matches the seal.
-    pub chunks: BTreeMap<u32, Payload>,
-    /// The newest epoch that the visitor has heard of.
-    pub run_epoch: Epoch,
-}
-
-/// Why a visitor leaves with nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs)] // The messages say it.
-pub enum VisitError {
-    #[error("no peer that has caught up with the run has answered")]
-    NoAnswer,
-    #[error("no checkpoint is saved: that takes three peers, and the run has {peers} (it is at epoch {epoch})")]
-    TooFewPeers { epoch: Epoch, peers: u32 },
-    #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
-    NoneSavedYet { epoch: Epoch, every: u64 },
-    #[error("no peer that can be reached has sent a sound copy of the state of epoch {0}")]
-    NoLender(Epoch),
-}
 
 struct Source {
     address: Option<SocketAddr>,
@@ -224,39 +191,6 @@ impl Visitor {
             ..HOLDERS_TO_SAVE => VisitError::TooFewPeers { epoch, peers },
             _ => VisitError::NoneSavedYet { epoch, every: self.charter.checkpoint_every },
         })
-    }
-
-    fn holdings(&self) -> impl Iterator<Item = (PeerId, &Holdings)> {
-        self.sources.iter().filter_map(|(&peer, source)| Some((peer, source.holdings.as_ref()?)))
-    }
-
-    fn holders_of(&self, rank: Rank) -> impl Iterator<Item = PeerId> {
-        let has = move |holdings: &Holdings| {
-            holdings.held == rank || holdings.checkpoints.iter().any(|held| held.rank == rank)
-        };
-        self.holdings().filter(move |(_, holdings)| has(holdings)).map(|(peer, _)| peer)
-    }
-
-    /// Whether everyone has been heard who is likely to be.
-    fn is_surveyed(&self) -> bool {
-        let answered =
-            |&address| self.sources.values().any(|source| source.address == Some(address) && source.holdings.is_some());
-        self.first_answer_at.is_some_and(|at| self.now - at >= SURVEY || self.addresses.keys().all(answered))
-    }
-
-    /// The best state of the kind that is wished for, on the best history that is known.
-    fn target(&self) -> Option<Rank> {
-        let is_ours = |rank: &Rank| *rank == self.tip.rank() || self.tip.descends_from(*rank);
-        if self.wish == Wish::Newest {
-            return self.holdings().map(|(_, holdings)| holdings.held).filter(is_ours).max();
-        }
-        // If training stopped at a checkpoint, no seal will ever call it saved, so the holders are counted here too.
-        let mut holders = BTreeMap::<Checkpoint, BTreeSet<PeerKey>>::new();
-        for (peer, holdings) in self.holdings() {
-            holdings.checkpoints.iter().for_each(|&held| _ = holders.entry(held).or_default().insert(peer.key));
-        }
-        let counted = holders.into_iter().filter(|(_, keys)| keys.len() >= HOLDERS_TO_SAVE).map(|(held, _)| held.rank);
-        counted.filter(is_ours).chain(self.tip.saved.map(|saved| saved.rank)).max()
     }
 
     fn on_message(&mut self, from: PeerId, message: Message, payload: Option<Payload>) -> Result<(), Refusal> {

@@ -4,6 +4,7 @@
 mod aborts;
 mod collisions;
 mod forger;
+mod returns;
 mod swarm;
 
 use std::collections::{BTreeMap, BTreeSet};

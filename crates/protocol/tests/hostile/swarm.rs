@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Charter, Computed, Contact, Contribution, Epoch, Event, FakeSigner, Manifest, Message, Note, Payload, Peer,
-    PeerId, PeerKey, Refusal, Samples, Seal, Staleness, Start, Time, Work,
+    PeerId, PeerKey, Refusal, Samples, Seal, Staleness, Start, StoredState, Time, Traffic, Work,
 };
 use swarmstep_tensor::{Chunk, Codec, Hash, Model, sum};
 
@@ -55,6 +55,32 @@ fn address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 4000 + index as u16))
 }
 
+/// The weights after so many updates.
+fn right_value(closed: u64) -> f32 {
+    -((1..=closed).sum::<u64>() as f32)
+}
+
+fn start(charter: &Arc<Charter>, index: usize, seed: u64) -> Start {
+    Start {
+        charter: charter.clone(),
+        id: id(index),
+        signer: Arc::new(FakeSigner(id(index).key)),
+        seed,
+        trains: true,
+        one_state: false,
+        addresses: (0..PEERS).map(address).collect(),
+        initial_state: Some(uniform(0.0).into()),
+        mark: Epoch(0),
+        stored: Vec::new(),
+    }
+}
+
+fn boot(start: Start, index: usize, now: Time) -> Peer {
+    let mut peer = Peer::new(start, now);
+    peer.handle(now, Event::Reachable(Some(address(index))));
+    peer
+}
+
 /// A message as it leaves a peer.
 #[derive(Clone, Debug)]
 pub struct Letter {
@@ -96,6 +122,8 @@ pub struct Swarm {
     pub widest_sum: usize,
     pub offers: Vec<Contribution>,
     pub seals: BTreeMap<Epoch, Seal>,
+    /// A peer to which no chunk of a state or an update gets through.
+    pub starved: Option<usize>,
     charter: Arc<Charter>,
     machines: Vec<Machine>,
     agenda: BTreeMap<(Time, u64), (usize, Event)>,
@@ -110,20 +138,7 @@ impl Swarm {
     pub fn of(seed: u64, charter: Charter, peers: usize, trainer: impl Fn(usize) -> Box<dyn Trainer>) -> Self {
         let (charter, now) = (Arc::new(charter), Time::default());
         let machine = |index: usize| {
-            let start = Start {
-                charter: charter.clone(),
-                id: id(index),
-                signer: Arc::new(FakeSigner(id(index).key)),
-                seed: seed * peers as u64 + index as u64,
-                trains: true,
-                one_state: false,
-                addresses: (0..PEERS).map(address).collect(),
-                initial_state: Some(uniform(0.0).into()),
-                mark: Epoch(0),
-                stored: Vec::new(),
-            };
-            let mut peer = Peer::new(start, now);
-            peer.handle(now, Event::Reachable(Some(address(index))));
+            let peer = boot(start(&charter, index, seed * peers as u64 + index as u64), index, now);
             Machine { trainer: trainer(index), peer, frozen_until: now, adopted: None, stored: BTreeMap::new() }
         };
         let machines = (0..peers).map(machine).collect();
@@ -133,6 +148,7 @@ impl Swarm {
             widest_sum: 0,
             offers: Vec::new(),
             seals: BTreeMap::new(),
+            starved: None,
             charter,
             machines,
             agenda: BTreeMap::new(),
@@ -148,6 +164,25 @@ impl Swarm {
 
     pub fn freeze(&mut self, index: usize, time: Duration) {
         self.machines[index].frozen_until = self.now + time;
+    }
+
+    /// Restarts a peer with only this seal's state on its disk, or with nothing. Unlike a real one it keeps its id, so
+    /// the running round still counts on it.
+    pub fn restart(&mut self, index: usize, disk: Option<&Seal>) {
+        self.agenda.retain(|_, (to, _)| *to != index);
+        let start = Start {
+            initial_state: None,
+            mark: disk.map_or(Epoch(0), |seal| seal.epoch),
+            stored: disk.iter().map(|seal| StoredState { seal: seal.unchecked(), checkpoint: false }).collect(),
+            ..start(&self.charter, index, self.scheduled)
+        };
+        let machine = &mut self.machines[index];
+        machine.stored = disk.iter().map(|seal| (seal.hash(), uniform(right_value(seal.closed)).into())).collect();
+        (machine.peer, machine.adopted) = (boot(start, index, self.now), None);
+    }
+
+    pub fn is_seated(&self, index: usize) -> bool {
+        self.machines[index].peer.seating().is_some()
     }
 
     /// Hands a peer a message at once. What it says in return to the sender is lost.
@@ -182,7 +217,9 @@ impl Swarm {
     }
 
     fn post(&mut self, Letter { from, to, message, payload }: Letter) {
-        self.schedule(LATENCY, to, Event::Received { from: id(from), message, payload });
+        if self.starved != Some(to) || !matches!(message.traffic(), Traffic::State | Traffic::Update) {
+            self.schedule(LATENCY, to, Event::Received { from: id(from), message, payload });
+        }
     }
 
     fn schedule(&mut self, delay: Duration, to: usize, event: Event) {
@@ -244,7 +281,7 @@ impl Swarm {
 
     fn adopt(&mut self, index: usize, seal: Seal, state: &[Payload]) {
         for chunk in chunks(state) {
-            assert_eq!(chunk.values(), [-((1..=seal.closed).sum::<u64>() as f32); CHUNK_LEN], "the model is harmed");
+            assert_eq!(chunk.values(), [right_value(seal.closed); CHUNK_LEN], "the model is harmed");
         }
         self.seals.insert(seal.epoch, seal.clone());
         let before = self.machines[index].adopted.replace(seal.clone());

@@ -58,13 +58,6 @@ pub(super) fn rows(block: &mut Block) -> &mut [[f32; LANES]] {
     block.as_chunks_mut().0
 }
 
-/// The largest magnitude, or infinity if any value is NaN.
-#[inline(always)]
-pub(super) fn peak(block: &Block) -> f32 {
-    let magnitudes = block.iter().map(|value| value.to_bits() as i32 & i32::MAX);
-    f32::from_bits((magnitudes.fold(0, i32::max) as u32).min(f32::INFINITY.to_bits()))
-}
-
 /// Adds the lanes in a fixed order, which a library's own reduction need not.
 #[inline(always)]
 pub(super) fn add_lanes<S: Simd>(row: f32x8<S>) -> f32 {

@@ -6,13 +6,13 @@ use std::sync::{Arc, OnceLock};
 
 use fearless_simd::dispatch;
 
-use super::Stage;
-use super::format::Format;
+use super::format::{Format, Stage};
 use super::level::level;
 use super::noise::draw;
 use super::packed::{Packed, Packer};
 use super::total::{Term, Total};
-use crate::{Chunk, ChunkBuffer, Hash};
+use crate::chunk::ChunkBuffer;
+use crate::{Chunk, Hash};
 
 /// An immutable chunk in some [`Format`]. Clones share the bytes, the hash and the peak.
 #[derive(Clone)]
@@ -118,20 +118,8 @@ impl Coded {
             return chunk.clone();
         }
         let mut values = vec![0.0; self.value_count()];
-        self.decode_into(&mut values);
+        dispatch!(level(), simd => Total::new([self.term()], values.len(), None).write(simd, &mut values));
         Chunk::from_values(values)
-    }
-
-    /// Writes the values over `values`.
-    ///
-    /// # Panics
-    /// If `values` is not [`value_count`](Self::value_count) long.
-    pub fn decode_into(&self, values: &mut [f32]) {
-        assert_eq!(values.len(), self.value_count(), "a chunk is decoded into a buffer of its length");
-        match self.term() {
-            Term::Plain(plain) => values.copy_from_slice(plain),
-            packed => dispatch!(level(), simd => Total::new([packed], values.len(), None).write(simd, values)),
-        }
     }
 
     /// How the values are written.

@@ -12,6 +12,7 @@ use super::format::Bits;
 use super::noise::draw;
 use super::rotation::{GAIN, rotate};
 use super::scale::Scale;
+use crate::chunk;
 
 /// The positive levels with the least squared error for a standard normal value.
 const fn levels(bits: usize) -> &'static [f32] {
@@ -25,7 +26,7 @@ const fn levels(bits: usize) -> &'static [f32] {
 
 #[inline(always)]
 pub(super) fn encode<S: Simd>(simd: S, bits: Bits, block: &mut Block, block_seed: u64, codes: &mut [u8]) -> Scale {
-    let peak = block::peak(block);
+    let peak = chunk::peak(block);
     if peak == 0.0 {
         return Scale::ZERO;
     }

@@ -23,6 +23,17 @@ pub enum Format {
     Rot(Bits),
 }
 
+/// How far a chunk has come on its way from a trainer to the optimizer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stage {
+    /// One peer's gradient.
+    Contribution,
+    /// The sum of a group's contributions.
+    GroupSum,
+    /// The average that every peer applies.
+    Update,
+}
+
 /// Bits a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[allow(missing_docs)]

@@ -1,15 +1,16 @@
 //! One block as bytes that count multiples of its scale, with stochastic rounding.
 
-use super::block::{self, Block};
+use super::block::Block;
 use super::noise::Dice;
 use super::scale::Scale;
+use crate::chunk;
 
 /// Added to a small number, this leaves the nearest integer in the sum's lowest bits.
 const ROUNDER: f32 = (3 << 22) as f32;
 
 #[inline(always)]
 pub(super) fn encode(block: &Block, block_seed: u64, codes: &mut [u8]) -> Scale {
-    let peak = block::peak(block);
+    let peak = chunk::peak(block);
     if peak == 0.0 {
         return Scale::ZERO;
     }

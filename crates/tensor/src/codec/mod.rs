@@ -23,7 +23,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::coded::{Coded, CodedBuffer, WrongLength};
-pub use self::format::{Bits, Format};
+pub use self::format::{Bits, Format, Stage};
 use crate::Chunk;
 
 /// A run's choice of format for each [`Stage`]. In text and in serde it is its name.
@@ -44,17 +44,6 @@ pub enum Codec {
         /// For updates.
         down: Bits,
     },
-}
-
-/// How far a chunk has come on its way from a trainer to the optimizer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Stage {
-    /// One peer's gradient.
-    Contribution,
-    /// The sum of a group's contributions.
-    GroupSum,
-    /// The average that every peer applies.
-    Update,
 }
 
 /// A name that no codec has.
