@@ -4,13 +4,13 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use swarmstep_tensor::ModelError;
 use swarmstep_trust::{Name, Place, TextError};
 
 use crate::caps::MonthlyCap;
 use crate::disk::FolderError;
 use crate::office::FIRST_PEER_FOLDER;
-use crate::status::SlowLink;
 
 /// Why a peer cannot be part of the swarm. Each message is one line that tells the user what to do.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -88,4 +88,19 @@ pub enum StopError {
     MonthlyCap(#[from] MonthlyCap),
     #[error(transparent)]
     LinkTooSlow(#[from] SlowLink),
+}
+
+/// The link cannot keep up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this link is too slow to keep up with the run: it has downloaded at most {}/s, and an update every epoch takes \
+     {}/s. Pause other downloads, or join from a faster link",
+    ByteSize(*bytes_per_s).display().si(),
+    ByteSize(*needed_bytes_per_s).display().si()
+)]
+pub struct SlowLink {
+    /// The best that it did.
+    pub bytes_per_s: u64,
+    /// The least that would do.
+    pub needed_bytes_per_s: u64,
 }

@@ -19,7 +19,7 @@ use crate::transport::RawTransport;
 use crate::{Config, JoinError, StartError, disk, places};
 
 /// The environment variable that may hold an invitation, or the path of a file with one.
-pub const INVITATION_VARIABLE: &str = "SWARMSTEP_INVITATION";
+const INVITATION_VARIABLE: &str = "SWARMSTEP_INVITATION";
 
 /// A search that takes longer than this is explained to the user.
 const PROMPT: Duration = Duration::from_secs(5);
@@ -27,7 +27,7 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 const MAX_FILE_BYTES: u64 = 64 << 10;
 
 /// The invitation that a user means by `given`, which is the text itself or the path of a file that holds it.
-/// Without that, [`INVITATION_VARIABLE`] is read in the same way. `None` leaves it to the peer's folder.
+/// Without that, `SWARMSTEP_INVITATION` is read in the same way. `None` leaves it to the peer's folder.
 pub fn find_invitation(given: Option<&str>) -> Result<Option<Invitation>, JoinError> {
     let variable = std::env::var(INVITATION_VARIABLE).ok().filter(|text| !text.is_empty());
     Ok(given.or(variable.as_deref()).map(text_or_file).transpose()?)

@@ -9,7 +9,7 @@ use swarmstep_trust::Volunteer;
 use tokio::sync::watch;
 
 use crate::admission::Admission;
-use crate::driver::{Driver, Wishes};
+use crate::driver::Driver;
 use crate::status::Board;
 use crate::{Config, Counters, Observer, StartError, Status, StopError, Trainer, join};
 
@@ -26,7 +26,7 @@ pub struct Node {
 /// Steers a [`Node`] from any thread.
 #[derive(Clone)]
 pub struct Handle {
-    wishes: watch::Sender<Wishes>,
+    leave: watch::Sender<bool>,
     counters: Arc<Counters>,
     admission: Arc<Admission>,
     board: Arc<Board>,
@@ -51,9 +51,9 @@ impl Node {
     /// Starts a peer, which first fetches the charter if it has none. It is listening when this returns. A peer that is
     /// refused leaves the disk as it was.
     pub fn start(config: Config, trainer: Option<impl Trainer>, observer: impl Observer) -> Result<Self, StartError> {
-        let (wishes, wished) = watch::channel(Wishes::default());
+        let (leave, asked) = watch::channel(false);
         let (counters, board) = (Arc::<Counters>::default(), Arc::<Board>::default());
-        let starting = Driver::start(config, trainer, Box::new(observer), counters.clone(), board.clone(), wished);
+        let starting = Driver::start(config, trainer, Box::new(observer), counters.clone(), board.clone(), asked);
         let (tell, told) = mpsc::sync_channel(1);
         let life = move || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -72,7 +72,7 @@ impl Node {
         };
         let thread = thread::Builder::new().name(THREAD.into()).spawn(life).map_err(StartError::Threads)?;
         let (id, listen_address, admission) = told.recv().expect("the network thread panicked as it started")?;
-        Ok(Self { id, listen_address, handle: Handle { wishes, counters, board, admission }, thread })
+        Ok(Self { id, listen_address, handle: Handle { leave, counters, board, admission }, thread })
     }
 
     /// This life of the peer.
@@ -99,7 +99,7 @@ impl Node {
 impl Handle {
     /// Asks the peer to store its state and leave. Returns at once.
     pub fn leave(&self) {
-        self.wishes.send_modify(|wishes| wishes.leave = true);
+        self.leave.send_if_modified(|asked| !std::mem::replace(asked, true));
     }
 
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.

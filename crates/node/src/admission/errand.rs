@@ -52,7 +52,7 @@ pub(crate) fn dial(transport: &mut RawTransport, address: SocketAddr) -> Diallin
 }
 
 /// Encrypts a connection, and says who is at its other end.
-pub(crate) async fn secure(dialling: Dialling, identity: &Identity) -> io::Result<(PeerKey, impl Socket + use<>)> {
+async fn secure(dialling: Dialling, identity: &Identity) -> io::Result<(PeerKey, impl Socket + use<>)> {
     let noise = noise::Config::new(&identity.keypair()).expect("an Ed25519 key can sign");
     let (name, socket) = dialer_select_proto(dialling.await?, noise.protocol_info(), Version::V1Lazy).await?;
     let (peer, stream) = noise.upgrade_outbound(socket, name).await.map_err(io::Error::other)?;

@@ -54,13 +54,13 @@ pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
 }
 
 /// As [`read_charter`], with the organiser's signature.
-pub fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
+pub(crate) fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
     let path = folder.join(CHARTER_FILE);
     file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(|_| FolderError::Damaged(path))).transpose()
 }
 
 /// The invitation that the peer in `folder` was last started with.
-pub fn read_invitation(folder: &Path) -> Result<Option<Invitation>, FolderError> {
+pub(crate) fn read_invitation(folder: &Path) -> Result<Option<Invitation>, FolderError> {
     let path = folder.join(INVITATION_FILE);
     let parse = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).parse();
     file::read(&path)?.map(|bytes| parse(bytes).map_err(|_| FolderError::Damaged(path))).transpose()

@@ -8,7 +8,7 @@ use swarmstep_trust::Invitation;
 use super::folder::INVITATION_FILE;
 
 /// The environment variable that moves all default folders elsewhere.
-pub const HOME_VARIABLE: &str = "SWARMSTEP_HOME";
+const HOME_VARIABLE: &str = "SWARMSTEP_HOME";
 
 /// Why there is no default folder.
 #[derive(Debug, thiserror::Error)]

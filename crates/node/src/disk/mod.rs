@@ -38,12 +38,9 @@ pub use error::FolderError;
 pub use file::{UNFINISHED, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
-pub(crate) use folder::{Folder, Survey, charter_of, keep_charter};
-pub use folder::{
-    IDENTITY_FILE, INVITATION_FILE, identity, identity_from, public_key, read_charter, read_invitation,
-    read_signed_charter,
-};
-pub use home::{HOME_VARIABLE, HomeError, default_folder};
+pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, read_signed_charter};
+pub use folder::{IDENTITY_FILE, INVITATION_FILE, identity, identity_from, public_key, read_charter};
+pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub(crate) use page::{Page, Shelf, WeakPage};

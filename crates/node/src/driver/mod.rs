@@ -42,16 +42,10 @@ const CATCH_UP: Duration = Duration::from_millis(50);
 /// A flood of events holds up a tick no longer than this many take.
 const MAX_EVENTS_BEFORE_TICK: usize = 256;
 
-/// What the user wants of the node. A later wish replaces an earlier one, so nothing queues.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Wishes {
-    pub leave: bool,
-}
-
 enum Input {
     Net(NetEvent),
     Worker(Result<Event, StopError>),
-    Wishes(Wishes),
+    Leave,
 }
 
 pub(crate) struct Driver {
@@ -62,8 +56,8 @@ pub(crate) struct Driver {
     clock: Clock,
     observer: Box<dyn Observer>,
     counters: Arc<Counters>,
-    wishes: watch::Receiver<Wishes>,
-    granted: Wishes,
+    /// Changes once, when the user asks the peer to leave.
+    leave: watch::Receiver<bool>,
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
@@ -85,7 +79,7 @@ impl Driver {
         observer: Box<dyn Observer>,
         counters: Arc<Counters>,
         board: Arc<Board>,
-        wishes: watch::Receiver<Wishes>,
+        leave: watch::Receiver<bool>,
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
         let (invitation, signed) = join::papers(&mut config).await?;
@@ -157,8 +151,7 @@ impl Driver {
             clock,
             observer,
             counters: counters.clone(),
-            wishes,
-            granted: Wishes::default(),
+            leave,
             reports,
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
@@ -230,7 +223,7 @@ impl Driver {
         tokio::select! {
             event = self.network.next() => Input::Net(event),
             Some(report) = self.reports.recv() => Input::Worker(report),
-            Ok(()) = self.wishes.changed() => Input::Wishes(*self.wishes.borrow_and_update()),
+            Ok(()) = self.leave.changed() => Input::Leave,
         }
     }
 
@@ -238,7 +231,7 @@ impl Driver {
         let event = match input {
             Input::Net(event) => self.translate(event),
             Input::Worker(report) => Some(report?),
-            Input::Wishes(wishes) => self.grant(wishes),
+            Input::Leave => Some(Event::Leave),
         };
         if let Some(event) = event.filter(|_| !self.stopped) {
             self.peer.handle(self.clock.now(), event);
@@ -267,11 +260,6 @@ impl Driver {
         if let Some(paperwork) = self.watcher.paperwork(now) {
             self.storage.files.submit(storage::Task::Paperwork(paperwork));
         }
-    }
-
-    fn grant(&mut self, wishes: Wishes) -> Option<Event> {
-        let before = std::mem::replace(&mut self.granted, wishes);
-        (wishes.leave && !before.leave).then_some(Event::Leave)
     }
 
     fn translate(&mut self, event: NetEvent) -> Option<Event> {

@@ -65,7 +65,7 @@ async fn lie(mut driver: Driver) {
         let event = match timeout(Duration::from_millis(20), driver.next_input()).await {
             Ok(Input::Net(event)) => driver.translate(event),
             Ok(Input::Worker(report)) => report.ok(),
-            Ok(Input::Wishes(_)) | Err(_) => None,
+            Ok(Input::Leave) | Err(_) => None,
         };
         event.into_iter().for_each(|event| driver.peer.handle(driver.clock.now(), event));
         driver.peer.tick(driver.clock.now());
@@ -83,10 +83,10 @@ async fn lie(mut driver: Driver) {
 #[tokio::test]
 async fn a_donor_that_serves_wrong_bytes_is_named_and_passed_over_for_an_honest_one() {
     let home = tempfile::tempdir().unwrap();
-    let (_wishes, wished) = watch::channel(Wishes::default());
+    let (_leave, asked) = watch::channel(false);
     let liar = config(&home.path().join("liar"), Some(state()), Vec::new());
     let liar =
-        Driver::start(liar, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), wished).await.unwrap();
+        Driver::start(liar, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), asked).await.unwrap();
     let (caught, swarm) = (News::WrongChunkFrom(Some(liar.id)), vec![liar.network.listen_address()]);
     let folder = home.path().to_owned();
     let meet = move || {

@@ -1,8 +1,10 @@
 //! The network: ordered messages to the peers of one run, over libp2p.
 
+mod dials;
 mod event;
 mod frame;
 mod housemates;
+mod intake;
 mod link;
 mod members;
 mod muxer;
@@ -26,33 +28,30 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{OptionFuture, join};
 use libp2p::core::transport::ListenerId;
-use libp2p::swarm::dial_opts::DialOpts;
-use libp2p::swarm::{ConnectionId, DialError, SwarmEvent};
+use libp2p::swarm::{ConnectionId, SwarmEvent};
 use libp2p::{Swarm, TransportError};
 use swarmstep_protocol::{Contact, PeerId, Traffic};
 use swarmstep_tensor::{Coded, Hash};
-use swarmstep_trust::Gate;
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
-use tracing::{debug, warn};
 
+use self::dials::Dial;
 pub(crate) use self::event::NetEvent;
+use self::frame::Frame;
 pub(crate) use self::frame::VERSION;
-use self::frame::{Frame, Hello, Signal, Whereabouts};
 use self::housemates::Shortcuts;
-use self::link::{Link, Report};
+use self::link::Report;
 use self::members::Members;
 use self::reach::Reach;
 use self::routing::Porch;
 use self::sessions::Sessions;
-use self::stack::{Behaviour, BehaviourEvent};
-use self::streams::Opened;
+use self::stack::Behaviour;
 use self::upnp::Upnp;
 use crate::Counters;
 use crate::admission::Admission;
 use crate::clock::Clock;
-use crate::keys::{Identity, key_of};
-use crate::transport::{RawTransport, multiaddr, socket_address};
+use crate::keys::Identity;
+use crate::transport::{RawTransport, multiaddr};
 use crate::tuning::WITNESSES;
 
 /// How many frames may have been read and not yet handled.
@@ -76,16 +75,6 @@ pub(crate) struct Settings {
     pub max_queued_bytes: u64,
     pub counters: Arc<Counters>,
     pub clock: Clock,
-}
-
-/// A dial, from its start to the other end's hello.
-struct Dial {
-    connection: ConnectionId,
-    /// The address, or a shortcut to it.
-    way: SocketAddr,
-    greets: bool,
-    /// The link over which a call back to this address was asked for.
-    caller: Option<ConnectionId>,
 }
 
 pub(crate) struct Network {
@@ -246,148 +235,5 @@ impl Network {
             }
         };
         let _ = timeout(FAREWELL, join(drained, closed)).await;
-    }
-
-    /// The one dial of `address`, begun now if need be. `None` if it has failed already.
-    fn dial(&mut self, address: SocketAddr) -> Option<&mut Dial> {
-        if !self.dials.contains_key(&address) {
-            let way = self.shortcuts.way_to(address);
-            let options = DialOpts::unknown_peer_id().address(multiaddr(way)).allocate_new_port().build();
-            let connection = options.connection_id();
-            let is_own = address == self.listen_address || Some(address) == self.announced;
-            if is_own || self.swarm.dial(options).inspect_err(|error| debug!(%address, %error, "no dial")).is_err() {
-                self.sessions.dial_ended(address);
-                return None;
-            }
-            self.dials.insert(address, Dial { connection, way, greets: false, caller: None });
-        }
-        self.dials.get_mut(&address)
-    }
-
-    /// Ends the dial that `connection` came from, if any: `answered` by a peer of this run, or not.
-    fn end_dial(&mut self, connection: ConnectionId, answered: Option<PeerId>) {
-        let dial = self.dials.extract_if(|_, dial| dial.connection == connection).next();
-        if let Some(peer) = answered {
-            let greeted = dial.as_ref().filter(|(_, dial)| dial.greets).map(|(address, _)| *address);
-            self.sessions.introduce(peer, connection, greeted);
-        }
-        let Some((address, dial)) = dial else { return };
-        self.sessions.dial_ended(address);
-        if answered.is_none() {
-            self.shortcuts.failed(address, dial.way);
-        }
-        if let Some(caller) = dial.caller
-            && self.sessions.links.get(&caller).is_some_and(|link| link.peer() != answered)
-        {
-            self.tell(caller, Whereabouts::CallBackFailed);
-        }
-    }
-
-    fn on_swarm_event(&mut self, event: SwarmEvent<BehaviourEvent>) {
-        match event {
-            SwarmEvent::Behaviour(BehaviourEvent::Streams(opened)) => self.on_opened(opened),
-            SwarmEvent::Behaviour(BehaviourEvent::Kademlia(event)) => {
-                let outcome = routing::digest(&mut self.swarm.behaviour_mut().kademlia, event);
-                self.shared.counters.count_dht_requests(self.clock.now(), outcome.requests);
-                self.found(outcome.found);
-            }
-            SwarmEvent::OutgoingConnectionError { connection_id, peer_id, error } => {
-                debug!(link = %connection_id, %error, "a dial failed");
-                if let (Some(peer), DialError::Transport(_) | DialError::WrongPeerId { .. }) = (peer_id, error) {
-                    self.swarm.behaviour_mut().kademlia.remove_peer(&peer);
-                }
-                self.end_dial(connection_id, None);
-            }
-            SwarmEvent::NewListenAddr { listener_id, address } if Some(listener_id) == self.listener => {
-                socket_address(&address).inspect(|address| self.listen_address.set_port(address.port()));
-                self.porch.on_listening(&mut self.swarm.behaviour_mut().kademlia);
-            }
-            SwarmEvent::ExpiredListenAddr { listener_id, .. } if Some(listener_id) == self.listener => {
-                self.begin_afresh()
-            }
-            SwarmEvent::ListenerError { error, .. } => warn!("cannot accept a connection: {error}"),
-            // A link notices for itself that its connection has closed, once it has read all that arrived.
-            _ => {}
-        }
-    }
-
-    fn on_opened(&mut self, opened: Opened) {
-        let (connection, here) = (opened.connection, self.listen_address);
-        // A call that came in before a move must not pass for proof of the old address.
-        let outdated = opened.listener.as_ref().and_then(socket_address).is_some_and(|called| {
-            called.port() != here.port() || (called.ip() != here.ip() && !here.ip().is_unspecified())
-        });
-        let (Some(key), Some(seen), false) = (key_of(&opened.peer), socket_address(&opened.remote), outdated) else {
-            return self.end_dial(connection, None);
-        };
-        debug!(link = %connection, peer = ?key, remote = %seen, dialled = opened.listener.is_none(), "connected");
-        let (revocations, incarnation) = (self.admission.gate(Gate::summary), self.incarnation);
-        let hello = Hello { revocations, incarnation, address: self.address_for(seen), seen };
-        self.sessions.links.insert(connection, Link::start(opened, key, hello, &self.shared));
-    }
-
-    fn on_report(&mut self, id: ConnectionId, report: Report) {
-        let Some(link) = self.sessions.links.get_mut(&id) else { return };
-        match (report, link.peer()) {
-            (Report::Hello(hello), _) => {
-                link.hello = Some(hello);
-                self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
-                if link.dialled {
-                    self.reach.seen_as(hello.seen.ip())
-                } else {
-                    self.reach.dialled_at(hello.seen)
-                }
-                let peer = link.peer();
-                self.compare_revocations(id, hello.revocations);
-                self.review_reach();
-                self.introduce_housemates(id);
-                self.end_dial(id, peer.filter(|_| self.sessions.links.contains_key(&id)));
-            }
-            (Report::Ended(error), _) => {
-                if error.is_refusal() {
-                    warn!("refused the peer at {}: {error}", link.remote);
-                } else {
-                    debug!(link = %id, peer = ?link.key, %error, "disconnected");
-                }
-                self.sessions.close(id);
-                self.end_dial(id, None);
-            }
-            (Report::Heard, Some(from)) => {
-                self.sessions.heard(from);
-                self.sessions.events.push_back(NetEvent::Heard(from));
-            }
-            (Report::Frame(Frame::Message { body, chunk }), Some(from)) => {
-                self.sessions.receive_on(from, id);
-                self.sessions.events.push_back(NetEvent::Received { from, body, chunk });
-            }
-            (Report::Frame(Frame::Signal(signal)), Some(from)) => self.on_signal(id, from, signal),
-            (Report::Heard | Report::Frame(_), None) => {}
-        }
-    }
-
-    fn on_signal(&mut self, id: ConnectionId, from: PeerId, signal: Signal) {
-        let Some(Link { remote, .. }) = self.sessions.links.get(&id) else { return };
-        match signal {
-            Signal::Hello(_) => {
-                warn!("refused the peer at {remote}: it said hello twice");
-                self.sessions.close(id);
-            }
-            Signal::Revocation(revocation) => self.on_revocation(id, revocation),
-            Signal::WhoIs(peers) => self.on_who_is(id, &peers),
-            Signal::Pass(pass) => self.admission.hear_of(*pass),
-            Signal::Keep => self.sessions.receive_on(from, id),
-            Signal::Greet => {
-                self.sessions.receive_on(from, id);
-                self.sessions.signal(id, Signal::Welcome);
-            }
-            Signal::Welcome => self.sessions.welcomed(from),
-            Signal::Whereabouts(word) => self.on_whereabouts(id, word),
-        }
-    }
-
-    fn found(&mut self, addresses: Vec<SocketAddr>) {
-        if !addresses.is_empty() {
-            self.sessions.events.push_back(NetEvent::Found(addresses));
-        }
     }
 }

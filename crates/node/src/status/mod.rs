@@ -18,5 +18,4 @@ pub(crate) use board::Board;
 pub use report::{
     CatchUp, Contributor, Cpu, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning,
 };
-pub use slow_link::SlowLink;
 pub(crate) use watcher::{Paperwork, Settings, Watcher};

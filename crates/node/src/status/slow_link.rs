@@ -7,27 +7,13 @@
 
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use swarmstep_protocol::Time;
+
+use crate::SlowLink;
 
 const LOST_SLICES: u32 = 6;
 /// A link's speed is read over this share of the shortest slice.
 const READINGS_PER_SLICE: u32 = 10;
-
-/// The link cannot keep up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "this link is too slow to keep up with the run: it has downloaded at most {}/s, and an update every epoch takes \
-     {}/s. Pause other downloads, or join from a faster link",
-    ByteSize(*bytes_per_s).display().si(),
-    ByteSize(*needed_bytes_per_s).display().si()
-)]
-pub struct SlowLink {
-    /// The best that it did.
-    pub bytes_per_s: u64,
-    /// The least that would do.
-    pub needed_bytes_per_s: u64,
-}
 
 /// One look at the peer.
 #[derive(Clone, Copy)]

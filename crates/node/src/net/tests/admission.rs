@@ -12,6 +12,7 @@ use super::rig::{invitation, organiser};
 use super::*;
 use crate::admission::{Doorway, errand};
 use crate::net::NetEvent::Barred;
+use crate::net::frame::Signal;
 use crate::{Config, JoinError, Node, StartError, transport};
 
 fn member(name: &str) -> Settings {
