@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use swarmstep_node::disk::write_first_weights;
+use swarmstep_node::disk::{keep_all_seals, write_first_weights};
 use swarmstep_node::office::{FIRST_PEER_FOLDER, KEY_FILE, Office, OfficeError};
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
@@ -50,6 +50,7 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     let charter = Arc::new(charter);
     let office = Office::found(folder, charter.clone(), peers)?;
     office.prepare_peer(&first_peer, &FIRST_PEER_NAME.parse().expect("it is a plain word"))?;
+    keep_all_seals(&first_peer).map_err(OfficeError::from)?;
     write_first_weights(&first_peer, &charter.model, &initial_state)
         .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
     Ok(Founded { charter, key_file, first_peer })

@@ -8,7 +8,8 @@
 //! | `invitation` | the volunteer's invitation, which is a secret |
 //! | `revocations`, `passes` | who has been expelled, and whose peers are whose |
 //! | `mark.0`, `mark.1` | two copies of the highest epoch that the peer has announced |
-//! | `seals.log` | the chain of seals |
+//! | `seals.log`, `older-seals.log` | the newest 256 to 512 MB of the chain of seals |
+//! | `keep-all-seals` | nothing; if it is there, `seals.log` keeps the whole chain |
 //! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
 //! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
@@ -44,6 +45,6 @@ pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub(crate) use page::{Page, Shelf, WeakPage};
-pub use seal_log::{SEALS_FILE, read_seals};
+pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub(crate) use states::best_state;
 pub use states::state_files;

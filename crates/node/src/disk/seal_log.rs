@@ -1,8 +1,8 @@
-//! The chain of seals, in a file that only grows.
+//! The chain of seals, in a file that is only appended to. A full one is put aside, in place of the one before it.
 //!
 //! A record is its length, the length's complement (32 bits each, little endian), and a checksummed seal.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,11 @@ use super::file;
 
 /// The file that holds the chain.
 pub const SEALS_FILE: &str = "seals.log";
+const OLDER_SEALS_FILE: &str = "older-seals.log";
+/// A folder with a file of this name keeps every seal, however large its log grows.
+const KEEP_ALL_FILE: &str = "keep-all-seals";
+/// Over a thousand seals of a swarm of 800.
+const FULL_BYTES: u64 = 256_000_000;
 const HEADER_BYTES: u64 = 8;
 
 pub(crate) struct SealLog {
@@ -22,6 +27,12 @@ pub(crate) struct SealLog {
     file: File,
     /// Where the last whole record ends.
     end: u64,
+    pub(super) full_bytes: u64,
+}
+
+/// Has the peer in `folder` keep every seal that it sees, for audits of the whole run.
+pub fn keep_all_seals(folder: &Path) -> Result<(), FolderError> {
+    file::write(&folder.join(KEEP_ALL_FILE), &[])
 }
 
 /// The seals that the peer in `folder` has logged, in order, and the length in bytes of a torn last record, which is
@@ -30,7 +41,12 @@ pub(crate) struct SealLog {
 pub fn read_seals(
     folder: &Path,
 ) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>> + use<>, u64), FolderError> {
-    let path = folder.join(SEALS_FILE);
+    let older = Some(folder.join(OLDER_SEALS_FILE)).filter(|path| path.exists()).map(read_log).transpose()?;
+    let (newer, torn_bytes) = read_log(folder.join(SEALS_FILE))?;
+    Ok((older.into_iter().flat_map(|(seals, _)| seals).chain(newer), torn_bytes))
+}
+
+fn read_log(path: PathBuf) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>>, u64), FolderError> {
     let mut file = File::open(&path).map_err(FolderError::at(&path))?;
     let (records, torn_bytes) = whole_records(&mut file).map_err(FolderError::at(&path))?;
     let seals = records.into_iter().map(move |record| {
@@ -55,10 +71,22 @@ impl SealLog {
             Ok((file, end))
         };
         let (file, end) = open().map_err(FolderError::at(&path))?;
-        Ok(Self { path, file, end })
+        Ok(Self { path, file, end, full_bytes: FULL_BYTES })
+    }
+
+    /// Puts the log aside and begins a new one. If that fails half way, the next call finishes it.
+    fn turn_over(&mut self) -> io::Result<()> {
+        if self.path.exists() {
+            file::patiently(|| fs::rename(&self.path, self.path.with_file_name(OLDER_SEALS_FILE)))?;
+        }
+        (self.file, self.end) = (File::create(&self.path)?, 0);
+        file::sync_name(&self.path)
     }
 
     pub(crate) fn append(&mut self, seal: &UncheckedSeal) -> Result<(), FolderError> {
+        if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {
+            self.turn_over().map_err(FolderError::at(&self.path))?;
+        }
         let body = file::checksummed(seal);
         let len = body.len() as u32;
         let record = [&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat();

@@ -121,6 +121,21 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
 }
 
 #[test]
+fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
+    for (keeps_all, first) in [(false, 5), (true, 1)] {
+        let home = tempdir().unwrap();
+        let mut log = open(home.path()).unwrap().seals;
+        if keeps_all {
+            keep_all_seals(home.path()).unwrap();
+        }
+        log.append(&seal_in(1)).unwrap();
+        log.full_bytes = 2 * fs::metadata(home.path().join(SEALS_FILE)).unwrap().len();
+        (2..=7).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+        assert_eq!(logged(home.path()), (first..=7).map(Some).collect::<Vec<_>>());
+    }
+}
+
+#[test]
 fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
     let home = tempdir().unwrap();
     let mut log = open(home.path()).unwrap().seals;
