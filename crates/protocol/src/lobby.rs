@@ -4,44 +4,30 @@
 //! roster of them. Peers with a round go on trying old addresses, so that branches find each other however long they
 //! were apart.
 
+mod search;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use swarmstep_tensor::Hash;
 
+use self::search::Search;
 use crate::action::Action;
 use crate::address_book::{AddressBook, MAX_TOLD};
 use crate::branch::Rank;
 use crate::context::{Context, SILENCE};
 use crate::gossip::Gossip;
 use crate::ids::{Contact, PeerId};
-use crate::message::{Hail, Message, Standing};
+use crate::message::{Hail, Standing};
 use crate::plan::{Plan, distance};
-use crate::pulse::Pulse;
 use crate::roster::{Card, MAX_ROSTER};
 use crate::time::{Millis, Time, ms};
 use crate::turns::{LONGEST_WAIT, Turns};
 
-/// A peer that is searching tries this many addresses this often.
-const SEARCH_WIDTH: usize = 6;
-const SEARCH_GAP: Duration = ms(250);
-/// If few have answered by `SWEEP.start`, most of the roster may be gone. The search is then this many times as wide,
-/// so that the survivors have tried every address, and so found each other, before any of them goes on alone.
-const SWEEP_FACTOR: usize = 4;
-const SWEEP: Range<Duration> = ms(750)..ms(4500);
-/// How many of a roster's addresses are searched.
-const SEARCH_DEPTH: usize = 256;
 const ENLIST_EVERY: Duration = ms(700);
-/// A host musters once nobody new has enlisted for this long, or it has been host for five times as long and for
-/// as long as the turns take.
-const QUIET: Duration = ms(1500);
-/// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone
-/// or is in a crowd.
-const ALONE_AFTER: Duration = ms(6000);
 /// Kademlia is asked for the lobby's hosts this often while searching, and now and then otherwise.
 const LOOKUP_GAP: Duration = ms(8000);
 /// The most addresses that are greeted for one reason.
@@ -77,24 +63,6 @@ impl Caller {
     fn is_enlisted(&self, cx: &Context) -> bool {
         self.enlisted.is_some_and(|at| cx.since(at.max(self.its_turn)) < SILENCE)
     }
-}
-
-struct Search {
-    since: Time,
-    swept: Option<Time>,
-    /// Whom this peer looks to, and since when.
-    host: Option<(Contact, Time)>,
-    /// The host of whom its own callers were last told.
-    referred_to: PeerId,
-    pulse: Pulse<PeerId>,
-    /// Whether there are signs of a crowd, in which answers may be slow and going on alone gains nothing.
-    in_crowd: bool,
-    /// With whom it last enlisted, and when.
-    enlisted: Option<(PeerId, Time)>,
-    /// When there was last news of a round to join, or of a peer enlisting.
-    stirred: Time,
-    /// When there was last news of a round to join.
-    hoped: Option<Time>,
 }
 
 pub(crate) struct Lobby {
@@ -190,12 +158,6 @@ impl Lobby {
         waiting.map(|caller| caller.card.contact).collect()
     }
 
-    /// Whether it is time to tell those who wait here of a new host.
-    pub fn has_new_host(&mut self, cx: &Context) -> bool {
-        let Some(Search { host: Some((host, since)), referred_to, .. }) = &mut self.search else { return false };
-        cx.now - *since >= SEARCH_GAP && std::mem::replace(referred_to, host.id) != host.id
-    }
-
     /// What to pass on to a peer that is joining, so that the way to a lost island does not die with this one.
     pub fn addresses(&self) -> Vec<SocketAddr> {
         self.book.news(rostered(None)).into_iter().map(|(_, address)| address).collect()
@@ -204,16 +166,6 @@ impl Lobby {
     pub fn inherit(&mut self, addresses: &[SocketAddr]) {
         // Hearsay ranks below anything that this peer has seen for itself.
         addresses.iter().take(MAX_TOLD).for_each(|&address| self.book.add_if_new(Time::default(), address));
-    }
-
-    /// There is a round to join, so mustering can wait.
-    pub fn hope(&mut self, now: Time) {
-        self.search.iter_mut().for_each(|search| search.hoped = Some(now));
-    }
-
-    /// The round that there is has more callers than it can take at once. Looking for others would only add to that.
-    pub fn hold_off(&mut self, now: Time) {
-        self.search.iter_mut().for_each(|search| search.swept = Some(now + QUIET));
     }
 
     /// The closest peer to the key that could muster on `tip`, this one included.
@@ -276,83 +228,6 @@ impl Lobby {
     fn look_up(&mut self, cx: &mut Context) {
         self.looked_up = cx.now;
         cx.act(Action::Lookup(self.key));
-    }
-
-    fn is_our_turn(&mut self, cx: &mut Context, search: &Search, host: PeerId) -> bool {
-        let Some(caller) = self.callers.get_mut(&host) else { return false };
-        // A crowd that has lost its host turns to the next all at once, so a turn that has passed is waited for anew.
-        if caller.our_turn < cx.now && search.host.is_none_or(|(before, _)| before.id != host) {
-            caller.our_turn = cx.now + caller.wait;
-        }
-        if caller.our_turn > cx.now {
-            cx.wake_by(caller.our_turn);
-        }
-        // A host that is slow to answer is not helped by being asked again.
-        caller.our_turn <= cx.now && search.enlisted.is_none_or(|(with, at)| with != host || at <= caller.at)
-    }
-
-    /// While there is no working round: searches and enlists. As the host, gives everyone's cards when it is time to
-    /// muster them. `last` is the plan of the round that has failed, or of the tip.
-    pub fn search(&mut self, cx: &mut Context, standing: &Standing, last: &Plan) -> Option<Vec<Card>> {
-        self.callers.retain(|_, caller| caller.is_present(cx));
-        let mut search = self.search.take().unwrap_or_else(|| {
-            let mut contacts: Vec<Contact> = last.dialable().map(|card| card.contact).collect();
-            contacts.sort_by_key(|contact| distance(contact.id, self.key));
-            contacts.into_iter().take(SEARCH_DEPTH).for_each(|contact| self.book.add_contact(cx.now, contact));
-            self.looked_up = (cx.now - LOOKUP_GAP * 3 / 4).max(self.looked_up);
-            Search {
-                since: cx.now,
-                swept: None,
-                host: None,
-                referred_to: cx.me.id,
-                pulse: Pulse::default(),
-                in_crowd: !Turns::time_for(last.roster.0.len()).is_zero(),
-                enlisted: None,
-                stirred: cx.now,
-                hoped: None,
-            }
-        });
-        let host = self.host(cx, standing.tip);
-        if search.swept.is_none_or(|at| cx.now - at >= SEARCH_GAP) {
-            search.swept = Some(cx.now);
-            let within = if host.id == cx.me.id { u64::MAX } else { distance(host.id, self.key).saturating_sub(1) };
-            let sweeps =
-                self.has_joined && self.callers.len() < SEARCH_WIDTH && SWEEP.contains(&cx.since(search.since));
-            let width = SEARCH_WIDTH * if sweeps { SWEEP_FACTOR } else { 1 };
-            let addresses = self.book.next_to_try(cx.now, self.key, within, width);
-            let own = cx.me.address;
-            cx.actions.extend(addresses.into_iter().filter(|&address| Some(address) != own).map(Action::Greet));
-        }
-        let hopeful = search.hoped.is_some_and(|at| cx.since(at) < 2 * QUIET);
-        if host.id == cx.me.id && !hopeful && cx.now - self.looked_up > LOOKUP_GAP {
-            self.look_up(cx);
-        }
-        // A peer that has only just come back may know of a swarm that has yet to answer. It joins no muster till then.
-        let searched =
-            self.has_joined || cx.since(search.since) >= ALONE_AFTER || self.book.have_all_answered(cx.me.address);
-        let able = standing.held == Some(standing.tip) && searched;
-        if self.is_our_turn(cx, &search, host.id) && search.pulse.is_due(cx, ENLIST_EVERY, host.id, false) {
-            search.enlisted = Some((host.id, cx.now));
-            let (standing, turn_in) = (standing.clone(), Millis::default());
-            let hail = Hail { standing, answer: true, enlist: able, turn_in, busy: false, hints: Vec::new() };
-            cx.send(host, Message::Hail(Box::new(hail)));
-        }
-        search.host.take_if(|(before, _)| before.id != host.id);
-        let hosting = cx.since(search.host.get_or_insert((host, cx.now)).1);
-
-        let enlisted = self.callers.values().filter(|caller| caller.tip == standing.tip && caller.is_enlisted(cx));
-        let patience = match enlisted.clone().next() {
-            Some(_) => QUIET,
-            None if !self.book.has_other_than(cx.me.address) => QUIET,
-            None => ALONE_AFTER * if self.has_met && !search.in_crowd { 1 } else { 3 },
-        };
-        let longest = 5 * QUIET + Turns::time_for(self.callers.len());
-        let settled = hosting >= QUIET && (cx.since(search.stirred) >= QUIET || hosting >= longest);
-        if host.id == cx.me.id && able && settled && !hopeful && cx.since(search.since) >= patience {
-            return Some(enlisted.map(|caller| caller.card.clone()).chain([standing.card.clone()]).collect());
-        }
-        self.search = Some(search);
-        None
     }
 }
 

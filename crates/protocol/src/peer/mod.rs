@@ -1,5 +1,6 @@
 //! One peer: the front door of the protocol, which holds its state machines together.
 
+mod hails;
 mod inbox;
 mod papers;
 mod relay;

@@ -9,18 +9,16 @@ use swarmstep_tensor::Hash;
 use super::Peer;
 use crate::branch::Rank;
 
-use crate::ids::{BytesPerSecond, Contact, PeerId, RoundId, Seat};
+use crate::ids::{BytesPerSecond, PeerId, RoundId, Seat};
 use crate::lobby::HINTS;
-use crate::message::{Convened, Hail, Message, Papers, Standing, Turnout};
+use crate::message::{Convened, Message, Papers};
 use crate::note::{Note, Refusal};
 use crate::plan::Plan;
 use crate::roster::Roster;
-use crate::round::{LIVELY_FOR, Round};
+use crate::round::Round;
 use crate::seal::{PackedSeal, Seal, SealError, UncheckedSeal};
 use crate::time::{Millis, Time, ms};
 
-/// Papers are asked for no more often than this.
-const ASK_GAP: Duration = ms(700);
 /// Those who ask for papers may take half of the uplink, and queue for this long. The rest are sent elsewhere.
 const PAPERS_QUEUE: Duration = ms(1000);
 const ASSUMED_UPLINK: BytesPerSecond = BytesPerSecond(1_000_000);
@@ -35,14 +33,14 @@ const MAX_ENTERED: usize = 1024;
 #[derive(Default)]
 pub(super) struct Desk {
     /// When this peer last asked for papers, and whom.
-    asked: Option<(Time, PeerId)>,
+    pub asked: Option<(Time, PeerId)>,
     /// When the papers that it has handed out will have left.
     free_at: Time,
     /// Until when its [`CHARITY`] is spent.
     given_until: Time,
     entered: VecDeque<RoundId>,
     /// When it last entered a mustered round.
-    mustered_at: Time,
+    pub mustered_at: Time,
     /// Whether it has had a seat in this life. It takes its first only if it has caught up.
     has_sat: bool,
     /// The highest term that it has seen.
@@ -50,24 +48,6 @@ pub(super) struct Desk {
 }
 
 impl Peer {
-    fn turnout(&self) -> Option<Turnout> {
-        self.round.as_ref()?.turnout(&self.cx)
-    }
-
-    /// Whether to leave for another round on the same seal.
-    fn is_drawn_to(&self, theirs: Turnout) -> bool {
-        match self.turnout() {
-            // Just after a regrouping, the round that it replaced still looks lively.
-            Some(ours) => theirs.draws_from(ours) && self.cx.now - self.desk.mustered_at > LIVELY_FOR,
-            None => theirs.lively && self.round.as_ref().is_none_or(|round| round.plan.id != theirs.id),
-        }
-    }
-
-    fn standing(&self) -> Standing {
-        let held = self.replica.position().filter(|_| !self.checkpoints.is_reading()).map(|seal| seal.rank());
-        Standing { card: self.card(), tip: self.replica.tip().rank(), held, round: self.turnout() }
-    }
-
     /// Whether `peer` is new to a settled round, and has another group than this peer's to turn to.
     fn is_stranger(&self, peer: PeerId) -> bool {
         let plan = self.round.as_ref().filter(|_| self.turnout().is_some()).map(|round| &round.plan);
@@ -76,56 +56,9 @@ impl Peer {
         })
     }
 
-    fn is_too_busy_for(&self, peer: PeerId) -> bool {
+    pub(super) fn is_too_busy_for(&self, peer: PeerId) -> bool {
         self.desk.free_at > self.cx.now + PAPERS_QUEUE
             || self.desk.given_until > self.cx.now + CHARITY_AHEAD && self.is_stranger(peer)
-    }
-
-    pub(super) fn hail(&mut self, to: Contact, answer: bool) {
-        let standing = self.standing();
-        let plan = self.round.as_ref().filter(|_| standing.round.is_some()).map(|round| &*round.plan);
-        let hints = self.lobby.hints(&self.cx, standing.tip, plan, to.id);
-        let turn_in = self.lobby.turn_of(self.cx.now, to.id).into();
-        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_too_busy_for(to.id), hints };
-        self.cx.send(to, Message::Hail(Box::new(hail)));
-    }
-
-    pub(super) fn on_met(&mut self, contact: Contact) {
-        if contact.id != self.cx.me.id {
-            self.lobby.on_met(self.cx.now, contact);
-            self.hail(contact, true);
-        }
-    }
-
-    pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
-        let Standing { card, tip, held, round } = &hail.standing;
-        if card.contact.id != from || !card.is_well_formed() {
-            return self.cx.refuse(Some(from), Refusal::Malformed);
-        }
-        self.lobby.on_hail(&mut self.cx, from, &hail);
-        if hail.answer {
-            self.hail(card.contact, false);
-        }
-        let (now, ours) = (self.cx.now, self.replica.tip().rank());
-        let ahead = self.replica.would_follow(now, *tip, *held == Some(*tip));
-        let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
-        if ahead || greater {
-            self.replica.forgive(*tip);
-            self.lobby.hope(now);
-            if hail.busy {
-                self.desk.asked.take_if(|(_, whom)| *whom == from);
-                self.lobby.hold_off(now);
-            } else if self.desk.asked.is_none_or(|(at, _)| now - at >= ASK_GAP) {
-                self.desk.asked = Some((now, from));
-                self.cx.send(card.contact, Message::AskPapers(ours));
-            }
-        }
-        if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
-            self.lobby.greet(&mut self.cx, &hail.hints);
-        }
-        if *held > self.replica.position().map(|seal| seal.rank()) {
-            self.exchange.suggest(&self.cx, card.contact);
-        }
     }
 
     /// The papers for a peer whose tip is `theirs`.
@@ -304,25 +237,6 @@ impl Peer {
         self.hand_out(self.papers(tip), hosts);
         for other in plan.groups.iter().flat_map(|group| &group.seats).filter_map(untold) {
             self.on_ask_papers(other, tip);
-        }
-    }
-
-    fn tell_waiting(&mut self) {
-        self.lobby.waiting(self.cx.now).into_iter().for_each(|caller| self.hail(caller, false));
-    }
-
-    /// Looks for other branches while the round works, and for a round when it does not.
-    pub(super) fn look_around(&mut self) {
-        let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
-        self.lobby.share(&mut self.cx, &plan);
-        if let Some(turnout) = self.turnout() {
-            return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
-        }
-        let standing = self.standing();
-        if let Some(cards) = self.lobby.search(&mut self.cx, &standing, &plan) {
-            self.convene(plan.roster.succeed(cards, standing.tip.epoch), false);
-        } else if self.lobby.has_new_host(&self.cx) {
-            self.tell_waiting();
         }
     }
 }

@@ -1,12 +1,13 @@
-//! One state or update as it is fetched and shared: which chunks are here, who has the rest, and what is on order.
+//! One state or update as it is fetched and shared: which chunks are here, and which are on order. Its [`neighbours`]
+//! have the rest, and [`ordering`] picks among them.
 
+mod neighbours;
 mod ordering;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
 use super::ration::Restraint;
@@ -14,25 +15,11 @@ use crate::action::Action;
 use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Have, Message};
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
 
-const MAX_NEIGHBOURS: usize = 512;
-/// A peer that is catching up takes hints until it has this many neighbours.
-const ENOUGH_NEIGHBOURS: usize = 14;
-const HINTS: usize = 3;
-/// The most chunks on order from one neighbour, at first and ever.
-const FIRST_ALLOWANCE: usize = 2;
-const MAX_ALLOWANCE: usize = 48;
-/// An order is taken back after this long if the neighbour is silent, and after four times as long in any case.
-const ORDER_TIMEOUT: Duration = ms(1200);
-/// A neighbour that has declined is left alone for this long.
-const REST: Duration = ms(200);
+/// A neighbour that has sent wrong bytes is passed over for this long, if there is another.
 pub(super) const SHUN: Duration = ms(4000);
-/// A neighbour that never answers is told again this often, a few times.
-const RETELL: Duration = ms(1000);
-const MAX_RETELLS: u32 = 6;
 
 struct Neighbour {
     contact: Contact,
@@ -212,179 +199,5 @@ impl Blob {
             }
         }
         true
-    }
-
-    pub fn introduce(&mut self, cx: &Context, contact: Contact) {
-        self.all_told = false;
-        if contact.id != cx.me.id && self.neighbours.len() < MAX_NEIGHBOURS {
-            self.neighbours.entry(contact.id).or_insert_with(|| Neighbour {
-                contact,
-                has: None,
-                uplink: BytesPerSecond(0),
-                catching_up: false,
-                orders: Vec::new(),
-                allowance: FIRST_ALLOWANCE,
-                rests_until: cx.now,
-                shunned_until: cx.now,
-                spent: false,
-                told: None,
-                tellings: 0,
-            });
-        }
-    }
-
-    /// Tells `contact` unasked what is here, and again each time until it answers.
-    pub fn offer(&mut self, cx: &Context, contact: Contact) {
-        self.introduce(cx, contact);
-        if let Some(neighbour) = self.neighbours.get_mut(&contact.id).filter(|neighbour| neighbour.has.is_none()) {
-            neighbour.told.take_if(|(at, _)| cx.now - *at >= RETELL / 2);
-        }
-    }
-
-    /// Takes in what a neighbour has. False if that is no set of these chunks.
-    pub fn on_have(&mut self, cx: &Context, from: PeerId, have: Have) -> bool {
-        if !have.chunks.fits(self.chunks.len()) {
-            return false;
-        }
-        self.introduce(cx, Contact { id: from, address: have.address });
-        let Some(neighbour) = self.neighbours.get_mut(&from) else { return true };
-        let before = neighbour.has.take().unwrap_or_else(|| Bitmap::new(self.chunks.len()));
-        have.chunks.without(&before).for_each(|index| self.copies[index as usize] += 1);
-        before.without(&have.chunks).for_each(|index| self.copies[index as usize] -= 1);
-        if have.chunks.count() < self.chunks.len() {
-            self.wanted_at = Some(cx.now);
-        }
-        if have.chunks.count() == 0 && neighbour.told.is_some_and(|(at, _)| cx.now - at >= RETELL / 2) {
-            // It may have forgotten us and begun again.
-            neighbour.told = None;
-        }
-        (neighbour.has, neighbour.uplink, neighbour.catching_up) = (Some(have.chunks), have.uplink, have.catching_up);
-        for other in have.others.into_iter().take(HINTS) {
-            if self.whole.is_none() && self.neighbours.len() < ENOUGH_NEIGHBOURS {
-                self.introduce(cx, other);
-            }
-        }
-        true
-    }
-
-    /// Takes a chunk from a neighbour. False if it is the wrong one: that neighbour is then passed over.
-    pub fn on_piece(&mut self, cx: &Context, from: PeerId, index: u32, payload: &Payload) -> bool {
-        let right = self.put(cx.now, index, payload);
-        let shun = match right {
-            true => None,
-            // The only source is asked again soon. Its right chunks are as good as any, and there is no other way.
-            false if !self.has_source(|other| other.contact.id != from && other.shunned_until <= cx.now) => Some(REST),
-            false => Some(SHUN),
-        };
-        if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            neighbour.allowance = if right { (neighbour.allowance + 1).min(MAX_ALLOWANCE) } else { FIRST_ALLOWANCE };
-            neighbour.shunned_until = shun.map_or(neighbour.shunned_until, |time| cx.now + time);
-        }
-        self.cancel(from, |ordered, _| !right || ordered == index);
-        right
-    }
-
-    pub fn on_decline(&mut self, cx: &mut Context, from: PeerId, chunks: &[u32]) {
-        if self.cancel(from, |index, _| chunks.contains(&index)) {
-            self.declined_at = Some(cx.now);
-        }
-        if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            neighbour.allowance = neighbour.orders.len().max(1);
-            neighbour.rests_until = cx.now + REST;
-            cx.wake_by(neighbour.rests_until);
-        }
-    }
-
-    /// Takes back the orders from a donor that is spent.
-    pub fn on_spent(&mut self, from: PeerId, chunks: &[u32]) {
-        self.cancel(from, |index, _| chunks.contains(&index));
-        if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            self.vacancies += usize::from(!std::mem::replace(&mut neighbour.spent, true));
-        }
-    }
-
-    /// Whether any neighbour of this kind has a chunk that is missing here.
-    fn has_source(&self, kind: impl Fn(&Neighbour) -> bool) -> bool {
-        let mut offers = self.neighbours.values().filter(|other| kind(other)).filter_map(|other| other.has.as_ref());
-        offers.any(|has| has.exceeds(&self.have))
-    }
-
-    pub fn forget(&mut self, peer: PeerId) {
-        self.cancel(peer, |_, _| true);
-        if let Some(has) = self.neighbours.remove(&peer).and_then(|neighbour| neighbour.has) {
-            has.without(&Bitmap::new(self.chunks.len())).for_each(|index| self.copies[index as usize] -= 1);
-        }
-    }
-
-    /// Takes back some of what is on order from `peer`, and says whether there was any.
-    fn cancel(&mut self, peer: PeerId, which: impl Fn(u32, Time) -> bool) -> bool {
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
-        let cancelled = neighbour.orders.extract_if(.., |&mut (index, at)| which(index, at));
-        let mut any = false;
-        for (index, _) in cancelled {
-            let is_missing = self.chunks[index as usize].is_none();
-            self.ordered -= usize::from(is_missing && self.covered.set(index, false));
-            any = true;
-        }
-        any
-    }
-
-    /// Takes back overdue orders, and drops neighbours that never answered.
-    pub fn expire(&mut self, cx: &Context) {
-        if self.whole.is_some() {
-            return;
-        }
-        let is_doubtful = |neighbour: &Neighbour| {
-            neighbour.has.is_none() || neighbour.orders.iter().any(|&(_, at)| cx.since(at) > ORDER_TIMEOUT)
-        };
-        let doubtful = self.neighbours.iter().filter(|(_, neighbour)| is_doubtful(neighbour));
-        for peer in doubtful.map(|(&peer, _)| peer).collect::<Vec<_>>() {
-            let timeout = if cx.silence_of(peer) > ORDER_TIMEOUT { ORDER_TIMEOUT } else { 4 * ORDER_TIMEOUT };
-            let overdue = self.cancel(peer, |_, at| cx.since(at) > timeout);
-            let Some(neighbour) = self.neighbours.get_mut(&peer) else { continue };
-            if overdue {
-                (neighbour.allowance, neighbour.rests_until) = (1, cx.now + 2 * ORDER_TIMEOUT);
-            }
-            if neighbour.has.is_none() && neighbour.tellings > MAX_RETELLS {
-                self.forget(peer);
-            }
-        }
-    }
-
-    /// Tells each neighbour what we have, if it is new to us or could use what we have gained.
-    pub fn tell(&mut self, cx: &mut Context, uplink: BytesPerSecond) {
-        if std::mem::replace(&mut self.all_told, true) {
-            return;
-        }
-        let count = self.count;
-        let fastest = self.neighbours.values().map(|neighbour| neighbour.uplink).max().unwrap_or_default();
-        // Whoever can serve little has little to announce.
-        let gap = if uplink.0 >= fastest.0 / 3 && !self.catching_up { ms(80) } else { ms(300) };
-        let mut due = Vec::new();
-        for neighbour in self.neighbours.values_mut() {
-            let at = match (neighbour.told, &neighbour.has) {
-                (None, _) => cx.now,
-                (Some((at, _)), None) if self.whole.is_none() => at + RETELL,
-                (Some((at, told)), Some(has)) if told < count && self.have.exceeds(has) => at + gap,
-                _ => continue,
-            };
-            self.all_told = false;
-            if at > cx.now {
-                cx.wake_by(at);
-                continue;
-            }
-            due.push((neighbour.contact, neighbour.catching_up && neighbour.tellings < MAX_RETELLS));
-            (neighbour.told, neighbour.tellings) = (Some((cx.now, count)), neighbour.tellings + 1);
-        }
-        for (to, wants_hints) in due {
-            let fellows = self.neighbours.values().filter(|other| other.catching_up).map(|other| other.contact);
-            let fellows = fellows.filter(|other| other.address.is_some() && other.id != to.id);
-            let others = if wants_hints { fellows.sample(&mut cx.rng, HINTS) } else { Vec::new() };
-            let (chunks, address, catching_up) = (self.have.clone(), cx.me.address, self.catching_up);
-            cx.send(
-                to,
-                Message::Have(Box::new(Have { root: self.root, chunks, address, uplink, catching_up, others })),
-            );
-        }
     }
 }

@@ -4,6 +4,7 @@
 //! A peer serves each chunk as soon as it has verified it, so stragglers feed each other, and it declines what it
 //! cannot send at once, so that orders drift to whoever has room.
 
+mod fetching;
 mod serving;
 #[cfg(test)]
 mod tests;
@@ -12,34 +13,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::Hash;
 
 use self::serving::Order;
 use super::blob::Blob;
 use super::claim::Claim;
 use super::download::Download;
 use super::ration::{Arrears, Ration};
-use super::uplink::Uplink;
-use crate::action::Action;
 use crate::context::Context;
 use crate::ids::{Contact, PeerId};
-use crate::message::{Have, Request, Urgency};
-use crate::note::Refusal;
+use crate::message::Have;
 use crate::payload::{Manifest, Payload};
 use crate::time::{Time, ms};
-
-/// What this peer no longer needs is kept for this long after another last asked for it, but only so many.
-const LINGER: Duration = ms(3000);
-const MAX_LINGERING: usize = 3;
-/// A `Have` for something unknown is kept for this long, as the news of it may be just behind.
-const EARLY_FOR: Duration = ms(3000);
-const MAX_EARLY: usize = 256;
-/// A peer keeps on order what it received in this long, and a few chunks more.
-const ORDER_TIME: Duration = ms(600);
-const MIN_ON_ORDER: usize = 6;
-/// How many donors a peer that is catching up tries at once. With a large state each has less to spare.
-const FIRST_DONORS: usize = 4;
-const FIRST_DONORS_OF_LARGE: usize = 12;
 
 #[derive(Default)]
 pub(crate) struct Exchange {
@@ -194,130 +179,6 @@ impl Exchange {
 
     pub fn is_serving_state(&self, cx: &Context) -> bool {
         self.served_state_at.is_some_and(|at| cx.now - at < ms(300))
-    }
-
-    /// Ends a tick: drops what is no longer wanted, and finds more sources, with `donor`, for what has stalled.
-    pub fn sweep(&mut self, cx: &mut Context, uplink: &Uplink, mut donor: impl FnMut(&mut Context) -> Option<Contact>) {
-        self.kept = std::mem::take(&mut self.wanted);
-        let unwanted = self.blobs.iter().filter(|(root, _)| !self.kept.contains(root));
-        let mut unwanted: Vec<_> = unwanted.map(|(&root, blob)| (blob.wanted_at, root)).collect();
-        unwanted.sort_unstable();
-        for (newer, (wanted_at, root)) in unwanted.into_iter().rev().enumerate() {
-            if newer >= MAX_LINGERING || wanted_at.is_none_or(|at| cx.now - at > LINGER) {
-                self.blobs.remove(&root);
-            } else if let Some(blob) = self.blobs.get_mut(&root).filter(|_| cx.one_state) {
-                blob.make_room(cx);
-            }
-        }
-        self.early.retain(|(at, _, have)| cx.now - *at < EARLY_FOR && !self.blobs.contains_key(&have.root));
-
-        let first_donors = if cx.one_state { FIRST_DONORS_OF_LARGE } else { FIRST_DONORS };
-        for (root, blob) in &mut self.blobs {
-            blob.expire(cx);
-            // Those who can be dialled hunt first, since what they find the others can get from them.
-            let patience = if blob.catching_up || cx.me.address.is_some() { ms(600) } else { ms(1500) };
-            let waited = cx.since(blob.hunted_at.map_or(blob.progress_at, |at| at.max(blob.progress_at)));
-            let fresh = blob.catching_up && blob.hunted_at.is_none();
-            if blob.whole.is_none() && self.kept.contains(root) && (fresh || waited > patience) {
-                blob.hunted_at = Some(cx.now);
-                for _ in 0..if fresh { first_donors } else { 2 } {
-                    donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
-                }
-            }
-            for _ in 0..std::mem::take(&mut blob.vacancies) {
-                donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
-            }
-            blob.tell(cx, uplink.advertised());
-        }
-        self.decline_overdue(cx);
-        self.order(cx, uplink);
-    }
-
-    /// Orders as much as the downlink has lately carried.
-    fn order(&mut self, cx: &mut Context, uplink: &Uplink) {
-        while self.arrivals.pop_front_if(|at| cx.now - *at > ORDER_TIME).is_some() {}
-        let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
-        // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
-        let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
-        let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
-        let mut room = (least + self.arrivals.len()).saturating_sub(on_order);
-        self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
-        let straggling = Claim { worth: self.headway, ..Claim::default() };
-        for root in &self.kept {
-            if let Some(blob) = self.blobs.get_mut(root).filter(|blob| blob.whole.is_none()) {
-                // Each gets a trickle at least, so that its donors keep it.
-                let trickle = usize::from(blob.on_order() == 0 && cx.now - blob.ordered_at > LINGER / 2);
-                let claim = if blob.catching_up { straggling } else { self.claim };
-                room = room.saturating_sub(blob.order(cx, room.max(trickle), claim));
-                // Where donors are scarce, what is less urgent would only take their time from this.
-                if blob.declined_at.is_some_and(|at| cx.now - at < LINGER / 3) {
-                    room = 0;
-                }
-            }
-        }
-    }
-
-    pub fn on_have(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, have: Have) {
-        let Some(blob) = self.blobs.get_mut(&have.root) else {
-            let chunks = cx.charter.model.state_chunks() as usize;
-            let sane = have.chunks.fits(chunks) || have.chunks.fits(cx.charter.model.gradient_chunks() as usize);
-            if self.early.len() < MAX_EARLY && sane {
-                self.early.push_back((cx.now, from, Have { others: Vec::new(), ..have }));
-            }
-            return;
-        };
-        let asks = have.chunks.count() == 0 || blob.whole.is_some();
-        if !blob.on_have(cx, from, have) {
-            return cx.refuse(Some(from), Refusal::Malformed);
-        }
-        if asks {
-            blob.tell(cx, uplink.advertised());
-        }
-        self.order(cx, uplink);
-    }
-
-    pub fn on_decline(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, request: Request) {
-        match self.blobs.get_mut(&request.root) {
-            Some(blob) if request.chunks.is_empty() => blob.forget(from),
-            Some(blob) => blob.on_decline(cx, from, &request.chunks),
-            None => return,
-        }
-        self.order(cx, uplink);
-    }
-
-    pub fn on_spent(&mut self, cx: &mut Context, uplink: &Uplink, from: PeerId, request: Request) {
-        if let Some(blob) = self.blobs.get_mut(&request.root) {
-            blob.on_spent(from, &request.chunks);
-            self.order(cx, uplink);
-        }
-    }
-
-    pub fn on_piece(
-        &mut self,
-        cx: &mut Context,
-        uplink: &Uplink,
-        from: PeerId,
-        root: Hash,
-        index: u32,
-        chunk: &Payload,
-    ) {
-        let Some(blob) = self.blobs.get_mut(&root).filter(|blob| blob.whole.is_none()) else { return };
-        if blob.on_piece(cx, from, index, chunk) {
-            self.arrivals.push_back(cx.now);
-            if blob.shelves {
-                cx.act(Action::Shelve(vec![chunk.clone()]));
-            }
-        } else {
-            cx.refuse(Some(from), Refusal::WrongChunk);
-        }
-        if blob.whole.is_some() && !blob.catching_up {
-            self.update_time = 2 * cx.since(blob.half_at);
-        }
-        if blob.is_sufficient() {
-            cx.wake_soon();
-        }
-        blob.tell(cx, uplink.advertised());
-        self.order(cx, uplink);
     }
 
     pub fn lost(&mut self, peer: PeerId) {

@@ -1,0 +1,99 @@
+//! Hails: how peers compare where they stand, and so learn of a better seal or a greater round to ask the papers of.
+
+use std::time::Duration;
+
+use super::Peer;
+use crate::ids::{Contact, PeerId};
+use crate::message::{Hail, Message, Standing, Turnout};
+use crate::note::Refusal;
+use crate::round::LIVELY_FOR;
+use crate::time::ms;
+
+/// Papers are asked for no more often than this.
+const ASK_GAP: Duration = ms(700);
+
+impl Peer {
+    pub(super) fn turnout(&self) -> Option<Turnout> {
+        self.round.as_ref()?.turnout(&self.cx)
+    }
+
+    /// Whether to leave for another round on the same seal.
+    fn is_drawn_to(&self, theirs: Turnout) -> bool {
+        match self.turnout() {
+            // Just after a regrouping, the round that it replaced still looks lively.
+            Some(ours) => theirs.draws_from(ours) && self.cx.now - self.desk.mustered_at > LIVELY_FOR,
+            None => theirs.lively && self.round.as_ref().is_none_or(|round| round.plan.id != theirs.id),
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let held = self.replica.position().filter(|_| !self.checkpoints.is_reading()).map(|seal| seal.rank());
+        Standing { card: self.card(), tip: self.replica.tip().rank(), held, round: self.turnout() }
+    }
+
+    pub(super) fn hail(&mut self, to: Contact, answer: bool) {
+        let standing = self.standing();
+        let plan = self.round.as_ref().filter(|_| standing.round.is_some()).map(|round| &*round.plan);
+        let hints = self.lobby.hints(&self.cx, standing.tip, plan, to.id);
+        let turn_in = self.lobby.turn_of(self.cx.now, to.id).into();
+        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_too_busy_for(to.id), hints };
+        self.cx.send(to, Message::Hail(Box::new(hail)));
+    }
+
+    pub(super) fn on_met(&mut self, contact: Contact) {
+        if contact.id != self.cx.me.id {
+            self.lobby.on_met(self.cx.now, contact);
+            self.hail(contact, true);
+        }
+    }
+
+    pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
+        let Standing { card, tip, held, round } = &hail.standing;
+        if card.contact.id != from || !card.is_well_formed() {
+            return self.cx.refuse(Some(from), Refusal::Malformed);
+        }
+        self.lobby.on_hail(&mut self.cx, from, &hail);
+        if hail.answer {
+            self.hail(card.contact, false);
+        }
+        let (now, ours) = (self.cx.now, self.replica.tip().rank());
+        let ahead = self.replica.would_follow(now, *tip, *held == Some(*tip));
+        let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
+        if ahead || greater {
+            self.replica.forgive(*tip);
+            self.lobby.hope(now);
+            if hail.busy {
+                self.desk.asked.take_if(|(_, whom)| *whom == from);
+                self.lobby.hold_off(now);
+            } else if self.desk.asked.is_none_or(|(at, _)| now - at >= ASK_GAP) {
+                self.desk.asked = Some((now, from));
+                self.cx.send(card.contact, Message::AskPapers(ours));
+            }
+        }
+        if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
+            self.lobby.greet(&mut self.cx, &hail.hints);
+        }
+        if *held > self.replica.position().map(|seal| seal.rank()) {
+            self.exchange.suggest(&self.cx, card.contact);
+        }
+    }
+
+    pub(super) fn tell_waiting(&mut self) {
+        self.lobby.waiting(self.cx.now).into_iter().for_each(|caller| self.hail(caller, false));
+    }
+
+    /// Looks for other branches while the round works, and for a round when it does not.
+    pub(super) fn look_around(&mut self) {
+        let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
+        self.lobby.share(&mut self.cx, &plan);
+        if let Some(turnout) = self.turnout() {
+            return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
+        }
+        let standing = self.standing();
+        if let Some(cards) = self.lobby.search(&mut self.cx, &standing, &plan) {
+            self.convene(plan.roster.succeed(cards, standing.tip.epoch), false);
+        } else if self.lobby.has_new_host(&self.cx) {
+            self.tell_waiting();
+        }
+    }
+}
