@@ -93,8 +93,34 @@ The peer sits out 11 s after its link recovers, which is a weakness in speed.
 
 ## A newcomer that was cut off before any reply
 
-Fuzz seed 1009535 blamed a newcomer for not finding peers whose addresses it "could have been told". It was cut off 38 ms after
-its start, and a round trip took 40 ms. The checker now lets a new process tell and be told nothing until five flights, those of
-TCP's and Noise's handshakes, could have crossed the shortest path in the run. A peer that wakes, moves or is healed gets no
-such time, and nor does one on links without latency. The record's `link` line gained `latency_ms` for this. The change has
-not been reviewed yet.
+Fuzz seed 1009535 blamed a newcomer for not finding peers whose addresses it "could have been told". It was cut off 36 ms after
+its start, and a flight took 20 ms. Its first word could reach only peers that ended up on other islands, and neither an answer
+nor a relay could follow in time. So the old rule was wrong for any system. The record's `link` line gained `latency_ms`, and
+f6f7493 had every new process tell and be told nothing for the five flights of TCP's and Noise's handshakes. A review found
+that too loose in four ways:
+
+| what f6f7493 let through | now |
+| --- | --- |
+| Five flights are our transport's cost, and not physics | An answer takes two |
+| A newcomer's first word told nobody anything | Those that the invitation names have its address after one flight, and pass it on in another |
+| A restarted peer got the same time, though others know its address and could be calling it | Only a first start gets any, and only if the invitation does not name the peer |
+| The shortest path was taken from the links seen so far | It is taken from the whole record |
+
+Each row has a test that fails on the checker of f6f7493. A record without latencies gets no allowance, and nor does a peer that
+wakes, moves or is healed. Seed 1009535 still passes, and so do seeds 0..600. Our handshake is slower than this rule, so a rare
+seed will fail for that reason alone.
+
+## From 532af87 to 309c18f
+
+| change | was the new one as strict? |
+| --- | --- |
+| The model of receipts and the reducer's tests follow the reducer's new methods (de5c6fc) | Yes: the same steps, budgets and properties |
+| The simulator's audit lets a carried state's update have gaps | Yes: every chunk that is there is still checked, and a band with a gap comes out hollow |
+| The hostile swarm can restart and starve a peer, and all tests share one fake signer | Yes: old tests use neither fault, and every adopted state must still be exact |
+| The simulator takes its timeouts from the node (4b319d5) | Yes: every value is the same |
+| The director's orders name the exit, and its cues and events move | Yes: the same draws in the same order, and its tests still tell each exit from the others |
+| Two assertions on `Chunk::from_bytes` are gone | They went with that function. The same bytes are still read back with `read_from` |
+| Two ablations are moved to where their code now is | Yes: each makes the same change |
+| The fuzzer can have machines take wrong steps (13d547c) | Yes: only on request, and from a generator of its own, so no seed's draws move |
+
+No other rule of the checker, planted bug or existing scenario changed. The other edits to old tests follow changed types or add cases.

@@ -123,7 +123,7 @@ others failed at 6bef58d: 267204, 285741 and 294278. All that are known break pr
   seals without them. That is 12 of 2,000 such storms. Waiting 20 s for stragglers that fall silent left 11, and was dropped.
   Seed 267204 is one. In 294278 the server sealed twice in 1.1 s, and it waits only 1 s for those not yet heard from.
 - A new peer's address is passed on only once it has been dialled back, some seven round trips after its start, and the checker
-  allows two and a half. In seed 109757 it was killed in between, 2.4 s after its start on a link of 480 ms. In 201661 a peer
+  allows at most one. In seed 109757 it was killed in between, 2.4 s after its start on a link of 480 ms. In 201661 a peer
   quit 1.3 s after a move.
 - The checker takes no account of queues. In seed 243439 a restarted peer had 1.5 s to hear from a throttled one before a cut.
 - The checker takes a healed cut as used at once. In seed 2050541 the only way in moved 1 ms after it healed, and in 285741

@@ -2,8 +2,8 @@
 //!
 //! This is what physics allows, whatever the protocol makes of it. A peer can dial the invitation's addresses and any
 //! that it was told. Peers that can reach each other tell each other all that they know, and only a wipe makes them
-//! forget. That takes no time, except that a new process must first shake hands with somebody, and a peer that cannot
-//! be dialled must first notice that another has moved.
+//! forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, and
+//! a peer that cannot be dialled must first notice that another has moved.
 //! So peers are in different circles only if nobody could have told them the way to one another.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
@@ -18,16 +18,12 @@ type Address<'a> = (&'a Name, u32);
 /// A peer that moves knows it at once, and can dial others to tell them. Those that it cannot dial are left with a
 /// silent connection, and ask around only after this long.
 const NOTICE_MOVE_S: f64 = 3.0;
-/// TCP's two and Noise's three. Before the last has arrived, neither end knows that the other is of the run.
-const HANDSHAKE_FLIGHTS: f64 = 5.0;
 
 #[derive(Default)]
 struct Peer<'a> {
     is_online: bool,
-    is_asleep: bool,
-    /// Whether its process is too young to have a connection.
-    is_new: bool,
-    latency_ms: f64,
+    has_started: bool,
+    latency_s: f64,
     /// The partitions that it is in, and its island in each. Peers for whom these are equal can talk both ways.
     side: Vec<(u32, u32)>,
     moves: u32,
@@ -53,13 +49,23 @@ pub(super) struct Circles<'a> {
     circles: Vec<Circle<'a>>,
     /// Moves that are yet to be noticed, and when they will be.
     moves: VecDeque<(f64, &'a Name)>,
-    /// New processes, and when each could have its first connection.
-    starts: Vec<(f64, &'a Name)>,
-    /// Of anybody's link.
-    least_latency_ms: Option<f64>,
+    /// Newcomers that no answer could have reached yet, and when their first word could have arrived anywhere.
+    unanswered: BTreeMap<&'a Name, f64>,
+    /// When a newcomer's first word will have arrived, been passed on, or been answered.
+    arrivals_s: Vec<f64>,
+    /// Of any link in the whole run.
+    least_latency_s: f64,
 }
 
 impl<'a> Circles<'a> {
+    pub fn new(lines: &[Line]) -> Self {
+        let latency_s = |line: &Line| match line.entry {
+            Entry::Link { latency_ms, .. } => Some(latency_ms / 1e3),
+            _ => None,
+        };
+        Self { least_latency_s: lines.iter().filter_map(latency_s).reduce(f64::min).unwrap_or(0.0), ..Self::default() }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Circle<'a>> {
         self.circles.iter()
     }
@@ -70,26 +76,28 @@ impl<'a> Circles<'a> {
         let Some(name) = &line.peer else { return };
         let peer = self.peers.entry(name).or_default();
         match line.entry {
-            Entry::Online if peer.is_asleep => peer.is_online = true,
             Entry::Online => {
-                (peer.is_online, peer.is_new) = (true, true);
-                let flight_s = (peer.latency_ms + self.least_latency_ms.unwrap_or(0.0)) / 1e3;
-                self.starts.push((line.t + HANDSHAKE_FLIGHTS * flight_s, name));
-            }
-            Entry::Offline { how } => {
-                (peer.is_online, peer.is_asleep) = (false, how == Exit::Sleep);
-                if how == Exit::Wipe {
-                    peer.told = Rc::default();
+                if !peer.has_started && peer.is_unlisted {
+                    let flight_s = peer.latency_s + self.least_latency_s;
+                    let heard_at_s = line.t + flight_s;
+                    self.unanswered.insert(name, heard_at_s);
+                    self.arrivals_s.extend([
+                        heard_at_s,
+                        heard_at_s + 2.0 * self.least_latency_s,
+                        heard_at_s + flight_s,
+                    ]);
                 }
+                (peer.is_online, peer.has_started) = (true, true);
             }
+            Entry::Offline { how: Exit::Wipe } => (peer.is_online, peer.told) = (false, Rc::default()),
+            Entry::Offline { .. } => peer.is_online = false,
             Entry::Cut { partition, island, .. } => {
                 peer.side.push((partition, island));
                 peer.side.sort_unstable();
             }
             Entry::Healed { partition } => peer.side.retain(|(other, _)| *other != partition),
             Entry::Link { latency_ms, reachable, bootstrap, .. } => {
-                (peer.latency_ms, peer.is_undialable, peer.is_unlisted) = (latency_ms, !reachable, !bootstrap);
-                self.least_latency_ms = Some(self.least_latency_ms.map_or(latency_ms, |least| least.min(latency_ms)));
+                (peer.latency_s, peer.is_undialable, peer.is_unlisted) = (latency_ms / 1e3, !reachable, !bootstrap);
             }
             Entry::Disturbed { deed: Deed::Readdress, .. } => {
                 peer.moves += 1;
@@ -104,15 +112,20 @@ impl<'a> Circles<'a> {
         while let Some((at_s, _)) = self.moves.pop_front_if(|(at_s, _)| *at_s < t) {
             self.changed_at_s.get_or_insert(at_s);
         }
-        for (at_s, name) in self.starts.extract_if(.., |(at_s, _)| *at_s < t) {
-            self.peers.entry(name).or_default().is_new = false;
+        for at_s in self.arrivals_s.extract_if(.., |at_s| *at_s < t) {
             self.changed_at_s.get_or_insert(at_s);
         }
         if self.changed_at_s.take_if(|at_s| *at_s < t).is_none() {
             return;
         }
+        // One round trip. Our handshake takes longer, but another transport's need not.
+        self.unanswered
+            .retain(|name, heard_at_s| *heard_at_s + (self.peers[name].latency_s + self.least_latency_s) >= t);
+        self.hear_newcomers(t - 2.0 * self.least_latency_s);
         let mut sides: BTreeMap<&[_], Vec<&'a Name>> = BTreeMap::new();
-        for (name, peer) in self.peers.iter().filter(|(_, peer)| peer.is_online && !peer.is_new) {
+        for (name, peer) in
+            self.peers.iter().filter(|(name, peer)| peer.is_online && !self.unanswered.contains_key(*name))
+        {
             sides.entry(&peer.side).or_default().push(name);
         }
         self.circles = sides.into_values().flat_map(|side| self.split(side)).collect();
@@ -128,6 +141,20 @@ impl<'a> Circles<'a> {
             for name in members {
                 let peer = self.peers.entry(name).or_default();
                 peer.told = if peer.is_undialable { noticed.clone() } else { told.clone() };
+            }
+        }
+        // Too late to have been passed on.
+        self.hear_newcomers(t);
+    }
+
+    /// Tells those that the invitation leads to where the newcomers are whose first word could have come before `t`.
+    fn hear_newcomers(&mut self, t: f64) {
+        let heard = self.unanswered.iter().filter(|(name, at_s)| **at_s < t && self.peers[*name].is_online);
+        for address in heard.filter_map(|(name, _)| self.address(name)).collect::<Vec<_>>() {
+            let side = self.peers[address.0].side.clone();
+            for peer in self.peers.values_mut().filter(|peer| peer.is_online && !peer.is_unlisted && peer.side == side)
+            {
+                Rc::make_mut(&mut peer.told).insert(address);
             }
         }
     }

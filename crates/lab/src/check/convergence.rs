@@ -51,7 +51,7 @@ struct Swarm<'a> {
 
 pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, findings: &mut Findings) {
     let epoch_s = median_epoch_s(history);
-    let (peers, circles, blamed) = Default::default();
+    let ((peers, blamed), circles) = (Default::default(), Circles::new(lines));
     let mut swarm = Swarm { history, epoch_s, peers, circles, churn_at_s: f64::MAX, blamed };
     let mut taken = HashSet::new();
     let (mut compare_at_s, mut previous_s) = (f64::MIN, f64::MIN);

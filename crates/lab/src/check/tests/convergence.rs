@@ -183,27 +183,73 @@ fn a_peer_that_has_slept_must_be_found_by_a_newcomer_who_was_told_of_it() {
     }
 }
 
+/// A newcomer starts at 31 s and goes on alone. The invitation leads only to p. The others' links take 10 ms.
+fn lose_a_newcomer(latency_ms: f64, reachable: bool) -> Script {
+    let link = |latency_ms, reachable, bootstrap| Entry::Link {
+        up_mbit: None,
+        down_mbit: None,
+        latency_ms,
+        reachable,
+        bootstrap,
+    };
+    let mut script = clean();
+    script.add(1.0, "p", link(10.0, true, true));
+    script.all(1.0, &["q", "r"], link(10.0, true, false));
+    script.add(1.0, "new", link(latency_ms, reachable, false));
+    script.add(31.0, "new", Entry::Online);
+    script.close_all('a', 4..=12, &["q", "r"]);
+    script.close(50.0, "b1", "a0", &["new"]);
+    script
+}
+
+fn assert_newcomer_is_blamed(script: &Script, is_blamed: bool) {
+    match is_blamed {
+        true => assert_broken(script, CatchingUp, Some("new"), "is at epoch 1"),
+        false => assert_kept(script),
+    }
+}
+
 #[test]
-fn a_newcomer_is_told_nothing_before_a_handshake_could_have_ended() {
-    for (latency_ms, dies_at_s, is_allowed) in [(20.0, 31.19, true), (20.0, 31.21, false), (0.0, 31.001, false)] {
-        let mut script = clean();
-        for peer in ["p", "q", "r", "new"] {
-            let bootstrap = peer == "p";
-            script.add(
-                1.0,
-                peer,
-                Entry::Link { up_mbit: None, down_mbit: None, latency_ms, reachable: true, bootstrap },
-            );
-        }
-        script.add(31.0, "new", Entry::Online);
-        script.add(dies_at_s, "p", Entry::Offline { how: Exit::Kill });
-        script.close_all('a', 4..=12, &["q", "r"]);
-        script.close(50.0, "b1", "a0", &["new"]);
-        match is_allowed {
-            true => assert_kept(&script),
-            false => assert_broken(&script, CatchingUp, Some("new"), "is at epoch 1"),
+fn a_newcomer_must_be_found_once_its_first_word_could_have_been_passed_on_or_answered() {
+    for (reachable, allowed_s) in [(true, 0.06), (false, 0.08)] {
+        for late_s in [-0.001, 0.001] {
+            let mut script = lose_a_newcomer(30.0, reachable);
+            script.add(31.0 + allowed_s + late_s, "p", Entry::Offline { how: Exit::Kill });
+            assert_newcomer_is_blamed(&script, late_s > 0.0);
         }
     }
+}
+
+#[test]
+fn a_way_in_that_has_moved_must_find_a_newcomer_whose_first_word_could_have_reached_it() {
+    for (moves_at_s, is_blamed) in [(31.039, false), (31.041, true)] {
+        let mut script = lose_a_newcomer(30.0, true);
+        script.add(moves_at_s, "p", moved());
+        script.add(
+            moves_at_s,
+            "p",
+            Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 10.0, reachable: true, bootstrap: false },
+        );
+        script.add(32.0, "p", Entry::Offline { how: Exit::Kill });
+        assert_newcomer_is_blamed(&script, is_blamed);
+    }
+}
+
+#[test]
+fn a_peer_that_starts_again_gets_no_time_to_be_answered() {
+    let mut script = lose_a_newcomer(30.0, true);
+    script.add(31.001, "new", Entry::Offline { how: Exit::Kill });
+    script.add(32.0, "new", Entry::Online);
+    script.add(32.001, "p", Entry::Offline { how: Exit::Kill });
+    assert_newcomer_is_blamed(&script, true);
+}
+
+#[test]
+fn a_faster_link_that_appears_just_after_a_newcomer_shortens_its_flights() {
+    let mut script = lose_a_newcomer(30.0, false);
+    script.add(31.001, "q", link(100.0, true, false));
+    script.add(31.079, "p", Entry::Offline { how: Exit::Kill });
+    assert_newcomer_is_blamed(&script, true);
 }
 
 #[test]
