@@ -99,7 +99,7 @@ impl Checkpoints {
     pub fn listed(&self, tip: &Seal) -> Vec<Checkpoint> {
         let sound =
             self.stored.values().rev().filter(|stored| stored.is_savable() && stored.condition == Condition::Verified);
-        let ours = sound.map(Stored::name).filter(|name| tip.descends_from(name.rank)).enumerate();
+        let ours = sound.map(Stored::name).filter(|name| tip.has_behind_it(name.rank)).enumerate();
         ours.filter(|(at, name)| *at == 0 || Some(*name) == tip.saved)
             .map(|(_, name)| name)
             .take(MAX_CARD_CHECKPOINTS)
@@ -174,7 +174,7 @@ impl Checkpoints {
 
         // The newest one that any member holds is the one worth having.
         let listed = seal.roster.0.iter().flat_map(|member| &member.card.checkpoints);
-        let Some(&newest) = listed.filter(|name| seal.descends_from(name.rank)).max() else { return };
+        let Some(&newest) = listed.filter(|name| seal.has_behind_it(name.rank)).max() else { return };
         let holds = |member: &&Member| member.card.checkpoints.contains(&newest);
         let lacking = HOLDERS.saturating_sub(seal.roster.holders_of(&newest));
         let held = self.stored.get(&newest.rank).is_some_and(|stored| stored.condition == Condition::Verified);
@@ -213,7 +213,7 @@ impl Checkpoints {
 
     /// A holder asks this peer to become one too.
     pub fn on_copy(&mut self, cx: &mut Context, tip: &Seal, exchange: &mut Exchange, from: PeerId, seal: Seal) {
-        let current = tip.descends_from(seal.rank()) && tip.saved.is_none_or(|saved| saved.rank <= seal.rank());
+        let current = tip.has_behind_it(seal.rank()) && tip.saved.is_none_or(|saved| saved.rank <= seal.rank());
         let held = self.stored.get(&seal.rank()).is_some_and(|stored| stored.checkpoint);
         let free = self.copying.as_ref().is_none_or(|copying| copying.rank() <= seal.rank());
         if current && !held && free && seal.closed.is_multiple_of(cx.charter.checkpoint_every) {
@@ -309,6 +309,22 @@ mod tests {
     use crate::fixtures::{CHARTER, card, chunks, closing, context, peer, sealed};
     use crate::{Body, Epoch, Roster};
 
+    fn holding(seal: &Seal) -> Checkpoints {
+        let stored = Stored { seal: seal.clone(), checkpoint: true, condition: Condition::Verified };
+        Checkpoints { stored: [(seal.rank(), stored)].into(), ..Checkpoints::default() }
+    }
+
+    #[test]
+    fn the_saved_checkpoint_is_still_listed_after_more_musters_than_a_lineage_remembers() {
+        let held = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
+        let saved = Checkpoint { rank: held.rank(), state: held.state_root() };
+        let muster = |tip: Seal, _| sealed(Body { saved: Some(saved), ..closing(&tip, 1, &chunks(2.0)) });
+        let tip = (0..20).fold(held.clone(), muster);
+
+        assert!(!tip.descends_from(saved.rank));
+        assert_eq!(holding(&held).listed(&tip), [saved]);
+    }
+
     #[test]
     fn an_old_checkpoint_stays_while_the_saved_one_has_fewer_than_three_holders() {
         let old = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
@@ -319,9 +335,7 @@ mod tests {
             cards[..holders].iter_mut().for_each(|card| card.checkpoints.push(saved));
             let roster = Roster::default().succeed(cards, Epoch(0));
             let tip = sealed(Body { saved: Some(saved), roster, ..closing(&new, 1, &chunks(3.0)) });
-            let mut checkpoints = Checkpoints::default();
-            let stored = Stored { seal: old.clone(), checkpoint: true, condition: Condition::Verified };
-            checkpoints.stored.insert(old.rank(), stored);
+            let mut checkpoints = holding(&old);
 
             checkpoints.delete_superseded(&mut context(peer(0)), &tip);
             assert_eq!(checkpoints.seal_of(old.rank()).is_some(), stays, "{holders} holders");

@@ -203,6 +203,11 @@ impl Proposal {
         self.lineage.includes(self.rank(), seal)
     }
 
+    /// Whether a checkpoint is of this history. The saved one is, even if it is older than the lineage remembers.
+    pub(crate) fn has_behind_it(&self, checkpoint: Rank) -> bool {
+        self.saved.is_some_and(|saved| saved.rank == checkpoint) || self.descends_from(checkpoint)
+    }
+
     /// The root of the state that it leads to.
     pub fn state_root(&self) -> Hash {
         self.facts().state
