@@ -63,7 +63,7 @@ impl Destination {
             weights::write(draft.as_file_mut(), &charter.model, state, slots, metadata)?;
             draft.as_file().sync_all()?;
             draft.persist(&self.path).map_err(io::Error::from)?;
-            Ok(())
+            Ok(swarmstep_node::disk::sync_name(&self.path)?)
         };
         attempt().map_err(|cause| self.error(cause))
     }

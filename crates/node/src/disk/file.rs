@@ -68,7 +68,7 @@ pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
 }
 
 /// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.
-pub(super) fn sync_name(path: &Path) -> io::Result<()> {
+pub fn sync_name(path: &Path) -> io::Result<()> {
     match std::path::absolute(path)?.parent() {
         Some(folder) if cfg!(unix) => File::open(folder)?.sync_all(),
         _ if path.is_file() => patiently(|| OpenOptions::new().write(true).open(path))?.sync_all(),

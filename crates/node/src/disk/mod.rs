@@ -36,7 +36,7 @@ mod tests;
 pub(crate) use addresses::Addresses;
 pub(crate) use dossier::Dossier;
 pub use error::FolderError;
-pub use file::{UNFINISHED, write_secret};
+pub use file::{UNFINISHED, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Survey, charter_of, keep_charter, read_invitation, read_signed_charter};
