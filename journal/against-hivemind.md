@@ -32,7 +32,8 @@ One run each of two or three epochs, on a busy machine: 26 peers of the same mix
 | `chunk_timeout_s=3`, to shake off the slow | 60.9; the swarm split | 1-9 |
 
 No setting gets round the 40 s that a DSL peer needs to send, and a client is sent no result until it has sent everything. Only
-turning those volunteers away does, which doubles its rate and is reported beside the results.
+turning those volunteers away does, which takes its rate from 61 to 134 and leaves us a lead of
+[1.2 times](../docs/hivemind.md#without-dsl).
 
 After a kill its clients wait out the round's timeout, so we cut that from 150 s to 90 s. A healthy round takes about 58 s. Two of
 its twelve runs had slow epochs with no fault, and we did not find out why.
@@ -42,7 +43,7 @@ its twelve runs had slow epochs with no fault, and we did not find out why.
 The harness left our codec to `init`, whose default changed between hivemind's runs and ours. The gauges gave it away: DSL peers
 counted in epochs of 17 s, which at f32 they cannot. Those runs are reported as int8, and the harness now names the codec.
  Before
-the twelve runs were repeated at 532af87, we read the codec back from `init`.
+the twelve runs were repeated at 532af87, we had the build check the codec that `init` reports.
 
 ## Too few samples at int8
 

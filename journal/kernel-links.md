@@ -64,6 +64,8 @@ Seed 2 is the one that we tuned on. Against the simulator the two unstarred runs
 of a link, and the emulator and the simulator still leave them out. Cable's upload takes about 13 s against 11.7 s, and
 the update reaches cable behind a NAT 1.5 s later.
 
+[Repeated on a quiet machine](../docs/hivemind.md#against-the-labs-emulation), the difference was 4 to 6% at staleness 1 and 5 to 9% at 0.
+
 ## Lines that lose packets
 
 The same swarm at staleness 1, with `--loss-percent 1`: each way, packets of 1,500 bytes, round trips of 40 to 240 ms.
