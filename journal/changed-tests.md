@@ -110,6 +110,10 @@ Each row has a test that fails on the checker of f6f7493. A record without laten
 wakes, moves or is healed. Seed 1009535 still passes, and so do seeds 0..600. Our handshake is slower than this rule, so a rare
 seed will fail for that reason alone.
 
+A second review found that still too loose by one flight: it excused a newcomer if the peer that had heard it was killed before the
+answer arrived, though a kill recalls nothing. Now only a cut stops an answer. The two tests that had used a kill for the
+round trip use a cut, at the same moments, and a new one holds a kill to the first flight.
+
 ## From 532af87 to 309c18f
 
 | change | was the new one as strict? |

@@ -74,6 +74,9 @@ impl<'a> Circles<'a> {
     pub fn follow(&mut self, line: &'a Line) {
         self.advance_to(line.t);
         let Some(name) = &line.peer else { return };
+        if matches!(line.entry, Entry::Offline { .. }) {
+            self.answer_those_heard(name, line.t);
+        }
         let peer = self.peers.entry(name).or_default();
         match line.entry {
             Entry::Online => {
@@ -106,6 +109,14 @@ impl<'a> Circles<'a> {
             _ => return,
         }
         self.changed_at_s = Some(line.t);
+    }
+
+    /// What a peer has sent arrives even if it then stops, so whoever could have been heard before `t` has an answer.
+    fn answer_those_heard(&mut self, stopping: &Name, t: f64) {
+        if self.unanswered.extract_if(.., |name, heard_at_s| *name != stopping && *heard_at_s < t).count() > 0 {
+            self.changed_at_s = Some(f64::MIN);
+            self.advance_to(t);
+        }
     }
 
     pub fn advance_to(&mut self, t: f64) {

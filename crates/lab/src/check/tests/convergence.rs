@@ -214,9 +214,18 @@ fn a_newcomer_must_be_found_once_its_first_word_could_have_been_passed_on_or_ans
     for (reachable, allowed_s) in [(true, 0.06), (false, 0.08)] {
         for late_s in [-0.001, 0.001] {
             let mut script = lose_a_newcomer(30.0, reachable);
-            script.add(31.0 + allowed_s + late_s, "p", Entry::Offline { how: Exit::Kill });
+            script.add(31.0 + allowed_s + late_s, "p", cut(0));
             assert_newcomer_is_blamed(&script, late_s > 0.0);
         }
+    }
+}
+
+#[test]
+fn an_answer_counts_even_if_its_sender_is_killed_before_it_arrives() {
+    for (reachable, killed_at_s) in [(true, 31.039), (true, 31.041), (false, 31.039), (false, 31.041)] {
+        let mut script = lose_a_newcomer(30.0, reachable);
+        script.add(killed_at_s, "p", Entry::Offline { how: Exit::Kill });
+        assert_newcomer_is_blamed(&script, killed_at_s > 31.04);
     }
 }
 
@@ -248,7 +257,7 @@ fn a_peer_that_starts_again_gets_no_time_to_be_answered() {
 fn a_faster_link_that_appears_just_after_a_newcomer_shortens_its_flights() {
     let mut script = lose_a_newcomer(30.0, false);
     script.add(31.001, "q", link(100.0, true, false));
-    script.add(31.079, "p", Entry::Offline { how: Exit::Kill });
+    script.add(31.079, "p", cut(0));
     assert_newcomer_is_blamed(&script, true);
 }
 
