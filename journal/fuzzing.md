@@ -114,6 +114,21 @@ three servers, these many failed:
 | and the seal waits whenever half the swarm lags | 7 | 2 |
 | none of those, but forbearance (swarms of up to 16, not 24, where the old rule failed 18 and 4) | 4 | 0 |
 
+## Words behind chunks
+
+At 3277380 one of 10,080 fresh seeds failed: 400473. The only server's *downlink* was throttled, so a member's check-ins waited 13 s
+behind its own chunks. The server went on hearing bytes, but dropped the member after 10 s and sealed twice. That was no rare
+case once we aimed at it: one server, two members, 1.5 MB, and 28 s at 0.6 Mbit/s each way, over five seeds, eight moments and both stalenesses.
+
+| with three servers or fewer, a seal also waits for | runs of 80 that break promise 4 |
+| --- | --- |
+| nothing more | 67 |
+| a member that is off the rolls while its bytes come without words | 28 |
+| and for 3 s after, since the first words to come are old | 10 |
+| and a guest that is one epoch behind, as those who gave the server up come back as guests | 1 |
+
+All three are in, and are paid for from the same forbearance. `sole_server.rs` has eight of those runs. We did not trace the last one.
+
 ## What still fails
 
 With the first two mends, 2 of 48,000 fresh seeds failed at a2c0b78: 201661 and 243439. With all three, 3 of about 48,000

@@ -31,6 +31,14 @@ fn nobody_is_left_behind_while_the_server_is_throttled_or_serves_wrong_bytes() {
 }
 
 #[test]
+fn nobody_is_left_behind_while_its_words_wait_behind_its_chunks_for_the_servers_downlink() {
+    for at_s in 70..78 {
+        let event = r#"do = "throttle", class = "server", up_mbit = 0.6, down_mbit = 0.6, for_s = 28"#;
+        play(1, &format!("{{ at_s = {at_s}, {event} }}"), Vec::new());
+    }
+}
+
+#[test]
 fn a_peer_that_stays_slow_holds_the_others_up_only_once() {
     let seals = |played: Played| {
         played.lines.iter().filter(|line| line.t > 100.0 && matches!(line.entry, Entry::Sealed(_))).count()

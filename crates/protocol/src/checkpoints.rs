@@ -1,7 +1,7 @@
 //! The states on this peer's disk: the checkpoints that it holds for the swarm, and where it last left off.
 //!
 //! A checkpoint goes on the peer's card only while it is synced and verified, which is what "saved" is counted from. One
-//! that may have been called saved is deleted only while three peers hold a newer one that is (promise 5).
+//! that may have been called saved is deleted only when the running round's roster has three holders of a newer one that is (promise 5).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::message::Message;
 use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
 use crate::replica::{Held, Replica};
-use crate::roster::{MAX_CARD_CHECKPOINTS, Member};
+use crate::roster::{MAX_CARD_CHECKPOINTS, Member, Roster};
 use crate::seal::Seal;
 use crate::start::StoredState;
 use crate::time::{Time, ms};
@@ -134,11 +134,13 @@ impl Checkpoints {
         }
     }
 
-    pub fn advance(&mut self, cx: &mut Context, replica: &Replica, exchange: &mut Exchange) {
+    /// `roster` is that of the round which this peer is in, if any.
+    pub fn advance(&mut self, cx: &mut Context, replica: &Replica, roster: Option<&Roster>, exchange: &mut Exchange) {
         if let Some(held) = replica.held().filter(|held| self.attended != Some(held.seal.hash())) {
-            // The first state after a start or a download may be old news.
-            if self.attended.replace(held.seal.hash()) == Some(held.seal.parent) {
-                self.delete_superseded(cx, replica.tip());
+            // The first state after a start or a download may be old news, and so may a seal on which no round is running.
+            let follows_on = self.attended.replace(held.seal.hash()) == Some(held.seal.parent);
+            if let Some((saved, roster)) = replica.tip().saved.zip(roster).filter(|_| follows_on) {
+                self.delete_superseded(cx, saved, roster);
             }
             self.attend(cx, held);
         }
@@ -187,8 +189,8 @@ impl Checkpoints {
     }
 
     /// Deletes what is older than the saved checkpoint, unless that has lost holders since and is not yet safe again.
-    fn delete_superseded(&mut self, cx: &mut Context, tip: &Seal) {
-        if let Some(saved) = tip.saved.filter(|saved| tip.roster.holders_of(saved) >= HOLDERS_TO_SAVE) {
+    fn delete_superseded(&mut self, cx: &mut Context, saved: Checkpoint, roster: &Roster) {
+        if roster.holders_of(&saved) >= HOLDERS_TO_SAVE {
             let older = |rank: &Rank| rank.epoch < saved.rank.epoch && rank.closed <= saved.rank.closed;
             self.delete(cx, |stored| stored.checkpoint && older(&stored.seal.rank()));
         }
@@ -307,7 +309,7 @@ fn chosen(seal: &Seal, key: Hash) -> impl Iterator<Item = &Member> {
 mod tests {
     use super::*;
     use crate::fixtures::{CHARTER, card, chunks, closing, context, peer, sealed};
-    use crate::{Body, Epoch, Roster};
+    use crate::{Body, Epoch};
 
     fn holding(seal: &Seal) -> Checkpoints {
         let stored = Stored { seal: seal.clone(), checkpoint: true, condition: Condition::Verified };
@@ -334,10 +336,10 @@ mod tests {
             let mut cards = [0, 1, 2].map(|index| card(index, true, 1000));
             cards[..holders].iter_mut().for_each(|card| card.checkpoints.push(saved));
             let roster = Roster::default().succeed(cards, Epoch(0));
-            let tip = sealed(Body { saved: Some(saved), roster, ..closing(&new, 1, &chunks(3.0)) });
+
             let mut checkpoints = holding(&old);
 
-            checkpoints.delete_superseded(&mut context(peer(0)), &tip);
+            checkpoints.delete_superseded(&mut context(peer(0)), saved, &roster);
             assert_eq!(checkpoints.seal_of(old.rank()).is_some(), stays, "{holders} holders");
         }
     }

@@ -9,6 +9,8 @@ use swarmstep_tensor::Hash;
 use crate::ids::{Contact, PeerId, RoundId, Seat};
 use crate::roster::{Card, Roster};
 
+/// With no more servers than this, a straggler gets the benefit of the doubt.
+const FEW_SERVERS: usize = 3;
 /// The most deciders in a round. Seven go on with any three gone.
 pub const MAX_DECIDERS: usize = 7;
 /// How many peers stand in line to host a group's key, before its members go to the next group's.
@@ -90,6 +92,11 @@ impl Plan {
         let addresses = everyone.iter().filter_map(address).collect();
         let servers = everyone.into_iter().filter(|seat| address(seat).is_some()).collect();
         Self { id, term, roster, groups, deciders, swarm_owners, servers, addresses }
+    }
+
+    /// Whether so few can serve that a straggler's trouble may well be its donor's.
+    pub(crate) fn has_few_servers(&self) -> bool {
+        self.servers.len() <= FEW_SERVERS
     }
 
     /// A peer's seat, if it is in the roster.

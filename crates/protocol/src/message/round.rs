@@ -167,7 +167,7 @@ pub struct Counts {
     pub named: Samples,
     /// That set's id, once it has a receipt.
     pub receipt: Option<Hash>,
-    /// How many members are lagging, and whether any of those is seated.
+    /// How many members are lagging, and whether a seal should wait for any of those.
     pub lagging: (u32, bool),
     /// The highest mark among the ready members.
     pub mark: Epoch,

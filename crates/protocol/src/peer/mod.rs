@@ -103,7 +103,10 @@ impl Peer {
             Event::Finished { job, output } => self.on_finished(job, output.as_deref()),
             _ if self.life != Life::Running => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
-                self.cx.heard(from);
+                match payload {
+                    Some(_) => self.cx.heard(from),
+                    None => self.cx.heard_word(from),
+                }
                 // Gossip alone must not keep two peers talking.
                 if !matches!(message, Message::Addresses(_)) {
                     self.lobby.gossip.on_heard(&mut self.cx, from);
@@ -216,7 +219,8 @@ impl Peer {
 
         let cx = &mut self.cx;
         self.lender.advance(cx);
-        self.checkpoints.advance(cx, &self.replica, &mut self.exchange);
+        let roster = self.round.as_ref().map(|round| &round.plan.roster);
+        self.checkpoints.advance(cx, &self.replica, roster, &mut self.exchange);
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         self.exchange.sweep(cx, &self.uplink, |cx| pick_donor(cx, tip, plan));

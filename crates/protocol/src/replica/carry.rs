@@ -211,7 +211,7 @@ mod tests {
         let stored = StoredState { seal: seal.unchecked(), checkpoint: true };
         let mut checkpoints = Checkpoints::new(&mut cx, vec![stored]);
         let mut turn = |cx: &mut Context, replica: &mut Replica, exchange: &mut Exchange, resumes: bool| {
-            checkpoints.advance(cx, replica, exchange);
+            checkpoints.advance(cx, replica, None, exchange);
             while let Some(action) = cx.actions.pop_front() {
                 if let Action::Run(job, Work::Load(_)) = action {
                     let mut other = Replica::new(seal.clone(), Mark::new(Epoch(0)));

@@ -30,6 +30,8 @@ struct Entry {
     at: Time,
     /// Whether it has offered anything, even if that was refused. It then offers more only when asked to top up.
     has_cut: bool,
+    /// Whether a seal should wait rather than leave it behind: it is seated, or soon will be in a swarm of few servers.
+    is_spared: bool,
     /// Since when it has said that all it offered is uploaded.
     sent_at: Option<Time>,
     /// Since when it has been unable to feed the second round.
@@ -104,8 +106,9 @@ impl GroupHost {
         let sent_at =
             since(done && !check_in.entry.offered.is_empty(), before.as_ref().and_then(|entry| entry.sent_at));
         let stuck_at = since(stuck, before.as_ref().and_then(|entry| entry.stuck_at));
+        let is_spared = check_in.entry.seated || check_in.entry.ready && plan.has_few_servers();
         let told = before.map(|entry| entry.told).unwrap_or_default();
-        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, stuck_at, told });
+        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, is_spared, sent_at, stuck_at, told });
     }
 
     /// Whether a contribution may count here.
@@ -235,14 +238,14 @@ impl GroupHost {
 
     pub fn counts(&self) -> Counts {
         let entries = self.entries.values().map(|entry| &entry.check_in.entry);
-        let mut lagging = entries.clone().filter(|entry| entry.lagging);
+        let mut lagging = self.entries.values().filter(|entry| entry.check_in.entry.lagging);
         let stuck: BTreeSet<Seat> = entries.clone().flat_map(|entry| entry.stuck_in_swarm.iter().copied()).collect();
         Counts {
             offered: self.samples.count(),
             complete: self.samples_in(&self.complete),
             named: self.samples_in(self.named()),
             receipt: self.receipt.as_ref().map(|(id, _)| *id),
-            lagging: (lagging.clone().count() as u32, lagging.any(|entry| entry.seated)),
+            lagging: (lagging.clone().count() as u32, lagging.any(|entry| entry.is_spared)),
             mark: entries.filter(|entry| entry.ready).map(|entry| entry.mark).max().unwrap_or_default(),
             stuck: stuck.into_iter().take(MAX_COMPLAINTS).collect(),
         }

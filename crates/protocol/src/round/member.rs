@@ -95,7 +95,9 @@ impl Member {
             card: status.card.clone(),
             seated: seat.is_some(),
             ready: status.ready,
-            lagging: status.behind_for.is_some_and(|time| seat.is_some() || is_awaited(time)),
+            lagging: status
+                .behind_for
+                .is_some_and(|time| seat.is_some() || is_awaited(time) || status.ready && plan.has_few_servers()),
             may_own: status.announced && !self.owner.is_relieved(),
             mark: status.mark,
             offered: offers.iter().map(|offer| offer.contribution.clone()).collect(),

@@ -230,7 +230,7 @@ impl SwarmHost {
     }
 
     pub fn forbear(&mut self, cx: &Context, plan: &Plan, forbearance: &mut Forbearance) {
-        self.stragglers.forbear(cx, plan, &self.entries, forbearance);
+        self.stragglers.forbear(cx, plan, (&self.entries, &self.register), forbearance);
     }
 
     /// Whether to hold the seal back.

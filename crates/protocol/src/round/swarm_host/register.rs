@@ -69,6 +69,10 @@ impl Register {
         rolls.into_iter().flat_map(|(_, roll)| roll).map(|(card, _)| card.clone())
     }
 
+    pub fn has(&self, peer: PeerId) -> bool {
+        self.mentions.0.contains_key(&peer.key)
+    }
+
     /// How many peers are present, each counted once.
     pub fn peers(&self) -> usize {
         self.mentions.0.len()

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use super::entries::Entries;
 use super::forbearance::Forbearance;
+use super::register::Register;
 use crate::context::{Context, SILENCE};
 use crate::plan::Plan;
+use crate::roster::Member;
 use crate::round::follower::HEARTBEAT;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
@@ -14,8 +16,7 @@ use crate::transfer::Uplink;
 /// A seal may wait, for this long at most, while there is a straggler for every so many peers that could serve it.
 const SERVERS_PER_STRAGGLER: usize = 16;
 const PATIENCE: Duration = ms(45_000);
-/// With no more servers than this, a seated straggler gets the benefit of the doubt.
-const FEW_SERVERS: usize = 3;
+
 /// A mustered round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
 /// soon, since peers have computed ahead all the while.
 const GRACE_AFTER_MUSTER: Duration = ms(9000);
@@ -32,7 +33,9 @@ pub(super) struct Stragglers {
     pub open_at: Time,
     /// When a seal that was due last had too few uplinks for its stragglers.
     short_at: Option<Time>,
-    /// Whether this peer had forbearance left, and when that was last counted.
+    /// When a member's words were last held up. Those that then come first are old.
+    muffled_at: Option<Time>,
+    /// Whether this peer had forbearance left and somebody to spend it on, and when that was last counted.
     forbears: (bool, Time),
 }
 
@@ -40,7 +43,7 @@ impl Stragglers {
     pub fn new(now: Time, parent: &Seal) -> Self {
         let follows_muster = parent.lineage.branch() == parent.round;
         let grace = if follows_muster { GRACE_AFTER_MUSTER } else { SILENCE };
-        Self { grace, open_at: now, short_at: None, forbears: (false, now) }
+        Self { grace, open_at: now, short_at: None, muffled_at: None, forbears: (false, now) }
     }
 
     /// Notes whether uplinks are short, now that the round has its samples.
@@ -51,12 +54,26 @@ impl Stragglers {
     }
 
     /// Counts what the seal has waited beyond the grace, since the last call, against this peer's `forbearance`.
-    pub fn forbear(&mut self, cx: &Context, plan: &Plan, entries: &Entries, forbearance: &mut Forbearance) {
+    pub fn forbear(
+        &mut self,
+        cx: &Context,
+        plan: &Plan,
+        (entries, register): (&Entries, &Register),
+        forbearance: &mut Forbearance,
+    ) {
         let (forbore, counted_at) = self.forbears;
-        if forbore && entries.counts().any(|counts| counts.lagging.1) {
+        if forbore {
             forbearance.spend(cx.now, cx.since(counted_at.max(self.open_at + self.grace)));
         }
-        self.forbears = (plan.servers.len() <= FEW_SERVERS && forbearance.is_left(cx.now), cx.now);
+        // One that has dropped off the rolls while its chunks still come is waiting on this peer's downlink.
+        let is_muffled =
+            |member: &Member| !register.has(member.card.contact.id) && cx.is_muffled(member.card.contact.id);
+        if plan.has_few_servers() && plan.roster.0.iter().any(is_muffled) {
+            self.muffled_at = Some(cx.now);
+        }
+        let doubts =
+            self.muffled_at.is_some_and(|at| cx.since(at) < SILENCE) || entries.counts().any(|counts| counts.lagging.1);
+        self.forbears = (plan.has_few_servers() && forbearance.is_left(cx.now) && doubts, cx.now);
     }
 
     /// Whether to wait, as a host that has heard of `heads` peers in the `age` since it began.
@@ -77,7 +94,8 @@ impl Stragglers {
         let was_short = cx.one_state && self.short_at.is_some_and(|at| cx.since(at) < GRACE_AFTER_SHORTAGE);
         let grace = if was_short { PATIENCE_WITH_LARGE_STATE } else { self.grace };
         unheard
-            || (waited < grace || self.forbears.0) && entries.counts().any(|counts| counts.lagging.1)
+            || self.forbears.0
+            || waited < grace && entries.counts().any(|counts| counts.lagging.1)
             || waited < PATIENCE && are_uplinks_short(cx, plan, entries, heads, uplink)
     }
 }
