@@ -80,7 +80,7 @@ pub struct Body {
     pub state: Manifest,
     /// Who is in for the next epoch.
     pub roster: Roster,
-    /// The newest checkpoint known to be saved. After a muster in which nobody holds it, none until there is another.
+    /// The newest checkpoint known to be saved. None while nobody in the roster holds it.
     pub saved: Option<Checkpoint>,
 }
 

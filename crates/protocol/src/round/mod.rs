@@ -125,7 +125,7 @@ impl Round {
             draft: None,
             redrafted: false,
             bequest: None,
-            saved: verdict::still_saved(&parent, &plan),
+            saved: parent.saved,
             stage: None,
             stepped_down: false,
             warm: false,

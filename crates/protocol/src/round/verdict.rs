@@ -76,12 +76,6 @@ pub(super) enum Ending {
     Skip(Epoch),
 }
 
-/// The saved checkpoint that a round takes over from its parent. A muster may go on from an old seal, whose checkpoint
-/// has since been deleted for a newer one, so it names only one that is still held.
-pub(super) fn still_saved(parent: &Seal, plan: &Plan) -> Option<Checkpoint> {
-    parent.saved.filter(|saved| plan.term == 0 || plan.roster.holders_of(saved) > 0)
-}
-
 pub(super) fn body(
     cx: &Context,
     plan: &Plan,
@@ -94,6 +88,8 @@ pub(super) fn body(
         Ending::Update(update, state) => (parent.epoch.next(), Some(update), state),
         Ending::Skip(epoch) => (epoch, None, parent.state.clone()),
     };
+    // Its holders may all have gone, or the swarm may have resumed from an old seal whose checkpoint is deleted by now.
+    let saved = saved.filter(|saved| roster.holders_of(saved) > 0);
     Body {
         epoch,
         closed: parent.closed + u64::from(update.is_some()),
@@ -112,19 +108,18 @@ pub(super) fn body(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{CHARTER, card, chunks, closing, sealed};
+    use crate::fixtures::{CHARTER, card, chunks, closing, context, peer, sealed};
 
     #[test]
-    fn a_muster_calls_its_parents_checkpoint_saved_only_if_somebody_still_holds_it() {
-        let first = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
-        let saved = Checkpoint { rank: first.rank(), state: first.state_root() };
-        let parent = sealed(Body { saved: Some(saved), ..closing(&first, 1, &chunks(2.0)) });
-        let muster = |checkpoints| {
+    fn a_seal_calls_a_checkpoint_saved_only_while_somebody_in_its_roster_holds_it() {
+        let parent = sealed(closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0)));
+        let saved = Checkpoint { rank: parent.rank(), state: parent.state_root() };
+        let named = |checkpoints| {
             let roster = Roster::default().succeed([Card { checkpoints, ..card(0, true, 1000) }], parent.epoch);
-            still_saved(&parent, &Plan::new(parent.hash(), 1, roster))
+            body(&context(peer(0)), parent.plan(), &parent, Ending::Skip(Epoch(9)), roster, Some(saved)).saved
         };
 
-        assert_eq!(muster(vec![saved]), Some(saved));
-        assert_eq!(muster(Vec::new()), None);
+        assert_eq!(named(vec![saved]), Some(saved));
+        assert_eq!(named(Vec::new()), None);
     }
 }
