@@ -129,6 +129,11 @@ case once we aimed at it: one server, two members, 1.5 MB, and 28 s at 0.6 Mbit/
 
 All three are in, and are paid for from the same forbearance. `sole_server.rs` has eight of those runs. We did not trace the last one.
 
+The next 10,080 fresh seeds passed (5cbe43d), and of those after them one failed (e6ececf): 604990, with `--one-state`. It was 294278's
+case. A seal sat in the throttled server's queue, so nobody checked in within the 1 s that the next seal waited. With few servers
+it now waits up to 10 s for members whose bytes still come. Of 96 runs like those above, with only the uplink throttled and
+0.35 to 1.5 MB, 39 broke promise 4 before and none after.
+
 ## What still fails
 
 With the first two mends, 2 of 48,000 fresh seeds failed at a2c0b78: 201661 and 243439. With all three, 3 of about 48,000

@@ -5,11 +5,15 @@ use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Mischief, Options, Played, Trick};
 
 fn play(seed: u64, event: &str, mischief: Vec<Mischief>) -> Played {
+    play_with(1.5, seed, event, mischief)
+}
+
+fn play_with(padding_mb: f64, seed: u64, event: &str, mischief: Vec<Mischief>) -> Played {
     let text = format!(
         r#"
         seed = {seed}
         duration_s = 400
-        run = {{ target_samples = 40, padding_mb = 1.5, checkpoint_every = 10, staleness = 1 }}
+        run = {{ target_samples = 40, padding_mb = {padding_mb}, checkpoint_every = 10, staleness = 1 }}
         class = [
             {{ name = "server", count = 1, samples_per_s = 6.0, up_mbit = 35, down_mbit = 300, latency_ms = 25 }},
             {{ name = "nat", count = 2, samples_per_s = 3.0, up_mbit = 35, down_mbit = 300, latency_ms = 60, reachable = false }},
@@ -35,6 +39,14 @@ fn nobody_is_left_behind_while_its_words_wait_behind_its_chunks_for_the_servers_
     for at_s in 70..78 {
         let event = r#"do = "throttle", class = "server", up_mbit = 0.6, down_mbit = 0.6, for_s = 28"#;
         play(1, &format!("{{ at_s = {at_s}, {event} }}"), Vec::new());
+    }
+}
+
+#[test]
+fn a_seal_waits_for_those_to_whom_the_last_one_is_still_queued() {
+    for at_s in 70..78 {
+        let event = format!(r#"{{ at_s = {at_s}, do = "throttle", class = "server", up_mbit = 0.6, for_s = 30 }}"#);
+        play_with(0.35, 1, &event, Vec::new());
     }
 }
 

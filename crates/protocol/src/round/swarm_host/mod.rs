@@ -235,7 +235,7 @@ impl SwarmHost {
 
     /// Whether to hold the seal back.
     pub fn awaits_stragglers(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> bool {
-        self.stragglers.are_awaited(cx, plan, &self.entries, (self.register.heads(), self.age(cx)), uplink)
+        self.stragglers.are_awaited(cx, plan, (&self.entries, &self.register), self.age(cx), uplink)
     }
 
     /// Whether it has more followers than its uplink can lead, while one who stands behind it in line has a far better.

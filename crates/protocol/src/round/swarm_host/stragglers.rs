@@ -6,8 +6,8 @@ use super::entries::Entries;
 use super::forbearance::Forbearance;
 use super::register::Register;
 use crate::context::{Context, SILENCE};
+use crate::ids::PeerId;
 use crate::plan::Plan;
-use crate::roster::Member;
 use crate::round::follower::HEARTBEAT;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
@@ -17,6 +17,8 @@ use crate::transfer::Uplink;
 const SERVERS_PER_STRAGGLER: usize = 16;
 const PATIENCE: Duration = ms(45_000);
 
+/// How long a seal may take to get through a server's queues.
+const QUEUED_SEAL: Duration = ms(10_000);
 /// A mustered round deals its roles before uplinks are measured, so its update spreads slowly. And the next epoch comes
 /// soon, since peers have computed ahead all the while.
 const GRACE_AFTER_MUSTER: Duration = ms(9000);
@@ -66,9 +68,7 @@ impl Stragglers {
             forbearance.spend(cx.now, cx.since(counted_at.max(self.open_at + self.grace)));
         }
         // One that has dropped off the rolls while its chunks still come is waiting on this peer's downlink.
-        let is_muffled =
-            |member: &Member| !register.has(member.card.contact.id) && cx.is_muffled(member.card.contact.id);
-        if plan.has_few_servers() && plan.roster.0.iter().any(is_muffled) {
+        if plan.has_few_servers() && absent(plan, register).any(|peer| cx.is_muffled(peer)) {
             self.muffled_at = Some(cx.now);
         }
         let doubts =
@@ -76,7 +76,7 @@ impl Stragglers {
         self.forbears = (plan.has_few_servers() && forbearance.is_left(cx.now) && doubts, cx.now);
     }
 
-    /// Whether to wait, as a host that has heard of `heads` peers in the `age` since it began.
+    /// Whether to wait, as a host that began an `age` ago.
     ///
     /// Any seated peer gets a moment, as one epoch can come hard on the last. The swarm waits longer only when too few
     /// uplinks serve its stragglers, and this strong one is then full too. A peer that is slow by itself sets no pace.
@@ -84,13 +84,16 @@ impl Stragglers {
         &self,
         cx: &Context,
         plan: &Plan,
-        entries: &Entries,
-        (heads, age): (usize, Duration),
+        (entries, register): (&Entries, &Register),
+        age: Duration,
         uplink: &Uplink,
     ) -> bool {
-        let waited = cx.since(self.open_at);
+        let (waited, heads) = (cx.since(self.open_at), register.heads());
         // A round can have its samples before those who are behind have had the time to say so.
-        let unheard = age < HEARTBEAT && heads < plan.roster.0.len();
+        // Where few serve, the last seal may still be queued to some who are heard from, and so are known to be there.
+        let is_there = |peer| !cx.was_lost(peer) && cx.silence_of(peer) < SILENCE;
+        let unheard = age < HEARTBEAT && heads < plan.roster.0.len()
+            || age < QUEUED_SEAL && plan.has_few_servers() && absent(plan, register).any(is_there);
         let was_short = cx.one_state && self.short_at.is_some_and(|at| cx.since(at) < GRACE_AFTER_SHORTAGE);
         let grace = if was_short { PATIENCE_WITH_LARGE_STATE } else { self.grace };
         unheard
@@ -98,6 +101,11 @@ impl Stragglers {
             || waited < grace && entries.counts().any(|counts| counts.lagging.1)
             || waited < PATIENCE && are_uplinks_short(cx, plan, entries, heads, uplink)
     }
+}
+
+/// The members of the roster who are on no group's roll.
+fn absent(plan: &Plan, register: &Register) -> impl Iterator<Item = PeerId> {
+    plan.roster.0.iter().map(|member| member.card.contact.id).filter(|&peer| !register.has(peer))
 }
 
 fn are_uplinks_short(cx: &Context, plan: &Plan, entries: &Entries, heads: usize, uplink: &Uplink) -> bool {
