@@ -112,7 +112,8 @@ seed will fail for that reason alone.
 
 A second review found that still too loose by one flight: it excused a newcomer if the peer that had heard it was killed before the
 answer arrived, though a kill recalls nothing. Now only a cut stops an answer. The two tests that had used a kill for the
-round trip use a cut, at the same moments, and a new one holds a kill to the first flight.
+round trip use a cut, at the same moments, and a new one holds a kill to the first flight. A third review found that at least as
+strict. It can now raise a false alarm, if any peer stops and a cut follows within one flight.
 
 ## From 532af87 to 309c18f
 

@@ -137,11 +137,11 @@ it now waits up to 10 s for members whose bytes still come. Of 96 runs like thos
 ## What still fails
 
 With the first two mends, 2 of 48,000 fresh seeds failed at a2c0b78: 201661 and 243439. With all three, 3 of about 48,000
-others failed at 6bef58d: 267204, 285741 and 294278. All that are known break promise 4 only.
+others failed at 6bef58d: 267204, 285741 and 294278. **At 38d02fb none of 50,080 fresh seeds failed**: from 700000 and 800000 on,
+five eighths plain, a quarter with codecs (a million higher) and an eighth with `--one-state`. These causes are not mended, though, so
+the rate is not zero. All break promise 4 only.
 
-- A throttled sole server's heartbeats can stick behind its chunks. Its stragglers then give it up, it takes them for gone, and
-  seals without them. That is 12 of 2,000 such storms. Waiting 20 s for stragglers that fall silent left 11, and was dropped.
-  Seed 267204 is one. In 294278 the server sealed twice in 1.1 s, and it waits only 1 s for those not yet heard from.
+- One of the 80 runs above, with a throttled sole server.
 - A new peer's address is passed on only once it has been dialled back, some seven round trips after its start, and the checker
   allows at most one. In seed 109757 it was killed in between, 2.4 s after its start on a link of 480 ms. In 201661 a peer
   quit 1.3 s after a move.

@@ -58,3 +58,23 @@ both stalenesses, and a 570 MB state that is stepped in place. The pass before, 
 on a full disk (fixed in a462965), and raised two false alarms. Their corrections were reviewed, and one was tightened afterwards.
 Judged again by the tighter rule, 16 of the swarms held. The other four could not be judged again whole, as their gradient
 patterns had been deleted. It does not cover `bf16`, a large state with a codec or AdamW, or packet loss.
+
+## The closing checks
+
+The check grew to 37 swarms: `bf16` and several `rot` codecs beside `f32` and `int8`, `Optimizer` with codecs and its default rule, a 554 MB
+state under AdamW with newcomers in mid-run, packet loss, and jumps of the clock. Each pass lists the promises afresh, and reviews the last one's rules.
+No pass found a wrong update, or saved data lost. Three found that the word *saved* was used too freely.
+
+| at | verdict | what it found | mended in |
+| --- | --- | --- | --- |
+| 532af87 | 43 checks held | Outside the verdict: after everybody was off, new seals called a deleted checkpoint saved, for up to 20 s | 6624494 |
+| e1412e0, 25 swarms | one failed | A peer deleted the last copy of an old checkpoint while the saved one had had two holders for 11 s | 6624494, 5cbe43d |
+| 3277380 | three failed, in one epoch; all 47 held once the check's own search was corrected, which the next pass reviewed | A cut-off minority named a checkpoint whose last copy was gone, without any muster | e6ececf |
+| e6ececf | 50 held | | |
+
+**Our first mend was too narrow.** We took the stale word for a fault of musters, and filtered it there. The rule that holds is simpler: no
+seal names a checkpoint that nobody in its roster lists. It has a price. If the holders all miss one roster and fewer than three peers
+are left, `export` no longer offers that checkpoint, though it is on a disk. `export --newest` still works.
+
+Reading the code beside the promises found worse. A checkpoint was deleted after a passing read error, or if
+another version had written it (0428f86). After sixteen musters the saved checkpoint was no longer copied to new holders (947a8ea). No run had shown these.

@@ -42,6 +42,7 @@ Simulated, on seeds that we had not used:
 | --- | --- | --- | --- | --- | --- |
 | staleness 0, seed 21 | 183 | 18.8 s, 21.8 s | 1.03 | 0 | 4, 179 |
 | staleness 1, seed 22, `duration_s=150` | 250 | 14.5 s, 15.3 s | 1.06 | 0 | 4, 139 |
+| the same again at 38d02fb | 255 | 14.5 s, 15.0 s | 1.03 | 0 | 4, 173 |
 
 The slowest joiner took 30 s and 50 s to catch up. In an earlier run of seed 22, which we stopped, all had checked in within 8 s,
 and the one that we followed was then turned away by donors that had given their ration.
