@@ -70,7 +70,13 @@ No pass found a wrong update, or saved data lost. Three found that the word *sav
 | 532af87 | 43 checks held | Outside the verdict: after everybody was off, new seals called a deleted checkpoint saved, for up to 20 s | 6624494 |
 | e1412e0, 25 swarms | one failed | A peer deleted the last copy of an old checkpoint while the saved one had had two holders for 11 s | 6624494, 5cbe43d |
 | 3277380 | three failed, in one epoch; all 47 held once the check's own search was corrected, which the next pass reviewed | A cut-off minority named a checkpoint whose last copy was gone, without any muster | e6ececf |
-| e6ececf | 50 held | | |
+| e6ececf | 50 held | In the records of 3277380, two seals had dropped a checkpoint that their own rosters held | e6ececf |
+| **38d02fb** | **all 51 held**, and all 154 planted violations were caught | | |
+
+The last pass saw 3,915 updates, 1,827 kills, 331 freezes, 45 cuts, 36 blackouts and 784 restarts on old, empty or damaged disks, in swarms of 5 to 72.
+It also saw the limits that [the promises](../docs/promises.md) state: three peers on old disks told a lower epoch after a blackout, 87 restarts first told a
+stale state while no fresher peer of the invitation was in steady reach, and in 14 swarms a checkpoint was left on a losing branch. It does not cover
+offering a gradient again after an abort, summing before catching up, lying donors, latency, real power cuts, LAMB or schedules.
 
 **Our first mend was too narrow.** We took the stale word for a fault of musters, and filtered it there. The rule that holds is simpler: no
 seal names a checkpoint that nobody in its roster lists. It has a price. If the holders all miss one roster and fewer than three peers

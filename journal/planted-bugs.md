@@ -39,3 +39,5 @@ Both new faults are drawn after all others, so every seed keeps the faults that 
 - Not tried, but plain from the checker's rules: a lost copy may be counted for 10 s, so a roll that is a few seconds too
   old would pass; and two seals for one epoch are two branches, so a fault in Paxos alone would pass. The model checks
   are what guards Paxos.
+
+At 38d02fb `make planted` found all five again, after 1,050, 5, 223, 88 and 5 seeds.
