@@ -127,6 +127,9 @@ case once we aimed at it: one server, two members, 1.5 MB, and 28 s at 0.6 Mbit/
 | and for 3 s after, since the first words to come are old | 10 |
 | and a guest that is one epoch behind, as those who gave the server up come back as guests | 1 |
 
+The seed changes little here, so those are nearer sixteen cases than eighty. An earlier try, waiting 20 s for stragglers that fall
+silent, left 11 failures of 12 in 2,000 throttled storms, and was dropped.
+
 All three are in, and are paid for from the same forbearance. `sole_server.rs` has eight of those runs. We did not trace the last one.
 
 The next 10,080 fresh seeds passed (5cbe43d), and of those after them one failed (e6ececf): 604990, with `--one-state`. It was 294278's
