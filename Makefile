@@ -6,7 +6,7 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 # No test or demo may ask a real router for anything.
 export SWARMSTEP_UPNP := 0
 
-.PHONY: demo test test-python outside planted audit lock
+.PHONY: demo test test-python outside bugs planted audit lock
 
 demo:
 	@.ci/toolchain
@@ -36,6 +36,12 @@ outside:
 	@.ci/python
 	.venv/bin/python -m outside $(if $(CASE),--case $(CASE)) $(if $(SEED),--seed $(SEED)) \
 		$(if $(DURATION),--duration $(DURATION)) $(if $(JOBS),--jobs $(JOBS))
+
+# The reproductions of the known bugs, on real peers. Each fails while its bug is there. See outside/README.md.
+bugs:
+	@.ci/toolchain python
+	@.ci/python
+	.venv/bin/python -m outside.reproduce $(BUG) $(if $(JOBS),--jobs $(JOBS))
 
 # Tests the fuzzer: it must find one planted bug against each promise. See journal/planted-bugs.md.
 planted:
