@@ -115,6 +115,7 @@ pub fn skipping(parent: &Seal, term: u32, epoch: Epoch) -> Body {
         parent: parent.hash(),
         round: plan.id,
         lineage: if term == 0 { parent.lineage.clone() } else { parent.lineage.fork(plan.id, parent.rank()) },
+        ancestry: parent.next_ancestry(),
         deciders: plan.decider_ids(),
         bases: parent.next_bases(Staleness::Zero),
         update: None,

@@ -65,7 +65,8 @@ pub use roster::{Card, Member, Roster, Started};
 pub use rows::{Rows, RowsError, Seating};
 pub use scope::Scope;
 pub use seal::{
-    Ballot, Body, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update,
+    Ancestry, Ballot, Body, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal,
+    Update,
 };
 pub use start::{Start, StoredState};
 pub use time::Time;

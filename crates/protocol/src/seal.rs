@@ -3,6 +3,7 @@
 //! Promises 1 to 3 rest on [`UncheckedProposal::check`]: tags, staleness, disjoint samples, the target, and one set
 //! for every chunk. Only that function makes a [`Proposal`], and only [`UncheckedSeal::check`] a [`Seal`].
 
+mod ancestry;
 mod packed;
 
 use std::fmt;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+pub use self::ancestry::Ancestry;
 use self::packed::Changes;
 pub use self::packed::{PackedProposal, PackedSeal};
 use crate::bounded;
@@ -74,6 +76,8 @@ pub struct Body {
     pub round: RoundId,
     /// The branches that lead to it.
     pub lineage: Lineage,
+    /// The checkpoints that lead to it.
+    pub ancestry: Ancestry,
     /// Its round's deciders, of whom a majority must vote for it.
     pub deciders: Vec<PeerId>,
     /// The roots of the states that its gradients may be computed on, the parent's first.
@@ -128,6 +132,7 @@ struct Shared {
 struct Facts {
     state: Hash,
     update: Option<(Hash, Manifest)>,
+    is_checkpoint: bool,
 }
 
 /// A body as it arrives.
@@ -168,11 +173,13 @@ impl UncheckedProposal {
         }
         let state = body.state.root();
         let Some(update) = &body.update else {
-            return if body.bases[0] == state { Ok(Facts { state, update: None }) } else { Err(SealError::Malformed) };
+            let facts = Facts { state, update: None, is_checkpoint: false };
+            return if body.bases[0] == state { Ok(facts) } else { Err(SealError::Malformed) };
         };
         let terms = Terms { epoch: body.epoch, bases: &body.bases, chunks: charter.model.gradient_chunks(), verifier };
         let manifest = update.check(terms, charter.target)?;
-        Ok(Facts { state, update: Some((manifest.root(), manifest)) })
+        let is_checkpoint = body.closed.is_multiple_of(charter.checkpoint_every);
+        Ok(Facts { state, update: Some((manifest.root(), manifest)), is_checkpoint })
     }
 }
 
@@ -210,7 +217,8 @@ impl Proposal {
         Checkpoint { rank: self.rank(), state: self.state_root() }
     }
 
-    /// Whether the seal of this rank is this one or one of its ancestors.
+    /// Whether the seal of this rank is this one or one of its ancestors. This goes by branch and epoch, so it is true
+    /// of a forgery too. For a checkpoint that is to be stored, saved or deleted, ask [`Self::proves_descent_from`].
     pub fn descends_from(&self, seal: Rank) -> bool {
         self.lineage.includes(self.rank(), seal)
     }
@@ -220,10 +228,20 @@ impl Proposal {
         seal.epoch == Epoch(0) || self.floor == seal || self.descends_from(seal)
     }
 
-    /// Whether an anchor whose head this is may name `checkpoint`.
-    pub(crate) fn may_be_saved(&self, charter: &Charter, checkpoint: &Checkpoint) -> bool {
-        let rank = checkpoint.rank;
-        rank.closed.is_multiple_of(charter.checkpoint_every) && rank <= self.rank() && self.descends_from(rank)
+    /// Whether hashes prove that `checkpoint` is this seal's own state or an ancestor's. False does not prove the
+    /// opposite: a seal names only the checkpoints that its [`Ancestry`] has room for.
+    pub fn proves_descent_from(&self, checkpoint: &Checkpoint) -> bool {
+        self.checkpoint() == *checkpoint || self.ancestry.names(checkpoint)
+    }
+
+    /// Whether an anchor whose head this is may name `checkpoint` as a new floor.
+    pub(crate) fn may_be_saved(&self, checkpoint: &Checkpoint) -> bool {
+        self.proves_descent_from(checkpoint) && (self.facts().is_checkpoint || checkpoint.rank != self.rank())
+    }
+
+    /// The checkpoints that its children name.
+    pub fn next_ancestry(&self) -> Ancestry {
+        self.ancestry.next(self.floor, self.facts().is_checkpoint.then(|| self.checkpoint()))
     }
 
     /// The root of the state that it leads to.
@@ -261,7 +279,9 @@ impl Proposal {
             }
             false => self.lineage == parent.lineage.fork(self.round, parent.rank()),
         };
-        let follows = self.parent == parent.hash() && self.bases == parent.next_bases(staleness);
+        let follows = self.parent == parent.hash()
+            && self.bases == parent.next_bases(staleness)
+            && self.ancestry == parent.next_ancestry();
         if follows && counts && decided { Ok(()) } else { Err(SealError::BrokenChain) }
     }
 
@@ -348,6 +368,7 @@ impl Seal {
             parent: charter.id(),
             round: RoundId::default(),
             lineage: Lineage::default(),
+            ancestry: Ancestry::default(),
             deciders: Vec::new(),
             bases: Vec::new(),
             update: None,
@@ -356,7 +377,8 @@ impl Seal {
             floor: Rank::default(),
             rollback: 0,
         });
-        proposal.0.facts.get_or_init(|| Ok(Facts { state: charter.initial_state.root(), update: None }));
+        let state = charter.initial_state.root();
+        proposal.0.facts.get_or_init(|| Ok(Facts { state, update: None, is_checkpoint: false }));
         Self { proposal: Proposal(proposal), ballot: Ballot(0), votes: Arc::new([]) }
     }
 

@@ -193,6 +193,6 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
     *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
         && reached.iter().all(|seal| seal.is_some_and(|seal| seal.has_behind_it(body.head)))
         && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksHead)
-        && (body.floor == log.newest().floor || round.head.may_be_saved(&cx.charter, &body.floor))
+        && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
         && body.voters.as_ref().is_none_or(voters_follow)
 }

@@ -188,12 +188,7 @@ impl Leader {
             |it: &&Checkpoint| reports().filter(|report| report.holds.contains(it)).count() >= HOLDERS_TO_SAVE;
         let floor = cx.anchors.newest().floor;
         let newer = reports().flat_map(|report| &report.holds).filter(|&&held| held > floor);
-        newer
-            .filter(|held| position.head.may_be_saved(&cx.charter, held))
-            .filter(is_held)
-            .max()
-            .copied()
-            .unwrap_or(floor)
+        newer.filter(|held| position.head.may_be_saved(held)).filter(is_held).max().copied().unwrap_or(floor)
     }
 
     /// Of the voters who have changed, and then of the nominees in their order.

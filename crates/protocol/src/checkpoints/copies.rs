@@ -67,7 +67,7 @@ impl Checkpoints {
     /// A holder asks this peer to become one too.
     pub fn on_copy(&mut self, cx: &mut Context, tip: &Seal, exchange: &mut Exchange, from: PeerId, seal: Seal) {
         let (floor, name) = (cx.anchors.newest().floor, seal.checkpoint());
-        let current = name == floor || name > floor && tip.may_be_saved(&cx.charter, &name);
+        let current = name == floor || name > floor && tip.may_be_saved(&name);
         let held = self.stored.get(&seal.rank()).is_some_and(|stored| stored.checkpoint);
         let free = self.copies.fetching.as_ref().is_none_or(|fetching| fetching.rank() <= seal.rank());
         if current && !held && free {

@@ -127,7 +127,8 @@ impl Checkpoints {
     /// The same with so many of the newest, newest first.
     pub fn newest_and_floor(&self, cx: &Context, tip: &Seal, count: usize) -> Vec<Checkpoint> {
         let floor = cx.anchors.newest().floor;
-        let is_next = |it: &&Stored| it.is_held() && it.seal.rank() > floor.rank && tip.descends_from(it.seal.rank());
+        let is_next =
+            |it: &&Stored| it.is_held() && it.seal.rank() > floor.rank && tip.may_be_saved(&it.seal.checkpoint());
         let newest = self.stored.values().rev().filter(is_next).take(count).map(|stored| stored.seal.checkpoint());
         newest.chain(self.holds(&floor).then_some(floor)).collect()
     }

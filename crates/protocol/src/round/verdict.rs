@@ -97,6 +97,7 @@ pub(super) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         parent: parent.hash(),
         round: plan.id,
         lineage: if plan.term == 0 { parent.lineage.clone() } else { parent.lineage.fork(plan.id, parent.rank()) },
+        ancestry: parent.next_ancestry(),
         deciders: plan.decider_ids(),
         bases: parent.next_bases(cx.charter.staleness),
         update,

@@ -10,8 +10,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::{Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
+use super::{Ancestry, Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
 use crate::bounded;
+use crate::branch::Lineage;
 use crate::contribution::{Contribution, Loss, MAX_CONTRIBUTIONS, Span};
 use crate::ids::{BytesPerSecond, PeerKey, Seat};
 use crate::keys::Signature;
@@ -61,6 +62,8 @@ struct Stretch {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Changes {
     needs_parent: bool,
+    /// Whether its lineage is the parent's, and its ancestry the one that follows from the parent. Neither is then sent.
+    inherits: bool,
     /// With no roster and no contributions.
     rest: Body,
     #[serde(deserialize_with = "bounded::list::<MAX_EDITS, _, _, _>")]
@@ -75,12 +78,12 @@ pub(super) struct Changes {
 }
 
 /// Where each contributor's last span ended.
-fn ends(parent: Option<&Body>) -> BTreeMap<PeerKey, u64> {
+fn ends(parent: Option<&Proposal>) -> BTreeMap<PeerKey, u64> {
     let contributions = parent.iter().flat_map(|parent| &parent.update).flat_map(Update::contributions);
     contributions.filter_map(|made| Some((made.contributor, made.spans.last()?.samples.end))).collect()
 }
 
-fn members(parent: Option<&Body>) -> &[Member] {
+fn members(parent: Option<&Proposal>) -> &[Member] {
     parent.map_or(&[], |parent| &parent.roster.0)
 }
 
@@ -109,7 +112,7 @@ fn edits(before: &[Member], after: &[Member]) -> Vec<Edit> {
 }
 
 impl Changes {
-    fn of(body: &Proposal, parent: Option<&Body>) -> Self {
+    fn of(body: &Proposal, parent: Option<&Proposal>) -> Self {
         let seats = body.roster.0.iter().zip(0..).map(|(member, seat)| (member.card.contact.id.key, Seat(seat)));
         let (seats, mut ends): (BTreeMap<_, _>, _) = (seats.collect(), ends(parent));
         let (mut lines, mut stretches) = (Vec::new(), Vec::new());
@@ -127,8 +130,12 @@ impl Changes {
         let mut rest = Body { roster: Roster::default(), ..(**body).clone() };
         let groups = rest.update.iter_mut().flat_map(|update| std::mem::take(&mut update.groups));
         let groups = groups.map(|group| group.len() as u32).collect();
+        let inherits = parent.is_some_and(|it| body.lineage == it.lineage && body.ancestry == it.next_ancestry());
+        if inherits {
+            (rest.lineage, rest.ancestry) = (Lineage::default(), Ancestry::default());
+        }
         let edits = edits(members(parent), &body.roster.0);
-        Self { needs_parent: parent.is_some(), rest, edits, groups, lines, stretches }
+        Self { needs_parent: parent.is_some(), inherits, rest, edits, groups, lines, stretches }
     }
 
     fn roster(&self, mut before: &[Member]) -> Option<Roster> {
@@ -144,8 +151,11 @@ impl Changes {
         Some(Roster(members.into()))
     }
 
-    fn body(&self, parent: Option<&Body>) -> Option<Body> {
+    fn body(&self, parent: Option<&Proposal>) -> Option<Body> {
         let mut body = Body { roster: self.roster(members(parent))?, ..self.rest.clone() };
+        if self.inherits {
+            (body.lineage, body.ancestry) = (parent?.lineage.clone(), parent?.next_ancestry());
+        }
         let (mut lines, mut stretches, mut ends) = (&self.lines[..], &self.stretches[..], ends(parent));
         let mut contribution = |line: &Line| {
             let contributor = match line.contributor {
@@ -190,7 +200,7 @@ impl PackedProposal {
         if parent.map(|parent| parent.hash()) != self.needs() {
             return Err(SealError::BrokenChain);
         }
-        let unpacked = || self.changes.body(parent.map(|parent| &***parent)).map(UncheckedProposal::new);
+        let unpacked = || self.changes.body(parent.map(|parent| &**parent)).map(UncheckedProposal::new);
         self.whole.or_else(unpacked).ok_or(SealError::Malformed)
     }
 }
@@ -204,7 +214,7 @@ impl fmt::Debug for PackedProposal {
 impl Proposal {
     /// Its short form, for a receiver that has `known`. That shortens it most if it is the parent.
     pub fn packed(&self, known: Option<&Seal>) -> PackedProposal {
-        let parent = known.filter(|known| known.hash() == self.parent).map(|parent| &***parent);
+        let parent = known.filter(|known| known.hash() == self.parent).map(|parent| &**parent);
         let changes =
             self.0.0.packed[usize::from(parent.is_some())].get_or_init(|| Arc::new(Changes::of(self, parent)));
         PackedProposal { changes: changes.clone(), whole: Some(self.unchecked()) }

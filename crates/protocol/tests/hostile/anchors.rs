@@ -132,7 +132,7 @@ fn nothing_is_called_saved_that_only_two_hold_when_a_third_passes_off_their_rece
 
 /// Whether any honest voter prevotes what the leader makes of its proposals with `spoil`, which is given the proposal and
 /// the last anchor, and may leave it as it is.
-fn is_prevoted(mut swarm: Swarm, spoil: impl Fn(&AnchorBody, &AnchorBody) -> Option<AnchorBody> + 'static) -> bool {
+pub fn is_prevoted(mut swarm: Swarm, spoil: impl Fn(&AnchorBody, &AnchorBody) -> Option<AnchorBody> + 'static) -> bool {
     let (member, spoiled) = (leader(&swarm), Rc::new(RefCell::new(Vec::new())));
     let (sent, last) = (spoiled.clone(), Rc::new(RefCell::new(swarm.peer(member).anchors().newest().clone())));
     let known = last.clone();
