@@ -10,7 +10,8 @@ use std::time::Instant;
 use std::{fs, io, thread};
 
 use clap::Args;
-use swarmstep_lab::fuzz::{self, Case, Coverage};
+use swarmstep_lab::check::Excuse;
+use swarmstep_lab::fuzz::{self, Case, Coverage, Extra};
 use swarmstep_lab::sim::{Options, Played, say};
 
 use super::tracing::Tracing;
@@ -35,6 +36,10 @@ pub struct Fuzz {
     /// Have up to a quarter of the machines miscalculate their steps for a while, on top of the seed's faults
     #[arg(long)]
     wrong_steps: bool,
+    /// Add these kinds of fault to the seed's own: empty-folders, old-disks. A seed then fails too if a sound disk deletes a saved checkpoint that
+    /// a recovery or a fork has abandoned
+    #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
+    add: Vec<Extra>,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -47,6 +52,11 @@ fn seeds(text: &str) -> Result<Range<u64>, ParseIntError> {
         Some((first, past_last)) => Ok(first.parse()?..past_last.parse()?),
         None => text.parse().map(|seed: u64| seed..seed.saturating_add(1)),
     }
+}
+
+fn extra(name: &str) -> Result<Extra, String> {
+    let found = Extra::ALL.into_iter().find(|extra| extra.to_string() == name);
+    found.ok_or_else(|| format!("the kinds are {}", Extra::ALL.map(|extra| extra.to_string()).join(", ")))
 }
 
 impl Fuzz {
@@ -70,9 +80,12 @@ impl Fuzz {
             if self.wrong_steps {
                 case.add_wrong_steps();
             }
+            self.add.iter().for_each(|extra| case.add(*extra));
             let (played, failure) = case.play();
+            let deleted = played.report.excuses.iter().find(|used| used.excuse == Excuse::DeletedAbandoned);
+            let failure = deleted.filter(|_| !self.add.is_empty()).cloned().map(fuzz::Failure::Unexcused).or(failure);
             let (coverage, failures, written) = &mut *totals.lock().expect("adding up cannot panic");
-            coverage.add(&played);
+            coverage.add(seed, &played);
             if let Some(failure) = &failure {
                 *failures += 1;
                 if failure.promise().is_some_and(|broken| Some(broken.number()) == self.until_promise.map(usize::from))
@@ -82,7 +95,8 @@ impl Fuzz {
                 let (peers, zero_s) = (case.scenario.enrol().len(), played.lines.first().map_or(0.0, |line| -line.t));
                 say(format_args!("seed {seed} ({peers} peers, t = 0 at {zero_s:.1} s): {failure}"));
                 let flags = [(self.one_state, " --one-state"), (self.wrong_steps, " --wrong-steps")];
-                let flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
+                let mut flags: String = flags.into_iter().filter_map(|(given, flag)| given.then_some(flag)).collect();
+                flags.extend(self.add.iter().map(|extra| format!(" --add {extra}")));
                 say(format_args!("    swarmstep lab fuzz --seeds {seed}{flags}"));
             }
             if let Some(out) = self.out.as_ref().filter(|_| written.is_ok() && (count == 1 || failure.is_some())) {

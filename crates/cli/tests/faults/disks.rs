@@ -1,6 +1,6 @@
 //! Disks that are empty, old, corrupt, torn or full, and donors that serve wrong bytes.
 
-use swarmstep_lab::record::{Entry, Exit, Line};
+use swarmstep_lab::record::{Entry, Exit, History, Keys, Line};
 use swarmstep_lab::scenario::Deed;
 use swarmstep_lab::sim::{Mischief, Trick};
 use swarmstep_protocol::Refusal;
@@ -11,6 +11,7 @@ use crate::run::{Absence, Run};
 
 played_both_ways! {
     a_peer_with_an_empty_disk_catches_up_before_it_contributes: "disk-empty",
+    a_peer_with_a_new_key_catches_up_and_takes_its_old_keys_place_as_a_voter: "disk-new-key",
     a_peer_with_an_old_disk_catches_up_before_it_contributes: "disk-old",
     a_corrupt_state_is_refused_and_never_served: "disk-corrupt",
     a_torn_disk_loses_neither_the_mark_nor_the_chain: "disk-torn",
@@ -39,6 +40,14 @@ fn assert_caught_up_first(run: &Run, how: Exit, count: usize) -> Vec<Absence<'_>
 fn a_peer_with_an_empty_disk_catches_up_before_it_contributes(run: &Run) {
     assert_caught_up_first(run, Exit::Wipe, 6);
     crate::audit::assert_folders_agree_with_the_record(run, &[]);
+}
+
+fn a_peer_with_a_new_key_catches_up_and_takes_its_old_keys_place_as_a_voter(run: &Run) {
+    assert_caught_up_first(run, Exit::Empty, 4);
+    let (history, keys) = (History::of(&run.lines), Keys::of(&run.lines));
+    let (_, newest) = history.anchors(f64::MIN..=f64::MAX).last().unwrap();
+    // The voters change only when an eighth of them would, so one of ten may be out of date.
+    assert!(newest.voters.iter().filter(|voter| keys.is_alive(voter)).count() >= 9, "{newest:?}");
 }
 
 fn a_peer_with_an_old_disk_catches_up_before_it_contributes(run: &Run) {

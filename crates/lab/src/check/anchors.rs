@@ -115,7 +115,9 @@ impl<'a> Log<'a> {
         }
         let Some((_, last)) = self.before(anchor, 1) else { return faults };
         let voters = last.voters.len();
-        let votes = last.voters.iter().filter(|(name, _)| anchor.signers.contains(name)).count();
+        // A peer whose folder was emptied can be listed under both of its keys, and votes with one.
+        let listed: BTreeSet<&Name> = last.voters.iter().map(|(name, _)| name).collect();
+        let votes = listed.into_iter().filter(|name| anchor.signers.contains(name)).count();
         if votes < quorum(voters) {
             faults.push(format!("has the votes of only {votes} of {voters} voters"));
         }

@@ -91,7 +91,7 @@ impl Peer {
                 if let Some((_, until_s)) = self.told.as_mut().filter(|_| how != Exit::Sleep) {
                     *until_s = until_s.min(line.t);
                 }
-                self.knows = self.knows.filter(|_| !matches!(how, Exit::Wipe | Exit::Restore));
+                self.knows = self.knows.filter(|_| !how.replaces_disk());
             }
             Entry::Anchored(ref anchor) => self.era = anchor.era,
             Entry::Saved { .. } => self.knows = Some(Known { by_s: line.t, era: self.era }),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::Promise::Checkpoints;
-use super::{Findings, Gaps, Saves};
+use super::{Excuse, Findings, Gaps, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// Nobody can know of a loss that happened while the holder's word was on its way. So a copy still counts if it was
@@ -102,7 +102,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                 *lost_at_s = Some(line.t);
                 let was_called_saved = called_saved.get(&checkpoint).is_some_and(|at_s| *at_s <= line.t);
                 let is_released = |it: &Checkpoint| seal_of(it).is_some_and(|seal| saves.is_released(seal, line.t));
-                if !saved.contains_key(&checkpoint) && !was_called_saved || is_released(&checkpoint) {
+                if !saved.contains_key(&checkpoint) && !was_called_saved {
                     continue;
                 }
                 let closed = closed_at(&checkpoint);
@@ -115,18 +115,38 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                 // A holder that has not heard of an order still goes by what was saved on its own branch.
                 let follows =
                     |other| seal_of(other).zip(seal_of(&checkpoint)).is_some_and(|(a, b)| history.descends(a, b));
-                if !saved
-                    .iter()
-                    .any(|(other, closed)| is_newer(other, *closed) && (!is_released(other) || follows(other)))
-                    && !called_saved.iter().any(may_be_saved)
+                let in_gaps = called_saved.iter().filter(|it| may_be_saved(*it)).map(|(other, _)| other);
+                if saved.keys().chain(in_gaps).any(|other| *other != checkpoint && follows(other))
+                    || seal_of(&checkpoint).is_some_and(|seal| was_rolled_back(history, seal, line.t))
                 {
-                    let evidence = format!("deleted saved checkpoint {state:.8} before a newer one was saved");
+                    continue;
+                }
+                let left = disks.values().filter(|disk| disk.copies.get(&checkpoint) == Some(&None)).count();
+                let evidence = format!(
+                    "deleted saved checkpoint {state:.8} before a newer one was saved that descends from it, \
+                     and left {left} sound copies"
+                );
+                if is_released(&checkpoint)
+                    || saved.iter().any(|(other, closed)| is_newer(other, *closed) && !is_released(other))
+                    || called_saved.iter().any(may_be_saved)
+                {
+                    findings.excuse(Excuse::DeletedAbandoned, line.t, Some(peer), epoch, || evidence);
+                } else {
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }
             }
             _ => {}
         }
     }
+}
+
+/// Whether a rollback has gone back to before a seal that was made without word of it.
+fn was_rolled_back(history: &History, seal: Digest, t: f64) -> bool {
+    let known_era = history.seal(seal).and_then(|known| known.sealed.rollback).unwrap_or(0);
+    history.orders(t).any(|(_, order)| {
+        let is_unheard_rollback = order.rollback == order.era && order.era > known_era;
+        is_unheard_rollback && history.descends(seal, order.floor) && !history.descends(order.floor, seal)
+    })
 }
 
 /// When an anchor first named each checkpoint, for those whose `saved` line a lost log could have held.

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::rc::Rc;
 
-use crate::record::{Entry, Exit, Line, Name};
+use crate::record::{Entry, Line, Name};
 use crate::scenario::Deed;
 
 /// A peer, and how often it had moved.
@@ -95,7 +95,7 @@ impl<'a> Circles<'a> {
                 }
                 (peer.is_online, peer.has_started) = (true, true);
             }
-            Entry::Offline { how: Exit::Wipe } => (peer.is_online, peer.told) = (false, Rc::default()),
+            Entry::Offline { how } if how.clears_disk() => (peer.is_online, peer.told) = (false, Rc::default()),
             Entry::Offline { .. } => peer.is_online = false,
             Entry::Cut { partition, island, .. } => {
                 // Too soon for anything to have crossed.

@@ -153,7 +153,7 @@ impl<'a> Swarm<'a> {
                 if peer.exit != Some(Exit::Sleep) {
                     (peer.at, peer.wait, peer.waited) = (None, None, None);
                 }
-                peer.has_joined &= peer.exit != Some(Exit::Wipe);
+                peer.has_joined &= !peer.exit.is_some_and(Exit::clears_disk);
             }
             Entry::Offline { how } => peer.exit = Some(how),
             Entry::Waiting { wait } => {

@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use super::Promise::Checkpoints;
 use super::{Findings, Forks};
-use crate::record::{Digest, Entry, Exit, History, Line, Name};
+use crate::record::{Digest, Entry, History, Line, Name};
 
 /// The first time that a checkpoint was called saved in an era.
 pub(super) struct Saved<'a> {
@@ -98,7 +98,7 @@ fn check_rollbacks(lines: &[Line], history: &History, findings: &mut Findings) {
     for line in lines {
         let Some(peer) = &line.peer else { continue };
         match line.entry {
-            Entry::Offline { how: Exit::Wipe | Exit::Restore } => _ = obeyed_at_s.remove(peer),
+            Entry::Offline { how } if how.replaces_disk() => _ = obeyed_at_s.remove(peer),
             Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => {
                 let Some((_, order)) = history.rollback(line.t) else { continue };
                 if obeyed_at_s.get(peer).is_some_and(|at_s| history.is_undone(seal, *at_s)) {

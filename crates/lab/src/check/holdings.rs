@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::anchors::quorum;
-use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
+use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
 use crate::scenario::Deed;
 
 #[derive(Clone, Default)]
@@ -53,18 +53,20 @@ pub(super) struct Holdings<'a> {
     newest_at_s: f64,
     /// The last anchor before an order, for as long as no peer that the organiser could dial has been online since.
     overruled: Option<&'a Anchored>,
+    keys: Keys<'a>,
     highest_epoch: u64,
     t: f64,
 }
 
 impl<'a> Holdings<'a> {
     pub fn new(history: &'a History<'a>) -> Self {
-        let (peers, newest, overruled) = Default::default();
-        Self { history, peers, newest, newest_at_s: f64::MIN, overruled, highest_epoch: 0, t: f64::MIN }
+        let (peers, newest, overruled, keys) = Default::default();
+        Self { history, peers, newest, newest_at_s: f64::MIN, overruled, keys, highest_epoch: 0, t: f64::MIN }
     }
 
     pub fn follow(&mut self, line: &'a Line) {
         self.t = line.t;
+        self.keys.follow(line);
         match &line.entry {
             Entry::Anchored(anchor)
                 if self.newest().is_none_or(|it| (it.era, it.number) < (anchor.era, anchor.number)) =>
@@ -160,8 +162,9 @@ impl<'a> Holdings<'a> {
 
     /// An anchor takes a quorum with the vote files that are listed, or everybody and fewer than a quorum of new files.
     fn can_vote(&self, peers: &[&Name], voters: &[(Name, u64)]) -> bool {
-        let is_listed_file = |(name, id): &(Name, u64)| {
-            let voter = self.peers.get(name).filter(|voter| !voter.is_full && peers.contains(&name))?;
+        let is_listed_file = |listed @ (name, id): &(Name, u64)| {
+            let is_here = peers.contains(&name) && self.keys.is_alive(listed);
+            let voter = self.peers.get(name).filter(|voter| !voter.is_full && is_here)?;
             // One that has room and has not said which file it has is not thereby absent.
             Some(voter.vote_file.is_none_or(|own| own == *id))
         };

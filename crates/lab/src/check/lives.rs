@@ -40,7 +40,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
         match line.entry {
             Entry::Offline { how } => {
                 life.exit = Some((line.t, how));
-                if matches!(how, Exit::Wipe | Exit::Restore) {
+                if how.replaces_disk() {
                     life.marks.push((line.t, 0));
                 }
             }
@@ -50,7 +50,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                 Some((quit_at_s, Exit::Quit)) => life.restarts_at_s = Some(quit_at_s + SHUTDOWN_S),
                 Some((_, how)) => {
                     life.mark = match how {
-                        Exit::Wipe => 0,
+                        Exit::Wipe | Exit::Empty => 0,
                         Exit::Restore => life.mark_at(life.restored_to_s),
                         _ => life.mark,
                     };

@@ -9,6 +9,7 @@ mod checkpoints;
 mod circles;
 mod convergence;
 mod descent;
+mod excuses;
 mod gaps;
 mod holdings;
 mod lives;
@@ -18,6 +19,7 @@ mod seals;
 mod tests;
 mod vote_files;
 
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,7 @@ use anchors::Forks;
 pub use checkpoints::NEWS_S;
 pub use convergence::CALM_S;
 use descent::Saves;
+pub use excuses::{Excuse, Excused};
 use gaps::Gaps;
 pub use recovery::{Limit, limit_reached};
 
@@ -84,6 +87,11 @@ impl fmt::Display for Violation {
 
 /// Every violation in a merged record, in time order, up to a thousand of each promise.
 pub fn check(lines: &[Line]) -> Vec<Violation> {
+    examine(lines).0
+}
+
+/// The same, and the excuses that were used.
+pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     let history = History::of(lines);
     let mut findings = Findings::default();
     let gaps = Gaps::of(lines);
@@ -98,7 +106,7 @@ pub fn check(lines: &[Line]) -> Vec<Violation> {
     answers::check(lines, &history, &gaps, &saves, &mut findings);
     blackouts::check(lines, &history, &forks, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));
-    findings.violations
+    (findings.violations, findings.excuses.into_values().collect())
 }
 
 /// How many of the contributions that seals count have no `offered` line. Each is a violation, unless a host's failure
@@ -116,6 +124,8 @@ pub fn unrecorded_contributions(lines: &[Line]) -> usize {
 struct Findings {
     violations: Vec<Violation>,
     counts: [usize; 6],
+    excuses: BTreeMap<Excuse, Excused>,
+    excused: HashSet<(Excuse, Option<Name>, u64)>,
 }
 
 impl Findings {
@@ -123,6 +133,15 @@ impl Findings {
         self.counts[promise as usize] += 1;
         if self.counts[promise as usize] <= KEPT_PER_PROMISE {
             self.violations.push(Violation { promise, peer: peer.cloned(), epoch, t, evidence });
+        }
+    }
+
+    /// Lets something pass, and counts it once for each peer and epoch.
+    fn excuse(&mut self, excuse: Excuse, t: f64, peer: Option<&Name>, epoch: u64, evidence: impl FnOnce() -> String) {
+        if self.excused.insert((excuse, peer.cloned(), epoch)) {
+            let evidence =
+                || format!("at {t:.3} s, epoch {epoch}, {}: {}", peer.map_or("the swarm", |it| it), evidence());
+            self.excuses.entry(excuse).or_insert_with(|| Excused { excuse, count: 0, evidence: evidence() }).count += 1;
         }
     }
 

@@ -19,7 +19,7 @@ pub(super) fn check(lines: &[Line], findings: &mut Findings) {
     for line in lines {
         let Some(peer) = &line.peer else { continue };
         match line.entry {
-            Entry::Offline { how: Exit::Wipe | Exit::Restore | Exit::Lost } => {
+            Entry::Offline { how } if how.replaces_disk() || how == Exit::Lost => {
                 disks.entry(peer).or_default().is_replaced = true;
             }
             Entry::Online if disks.get(peer).is_some_and(|disk| disk.is_replaced) => _ = disks.remove(peer),

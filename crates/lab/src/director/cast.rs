@@ -227,6 +227,11 @@ impl Cast {
             Deed::Kill => self.remove(peer, Exit::Kill, returns),
             Deed::Sleep => self.remove(peer, Exit::Sleep, returns),
             Deed::Wipe => harm(self, Exit::Wipe),
+            Deed::Empty => {
+                harm(self, Exit::Empty);
+                // They have the old key.
+                self.members[peer].backups = BackupTimes::default();
+            }
             Deed::Corrupt => harm(self, Exit::Corrupt),
             Deed::Tear => harm(self, Exit::Tear),
             Deed::Restore => {
@@ -261,7 +266,7 @@ impl Cast {
     pub fn undo(&mut self, peer: usize, deed: Deed, firing: u32) {
         match deed {
             Deed::Quit | Deed::Kill | Deed::Sleep => self.bring(peer),
-            Deed::Wipe | Deed::Corrupt | Deed::Tear | Deed::Restore => {
+            Deed::Wipe | Deed::Empty | Deed::Corrupt | Deed::Tear | Deed::Restore => {
                 self.disturbed(peer, deed, false);
                 self.bring(peer);
             }

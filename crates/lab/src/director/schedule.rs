@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Director, MissedEvent, Output};
-use crate::scenario::{Pick, Scenario};
+use crate::scenario::{Deed, Pick, Scenario};
 
 /// All that the director would say if no peer ever told it anything.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +32,9 @@ impl Schedule {
                 return Err(Unforeseeable { event: index, key: "during" });
             } else if !matches!(event.pick, Pick::Random | Pick::Bootstrap) {
                 return Err(Unforeseeable { event: index, key: "pick" });
+            } else if event.deed == Deed::Empty {
+                // The other hosts would not know whose the new key is.
+                return Err(Unforeseeable { event: index, key: "do" });
             }
         }
         let (mut director, mut cues) = (Director::new(scenario), Vec::new());

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::check::Limit;
+use crate::check::{Excuse, Limit};
 use crate::record::{Entry, Exit, History, Name};
 use crate::scenario::Deed;
 use crate::sim::{Played, Trick};
@@ -22,6 +22,9 @@ pub struct Coverage {
     tricks: BTreeMap<Trick, u64>,
     /// By what they were needed for.
     recoveries: BTreeMap<Limit, u64>,
+    /// In how many runs each was used, and the lowest seed among them with its evidence.
+    excuses: BTreeMap<Excuse, (u64, u64, String)>,
+    runs: u64,
     rollbacks: usize,
     epochs: usize,
     epochs_discarded: usize,
@@ -30,7 +33,15 @@ pub struct Coverage {
 
 impl Coverage {
     /// Counts one run.
-    pub fn add(&mut self, played: &Played) {
+    pub fn add(&mut self, seed: u64, played: &Played) {
+        self.runs += 1;
+        for used in &played.report.excuses {
+            let (runs, lowest, evidence) = self.excuses.entry(used.excuse).or_insert((0, u64::MAX, String::new()));
+            *runs += 1;
+            if seed < *lowest {
+                (*lowest, *evidence) = (seed, used.evidence.clone());
+            }
+        }
         let mut doing: HashMap<&Name, BTreeSet<String>> = HashMap::new();
         for line in &played.lines {
             let Some(phases) = line.peer.as_ref().map(|peer| doing.entry(peer).or_default()) else { continue };
@@ -43,7 +54,7 @@ impl Coverage {
             }
             let kind = match line.entry {
                 Entry::Offline { how: Exit::End }
-                | Entry::Disturbed { deed: Deed::Wipe | Deed::Corrupt | Deed::Restore, .. } => None,
+                | Entry::Disturbed { deed: Deed::Wipe | Deed::Empty | Deed::Corrupt | Deed::Restore, .. } => None,
                 Entry::Offline { how } => Some(name(how)),
                 Entry::Cut { one_way, .. } => Some(if one_way { "one-way" } else { "partition" }.into()),
                 Entry::Disturbed { deed, on: true, .. } => Some(name(deed)),
@@ -88,6 +99,9 @@ impl fmt::Display for Coverage {
         writeln!(f, "\ntricks played: {}", tricks.join(", "))?;
         let limits: Vec<_> = self.recoveries.iter().map(|(limit, count)| format!("{} {count}", name(limit))).collect();
         writeln!(f, "{} rollbacks; recoveries: {}", self.rollbacks, limits.join(", "))?;
+        for (excuse, (runs, seed, evidence)) in &self.excuses {
+            writeln!(f, "excused in {runs} of {}: {excuse}\n    as in seed {seed} {evidence}", self.runs)?;
+        }
         let Self { epochs, epochs_discarded, checkpoints_saved, .. } = self;
         write!(f, "{epochs} epochs closed, {epochs_discarded} discarded, {checkpoints_saved} checkpoints saved")
     }

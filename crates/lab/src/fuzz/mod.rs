@@ -16,6 +16,7 @@ pub use coverage::Coverage;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+pub use storm::Extra;
 pub use verdict::Failure;
 
 use crate::scenario::Scenario;

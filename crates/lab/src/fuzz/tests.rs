@@ -45,6 +45,19 @@ fn a_thousand_seeds_aim_each_way_out_at_every_phase_with_every_pick() {
 }
 
 #[test]
+fn added_faults_leave_a_seed_its_own_and_are_over_before_the_calm() {
+    for seed in FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 200 {
+        let (plain, mut case) = (Case::draw(seed), Case::draw(seed));
+        Extra::ALL.into_iter().for_each(|extra| case.add(extra));
+        assert_eq!(case.scenario.validate(), Ok(()), "seed {seed}");
+        let (before, calm) = (plain.options.calm.unwrap(), case.options.calm.unwrap());
+        let (own, added) = case.scenario.events.split_at(plain.scenario.events.len());
+        assert!(own.iter().zip(&plain.scenario.events).all(|(now, then)| now == then || then.at_s == before.from_s));
+        assert!(added.iter().all(|event| calm.last_strike_s + event.for_s.unwrap_or(0.0) < calm.from_s));
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..8 {
         let (first, second) = (Case::draw(seed).play().0, Case::draw(seed).play().0);

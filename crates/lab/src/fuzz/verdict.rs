@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crate::check::{self, CALM_S, Limit, Promise, Violation};
-use crate::record::{Anchored, Entry, Exit, History, Name};
+use crate::check::{self, CALM_S, Excused, Limit, Promise, Violation};
+use crate::record::{Anchored, Entry, Exit, History, Keys, Name};
 use crate::sim::{CALM_EPOCHS, Halt, Played};
 
 /// As docs/history.md has it: so many vote, the absent stay rather than leave fewer, and one in so many may be out of date.
@@ -20,6 +20,9 @@ pub enum Failure {
     /// The first broken promise.
     #[error("{0}")]
     Violated(Violation),
+    /// The checker has used an excuse that was not to be allowed.
+    #[error("not excused: {0}")]
+    Unexcused(Excused),
     /// The swarm never got going.
     #[error("no first epoch closed")]
     NeverStarted,
@@ -108,7 +111,7 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
     let until_end = played.lines.iter().position(|line| line.entry == Entry::Offline { how: Exit::End });
     check::limit_reached(&played.lines[..until_end.unwrap_or(0)]).map_or(Ok(()), |limit| Err(Failure::Stuck(limit)))?;
     judge_recovery(played, &history)?;
-    judge_voters(&history, &Vec::from_iter(ending.into_iter().map(|(peer, _)| peer)))
+    judge_voters(&history, &Keys::of(&played.lines), &Vec::from_iter(ending.into_iter().map(|(peer, _)| peer)))
 }
 
 /// The checker lets any order give up a saved checkpoint. One that only has to name new voters must not.
@@ -127,9 +130,9 @@ fn judge_recovery(played: &Played, history: &History) -> Result<(), Failure> {
 }
 
 /// A lost quorum excuses a wait and calls the organiser, so the voters must be as many and as present as is promised.
-fn judge_voters(history: &History, ending: &[&Name]) -> Result<(), Failure> {
+fn judge_voters(history: &History, keys: &Keys, ending: &[&Name]) -> Result<(), Failure> {
     let Some(anchor) = newest(history, f64::MAX) else { return Ok(()) };
-    let present = anchor.voters.iter().filter(|(name, _)| ending.contains(&name)).count();
+    let present = anchor.voters.iter().filter(|voter| ending.contains(&&voter.0) && keys.is_alive(voter)).count();
     let (voters, online) = (anchor.voters.len(), ending.len());
     let joining = online.min(MAX_VOTERS) - present;
     let leaving = (voters - present).saturating_sub(MIN_VOTERS.saturating_sub(online));

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,6 +106,10 @@ async fn read<T: DeserializeOwned>(input: &mut Lines<BufReader<Receiver>>) -> io
     Ok(serde_json::from_str(&input.next_line().await?.ok_or(io::ErrorKind::UnexpectedEof)?)?)
 }
 
+fn read_names(path: &Path) -> io::Result<BTreeMap<String, Name>> {
+    Ok(serde_json::from_slice(&std::fs::read(path)?)?)
+}
+
 /// Standard output is flushed at each newline, so the word is out of the process when this returns.
 fn say(word: &Word) {
     io::stdout().write_all(&pipe::encode(word)).expect("the launcher outlives its peers");
@@ -140,7 +145,7 @@ impl Peer {
         let stand_in = StandIn::of_run(seed, run);
         let state = stand_in.initial_state();
         let (adopt, adopted) = watch::channel((0, Arc::new(Network::of_state(&state))));
-        let names = serde_json::from_slice(&std::fs::read(&assignment.names)?).map_err(io::Error::from)?;
+        let (names, names_file) = (read_names(&assignment.names)?, assignment.names.clone());
         let trainer = stand_in.trainer(briefing.samples_per_s, assignment.batch);
         let controls = trainer.controls();
         controls.poison(briefing.poisoned);
@@ -164,7 +169,8 @@ impl Peer {
             ..Config::new(&assignment.folder, assignment.invitation.parse::<Invitation>().map_err(io::Error::other)?)
         };
         let config = Config { initial_state: Some(state), ..config };
-        let node = Node::start(config, Some(trainer), Scribe { index, clock, names, adopt, saved_epoch: 0 })?;
+        let node =
+            Node::start(config, Some(trainer), Scribe { index, clock, names, names_file, adopt, saved_epoch: 0 })?;
         let mut peer = Self {
             node: node.handle(),
             trainer: controls,
@@ -218,6 +224,8 @@ struct Scribe {
     clock: Clock,
     /// By public key, in hex.
     names: BTreeMap<String, Name>,
+    /// It also has the keys of those whose folders have been emptied since this process started.
+    names_file: PathBuf,
     adopt: watch::Sender<(u64, Arc<Network>)>,
     saved_epoch: u64,
 }
@@ -225,7 +233,9 @@ struct Scribe {
 impl Scribe {
     /// A key that nobody enrolled stands for itself, and the checker will find that no such peer did anything.
     fn name_of(&self, key: &PeerKey) -> Name {
-        self.names.get(&key.to_string()).cloned().unwrap_or_else(|| key.to_string().into())
+        let key = key.to_string();
+        let known = self.names.get(&key).cloned();
+        known.or_else(|| read_names(&self.names_file).ok()?.remove(&key)).unwrap_or_else(|| key.into())
     }
 
     fn is_witness(&self, seal: &Seal) -> bool {

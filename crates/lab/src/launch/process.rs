@@ -1,5 +1,6 @@
 //! Looks after one peer's process through all its lives: starts it, signals it, listens to it and measures it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::process::ExitStatusExt;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use swarmstep_node::disk::{UNFINISHED, identity};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::sync::{mpsc, watch};
@@ -148,11 +150,26 @@ impl Keeper {
         }
         let damage = move || match how {
             Some(Exit::Wipe) => disks::wipe(&folder),
+            Some(Exit::Empty) => std::fs::remove_dir_all(&folder),
             Some(Exit::Corrupt) => disks::corrupt(&folder),
             Some(Exit::Tear) => disks::tear(&folder),
             _ => Ok(()),
         };
-        Ok(spawn_blocking(damage).await.map_err(io::Error::other)??)
+        spawn_blocking(damage).await.map_err(io::Error::other)??;
+        if how == Some(Exit::Empty) {
+            self.enrol_anew()?;
+        }
+        Ok(())
+    }
+
+    /// Draws the key that the peer would, so that the others can name it. All keepers share one thread.
+    fn enrol_anew(&self) -> io::Result<()> {
+        let Assignment { folder, names: path, .. } = &self.assignment;
+        let mut names: BTreeMap<String, Name> = serde_json::from_slice(&std::fs::read(path)?)?;
+        names.insert(identity(folder).map_err(io::Error::other)?.to_string(), self.name.clone());
+        let unfinished = path.with_extension(UNFINISHED);
+        std::fs::write(&unfinished, pipe::encode(&names))?;
+        std::fs::rename(unfinished, path)
     }
 
     /// In a process group of its own, so that Ctrl-C reaches the launcher alone.

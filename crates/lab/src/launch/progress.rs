@@ -132,6 +132,7 @@ fn exit_word(how: Exit) -> &'static str {
         Exit::Quit => "told to quit",
         Exit::Kill => "killed",
         Exit::Wipe => "killed and wiped",
+        Exit::Empty => "killed and given an empty folder",
         Exit::Corrupt => "killed and corrupted",
         Exit::Tear => "killed in mid-write",
         Exit::Restore => "killed and given an old disk",

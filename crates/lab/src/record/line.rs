@@ -195,6 +195,8 @@ pub enum Exit {
     Kill,
     /// SIGKILL, and its disk was emptied but for its identity and invitation.
     Wipe,
+    /// SIGKILL, and its folder was emptied. It has a new key from now on, and the same name and invitation.
+    Empty,
     /// SIGKILL, and its stored state was damaged.
     Corrupt,
     /// SIGKILL, and its files were torn.
@@ -216,7 +218,17 @@ pub enum Exit {
 impl Exit {
     /// Whether the checkpoints that the peer had stored are lost, until it says again that it has them.
     pub fn harms_disk(self) -> bool {
-        matches!(self, Self::Wipe | Self::Corrupt | Self::Tear | Self::Restore)
+        self.replaces_disk() || matches!(self, Self::Corrupt | Self::Tear)
+    }
+
+    /// Whether its disk has forgotten all that it knew.
+    pub fn clears_disk(self) -> bool {
+        matches!(self, Self::Wipe | Self::Empty)
+    }
+
+    /// Whether its next start is on an empty disk or an old one.
+    pub fn replaces_disk(self) -> bool {
+        self.clears_disk() || self == Self::Restore
     }
 }
 

@@ -3,6 +3,7 @@
 mod digest;
 mod file;
 mod history;
+mod keys;
 mod line;
 mod listing;
 mod merge;
@@ -15,6 +16,7 @@ mod tests;
 pub use digest::Digest;
 pub use file::{ReadError, read, write};
 pub use history::{History, Known};
+pub use keys::Keys;
 pub use line::{Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Wait};
 pub use listing::Listing;
 pub use merge::Merger;

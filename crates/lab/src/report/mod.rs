@@ -30,7 +30,7 @@ pub(crate) use phases::{Phased, mean_s};
 use serde::{Deserialize, Serialize};
 pub use spread::Spread;
 
-use crate::check::{self, Violation};
+use crate::check::{self, Excused, Violation};
 use crate::director::{MissedEvent, Outcome};
 use crate::record::{self, Entry, Exit, History, Line, Name};
 use crate::scenario::{Enrolled, Scenario};
@@ -92,6 +92,9 @@ pub struct Report {
     pub events_missed: Vec<MissedEvent>,
     /// Each broken promise.
     pub violations: Vec<Violation>,
+    /// What the checker let pass, and how often.
+    #[serde(default)]
+    pub excuses: Vec<Excused>,
     /// Peers whose process ended though the lab had not told it to.
     pub crashed: Vec<Name>,
     /// Real processes only. Of many hosts, the busiest.
@@ -145,6 +148,7 @@ impl Report {
         let regulars = peers.iter().filter(|peer| 2.0 * peer.attendee.online_s() >= scenario.duration_s);
         let epochs_online = |peer: &Participant| (peer.attendee.online_s() * epochs.per_hour() / 3600.0).max(1.0);
         let loads: Vec<_> = regulars.filter_map(|peer| Some((peer.measured.load?, epochs_online(peer)))).collect();
+        let (violations, excuses) = check::examine(lines);
 
         Self {
             epochs: epochs.counted.len(),
@@ -172,7 +176,8 @@ impl Report {
             loss: loss(lines),
             checkpoints_saved: checkpoints_saved(lines),
             events_missed: outcome.events_missed.clone(),
-            violations: check::check(lines),
+            violations,
+            excuses,
             crashed: crashed(lines),
             machine: measurements.machine.clone(),
             hosts: None,

@@ -25,6 +25,9 @@ impl fmt::Display for Report {
             let (event, deed, at_s, reason) = (missed.event, missed.deed, missed.at_s, missed.reason);
             writeln!(f, "Missed: event {event} ({deed} at {at_s} s): {reason}")?;
         }
+        for excused in &self.excuses {
+            writeln!(f, "Excused: {excused}")?;
+        }
         for violation in self.violations.iter().take(VIOLATIONS_SHOWN) {
             writeln!(f, "Broken: {violation}")?;
         }

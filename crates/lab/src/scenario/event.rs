@@ -81,6 +81,8 @@ pub enum Deed {
     Kill,
     /// SIGKILL, and its disk is emptied but for its identity and invitation.
     Wipe,
+    /// SIGKILL, and its folder is really emptied. It comes back with a new key, and the same invitation.
+    Empty,
     /// SIGKILL, and bytes are flipped in the state that it has stored.
     Corrupt,
     /// SIGKILL, and its files are left as if cut off in mid-write.

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Charter, FakePasses, FakeSigner, Payload, Peer, PeerId, PeerKey, Start, Time};
+use swarmstep_protocol::{
+    Charter, FakePasses, FakeSigner, InvitationId, Passes, Payload, Peer, PeerId, PeerKey, Start, Time,
+};
 
 use super::disk::Disk;
 use super::meter::Meter;
@@ -29,9 +31,26 @@ pub struct Invitation {
     pub one_state: bool,
 }
 
+/// Each machine has an invitation of its own, which follows from its first key. A later key shows that one as its pass.
+#[derive(Clone, Copy, Default)]
+struct Pass {
+    first_key: Option<PeerKey>,
+}
+
+impl Passes for Pass {
+    fn own(&self) -> Vec<u8> {
+        self.first_key.map_or_else(Vec::new, |key| key.0.to_vec())
+    }
+
+    fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
+        FakePasses.invitation(&pass.try_into().map_or(*peer, PeerKey), &[])
+    }
+}
+
 pub struct Machine {
     pub enrolled: Enrolled,
     pub key: PeerKey,
+    pass: Pass,
     pub disk: Disk,
     pub backups: Backups<Disk>,
     /// Whether an event has filled its disk.
@@ -55,6 +74,7 @@ impl Machine {
         Self {
             enrolled,
             key: PeerKey(rng.random()),
+            pass: Pass::default(),
             disk: Disk::default(),
             backups: Backups::default(),
             is_filled: false,
@@ -77,7 +97,7 @@ impl Machine {
             organiser: ORGANISER,
             id,
             signer: Arc::new(FakeSigner(self.key)),
-            passes: Arc::new(FakePasses),
+            passes: Arc::new(self.pass),
             seed: self.rng.random(),
             trains: true,
             one_state: invitation.one_state,
@@ -93,6 +113,13 @@ impl Machine {
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
         self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer));
         id
+    }
+
+    /// The key goes with everything else. The volunteer still has the invitation.
+    pub fn empty_folder(&mut self) {
+        self.disk.wipe();
+        self.pass.first_key.get_or_insert(self.key);
+        self.key = PeerKey(self.rng.random());
     }
 
     pub fn fill_disk(&mut self, full: bool) {

@@ -59,6 +59,10 @@ impl Tracer {
         }
     }
 
+    pub fn add_key(&mut self, machine: usize, key: PeerKey) {
+        self.names_by_key.insert(format!("{key:.8}"), self.names[machine].clone());
+    }
+
     pub fn event(&self, now_s: f64, machine: usize, event: &Event) {
         match event {
             _ if !self.trace.messages || !self.covers(now_s, machine) => {}

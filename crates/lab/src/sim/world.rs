@@ -269,6 +269,7 @@ impl<'a> World<'a> {
                 let Machine { disk, rng, .. } = &mut self.machines[index];
                 match how {
                     Exit::Wipe => disk.wipe(),
+                    Exit::Empty => self.empty_folder(index),
                     Exit::Corrupt => disk.corrupt(rng),
                     Exit::Tear => disk.tear(),
                     _ => {}
@@ -296,6 +297,14 @@ impl<'a> World<'a> {
             (Order::Freeze | Order::Wake | Order::Set(_), None) => {}
         }
         self.settle(index)
+    }
+
+    fn empty_folder(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        machine.empty_folder();
+        self.names.insert(machine.key, machine.enrolled.name.clone());
+        self.net.rekey(index, machine.key);
+        self.tracer.iter_mut().for_each(|tracer| tracer.add_key(index, machine.key));
     }
 
     fn rouse(&mut self, machines: Vec<usize>) {

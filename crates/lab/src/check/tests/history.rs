@@ -122,6 +122,37 @@ fn only_an_order_releases_the_swarm_from_a_saved_checkpoint_and_its_holders_from
 }
 
 #[test]
+fn a_sound_disk_deletes_a_saved_checkpoint_only_for_a_saved_descendant_or_after_a_rollback() {
+    // The order's floor and whether it is a rollback, and the parent of what is saved next.
+    for (order, parent, is_allowed) in [
+        (None, "a2", true),
+        (Some(("a2", false)), "a2", true),
+        (Some(("a1", false)), "a1", false),
+        (Some(("a1", true)), "a1", true),
+    ] {
+        let mut script = five();
+        order.iter().for_each(|(floor, is_rollback)| add_order(&mut script, 52.0, floor, *is_rollback));
+        script.seal(53.0, Sealed::skip(7, seal("b7"), seal(parent), epoch(parent), state(parent)));
+        script.seal(54.0, Sealed::step(8, seal("b8"), seal("b7"), 3, Vec::new(), update("b8"), state("b8")));
+        save(&mut script, 55.0, "b8");
+        script.all(56.0, ALL, dropped("a2"));
+        let (_, excuses) = examine(&script.record());
+        let deleted = excuses.iter().find(|used| used.excuse == Excuse::DeletedAbandoned);
+        assert_eq!(deleted.map(|used| used.count), (!is_allowed).then_some(3), "{order:?}");
+    }
+}
+
+#[test]
+fn a_voter_whose_folder_was_emptied_is_gone_though_its_peer_is_back() {
+    for (how, limit) in [(Exit::Wipe, None), (Exit::Empty, Some(Limit::NoQuorum))] {
+        let mut script = five();
+        FIVE[3..].iter().for_each(|peer| restart(&mut script, 51.0, peer, how));
+        script.all(53.0, &FIVE[3..], Entry::VoteFile { id: 2 });
+        assert_eq!(limit_reached(&script.record()), limit);
+    }
+}
+
+#[test]
 fn epochs_that_a_rollback_has_undone_must_not_come_back() {
     let mut script = five();
     add_order(&mut script, 52.0, "a2", true);

@@ -1,7 +1,9 @@
 //! Draws a schedule of faults, and the calm after it. The storm leaves a swarm that can physically find itself.
 
+mod extra;
 mod night;
 
+pub use extra::Extra;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;

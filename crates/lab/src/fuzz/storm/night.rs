@@ -9,7 +9,7 @@ use crate::scenario::{Deed, Event, Pick};
 use crate::sim::Intervention;
 
 /// The time between two faults that are to strike different peers at almost the same moment.
-const AT_ONCE_S: f64 = 0.2;
+pub(super) const AT_ONCE_S: f64 = 0.2;
 
 impl Drawing<'_> {
     /// Adds up to three such sequences, one after another, and makes the storm last until they have struck.

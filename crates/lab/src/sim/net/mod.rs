@@ -114,6 +114,11 @@ impl Network {
         }
     }
 
+    /// A machine that has no process gets a new key.
+    pub fn rekey(&mut self, machine: usize, key: PeerKey) {
+        self.hosts[machine].place = Hash(key.0).prefix();
+    }
+
     /// A process starts on a machine that has none.
     pub fn attach(&mut self, now: Duration, machine: usize, id: PeerId) {
         self.hosts[machine].sockets = Some(Sockets::new(id));

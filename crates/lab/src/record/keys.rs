@@ -1,0 +1,32 @@
+//! Tells which listed voters still exist. A peer keeps its name when its folder is emptied, but its old key is gone.
+
+use std::collections::HashMap;
+
+use super::{Entry, Exit, Line, Name};
+
+/// For each peer whose folder has been emptied, the vote files that it has had since.
+#[derive(Default)]
+pub struct Keys<'a>(HashMap<&'a Name, Vec<u64>>);
+
+impl<'a> Keys<'a> {
+    /// As they are at the end of a record.
+    pub fn of(lines: &'a [Line]) -> Self {
+        let mut keys = Self::default();
+        lines.iter().for_each(|line| keys.follow(line));
+        keys
+    }
+
+    /// Takes in a line.
+    pub fn follow(&mut self, line: &'a Line) {
+        match (&line.entry, &line.peer) {
+            (Entry::Offline { how: Exit::Empty }, Some(name)) => _ = self.0.insert(name, Vec::new()),
+            (Entry::VoteFile { id }, Some(name)) => self.0.get_mut(name).into_iter().for_each(|files| files.push(*id)),
+            _ => {}
+        }
+    }
+
+    /// Whether the peer still has the key under which an anchor lists it with this vote file.
+    pub fn is_alive(&self, (name, file): &(Name, u64)) -> bool {
+        self.0.get(name).is_none_or(|files| files.contains(file))
+    }
+}
