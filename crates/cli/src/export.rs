@@ -84,10 +84,16 @@ impl Command {
         Ok(ExitCode::SUCCESS)
     }
 
-    fn describe(&self, wish: Wish, Fetched { charter, seal, is_saved, is_current, run_epoch, .. }: Fetched) {
+    fn describe(
+        &self,
+        wish: Wish,
+        Fetched { charter, seal, is_saved, is_current, has_conflict, run_epoch, .. }: Fetched,
+    ) {
         let standing = match (wish, is_saved) {
             (_, true) if self.offline => "the newest state on this disk, and a saved checkpoint",
             (_, false) if self.offline => "the newest state on this disk, which is unconfirmed",
+            (_, true) if has_conflict => "a saved checkpoint of one of the run's two histories",
+            (_, false) if has_conflict => "an unconfirmed state of one of the run's two histories",
             (Wish::Saved, true) if is_current => "the newest saved checkpoint",
             (Wish::Saved | Wish::Epoch(_), true) => "a saved checkpoint",
             (Wish::Saved | Wish::Epoch(_), false) => {
@@ -100,6 +106,10 @@ impl Command {
         println!("Wrote {file}: epoch {epoch} of {name:?}, {standing}, verified against seal {:.8}.", seal.hash());
         if self.offline {
             return println!("The swarm was not asked, so the run may have gone further.");
+        }
+        if has_conflict {
+            println!("The peers in reach have anchors that conflict, so the other history may have saved more.");
+            return;
         }
         if !is_current {
             println!("No quorum of the voters is at work in reach, so a newer checkpoint may exist.");

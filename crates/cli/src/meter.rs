@@ -36,8 +36,8 @@ impl Meter {
             Tidings::Finished => self.bar.finish_and_clear(),
             Tidings::Conflict(name) => self.bar.suspend(|| {
                 eprintln!(
-                    "Warning: {} peer has anchors that conflict with those used here. If it is honest, the run has two \
-                     histories: see \"Recover\" in docs/organiser.md.",
+                    "Warning: {} peer has anchors that conflict with those used here. A quorum has signed both, so the \
+                     run has two histories: see \"Recover\" in docs/organiser.md.",
                     whose(name)
                 );
             }),

@@ -56,7 +56,7 @@ pub enum Tidings {
     Finished,
     /// This volunteer's peer has sent something false, and is passed over.
     Liar(Option<Name>, Refusal),
-    /// This volunteer's peer has anchors that do not follow from those which the visitor goes by. Told once.
+    /// This volunteer's peer has genuine anchors that conflict with those which the visitor goes by. Told once.
     Conflict(Option<Name>),
 }
 
@@ -72,6 +72,8 @@ pub struct Fetched {
     pub is_saved: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
+    /// See [`StateCopy::has_conflict`].
+    pub has_conflict: bool,
     /// The newest epoch that has been heard of.
     pub run_epoch: Epoch,
 }
@@ -156,7 +158,7 @@ impl Visit {
         self.total_bytes = Some(values * size_of::<f32>() as u64);
         self.visitor.fetch(wish, wanted);
         loop {
-            let StateCopy { seal, chunks, is_saved, is_current, run_epoch } = self.outcome()?;
+            let StateCopy { seal, chunks, is_saved, is_current, has_conflict, run_epoch } = self.outcome()?;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -167,7 +169,7 @@ impl Visit {
             };
             if let Some(state) = state {
                 self.finish_progress();
-                return Ok(Fetched { charter, seal, state, is_saved, is_current, run_epoch });
+                return Ok(Fetched { charter, seal, state, is_saved, is_current, has_conflict, run_epoch });
             }
         }
     }
@@ -329,5 +331,5 @@ pub fn read_stored(folder: &Path) -> Result<Fetched, FetchError> {
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| (seal, state));
     let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
-    Ok(Fetched { charter, seal, state, is_saved, is_current: false, run_epoch })
+    Ok(Fetched { charter, seal, state, is_saved, is_current: false, has_conflict: false, run_epoch })
 }

@@ -254,6 +254,10 @@ impl Watcher {
         };
         let mark = peer.cannot_mark.then_some(Warning::CannotMark);
         let branch = self.discard.filter(|&(at, _)| now - at < EVENT_SHOWN).map(|(_, warning)| warning);
+        if peer.has_conflict && self.conflict_at.is_none() {
+            // Also for a user who shows no progress and asks for no status.
+            warn!("{}", Warning::Conflict);
+        }
         self.conflict_at = peer.has_conflict.then_some(now).or(self.conflict_at).filter(|&at| now - at < EVENT_SHOWN);
         let conflict = self.conflict_at.map(|_| Warning::Conflict);
         if peer.is_held_back {

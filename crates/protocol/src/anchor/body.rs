@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use super::trail::Trail;
 use super::voters::{FileId, InvitationId, Voter, Voters};
 use super::votes::Certificate;
 use crate::bounded;
@@ -56,6 +57,8 @@ pub struct AnchorBody {
     /// Earlier floors, newest first, at widening intervals.
     #[serde(deserialize_with = "bounded::list::<MAX_PAST, _, _, _>")]
     pub past: Vec<PastFloor>,
+    /// The branches on which the earlier floors were.
+    pub trail: Trail,
     /// The era of the last rollback, or 0. Every seal after the floor says the same, so the undone ones stay undone.
     pub rollback: u64,
     /// The highest epoch that any head has had.
@@ -105,6 +108,7 @@ impl AnchorBody {
             round: RoundId::default(),
             floor: seal.checkpoint(),
             past: Vec::new(),
+            trail: Trail::default(),
             rollback: 0,
             reached: Epoch(0),
             voters: Some(Voters::new([founder])),
@@ -114,13 +118,20 @@ impl AnchorBody {
     /// What the organiser signs to give `order` in a run whose newest anchor is this one.
     pub fn overruled(&self, charter: &Charter, order: Order) -> Self {
         let Order { era, floor, head, reached, voters } = order;
+        // The floor of an order may be on any branch. Holders take the past floors for its ancestors, so no others stay.
+        let is_past = self.past.iter().any(|past| past.seal == floor.rank.seal);
+        let unknown = (Trail::default(), if is_past { floor.rank.epoch } else { Epoch(0) });
+        let (trail, shared) = self.trail.and(self.floor.rank).leading_to(floor.rank).unwrap_or(unknown);
+        let mut past = self.past_before(floor);
+        past.retain(|past| past.epoch <= shared);
         Self {
             id: AnchorId { era, number: 0 },
             handover: charter.id(),
             head: head.unwrap_or(floor.rank),
             round: RoundId::default(),
             floor,
-            past: self.past_before(floor),
+            past,
+            trail,
             rollback: if head.is_some() { self.rollback } else { era },
             reached: self.reached.max(reached).max(floor.rank.epoch),
             voters: Some(voters),
@@ -148,7 +159,27 @@ impl AnchorBody {
     ) -> Self {
         let id = AnchorId { number: self.id.number.saturating_add(1), ..self.id };
         let (past, reached) = (self.past_before(floor), self.reached.max(head.epoch));
-        Self { id, handover, head, round, floor, past, rollback: self.rollback, reached, voters }
+        let trail = if floor == self.floor { self.trail.clone() } else { self.trail.and(self.floor.rank) };
+        Self { id, handover, head, round, floor, past, trail, rollback: self.rollback, reached, voters }
+    }
+
+    /// True if its floor descends from `seal`. False if that was never a floor of its history. `None` if it has forgotten.
+    pub(crate) fn has_passed(&self, seal: Rank) -> Option<bool> {
+        let listed = self.past.iter().map(|past| (past.epoch, past.seal));
+        let mut listed = listed.chain([(self.floor.rank.epoch, self.floor.rank.seal)]);
+        match listed.find(|(epoch, _)| *epoch == seal.epoch) {
+            Some((_, hash)) => Some(hash == seal.seal),
+            None => self.trail.passes(self.floor.rank, seal),
+        }
+    }
+
+    /// Whether its floors can be those of `earlier`, an anchor of the same era, and then some more.
+    pub(super) fn may_follow(&self, earlier: &Self) -> bool {
+        let old = earlier.floor;
+        // Ranks are ordered by their updates, and descent goes by epochs. A false floor could rise in one and fall in the other.
+        let has_risen = self.floor > old && self.floor.rank.epoch > old.rank.epoch;
+        let is_shared = |past: &PastFloor| past.epoch >= old.rank.epoch || earlier.past.contains(past);
+        self.floor == old || has_risen && self.has_passed(old.rank) != Some(false) && self.past.iter().all(is_shared)
     }
 
     /// The floors to keep once `floor` is the newest. One is dropped if its two neighbours are near enough in age.

@@ -27,12 +27,15 @@ const FRESH_FOR: Duration = ANCHOR_EVERY.saturating_mul(3);
 /// Why an anchor is not believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AnchorError {
-    /// The handover that names its voters is not the last in this log. One may be missing, or the logs conflict.
+    /// The handover that names its voters is not in this log, so it cannot be checked.
     #[error("an anchor does not follow from the known ones")]
     Unlinked,
     /// It lacks a quorum's votes, or the organiser's signature.
     #[error("an anchor is not signed by those who may sign it")]
     Unsigned,
+    /// It is genuine, and cannot be in one log with the known ones.
+    #[error("an anchor conflicts with the known ones")]
+    Conflicting,
 }
 
 /// One log of anchors. It only ever moves on.
@@ -84,18 +87,59 @@ impl AnchorLog {
 
     /// Adds an anchor that is later than the newest, if it is genuine. False if it is not later.
     pub fn accept(&mut self, anchor: Anchor, verifier: &dyn Verifier) -> Result<bool, AnchorError> {
-        if anchor.body.id <= self.id() {
-            return Ok(false);
+        if anchor.body.id <= self.id() || !self.is_linked(&anchor.body) {
+            return self.compare(&anchor, verifier).map(|()| false);
         }
-        if !self.is_linked(&anchor.body) {
-            return Err(AnchorError::Unlinked);
-        }
+        self.check_signed(&anchor, self.voters(), verifier)?;
+        self.push(anchor);
+        Ok(true)
+    }
+
+    fn check_signed(&self, anchor: &Anchor, voters: &Voters, verifier: &dyn Verifier) -> Result<(), AnchorError> {
         let signed = match (&anchor.proof, anchor.body.is_order()) {
             (Proof::Organiser(signature), true) => verifier.verify(&self.organiser, &anchor.body.hash(), signature),
-            (Proof::Votes(votes), false) => votes.proves(Phase::Precommit, anchor.body.hash(), self.voters(), verifier),
+            (Proof::Votes(votes), false) => votes.proves(Phase::Precommit, anchor.body.hash(), voters, verifier),
             _ => false,
         };
-        signed.then(|| self.push(anchor)).map(|()| true).ok_or(AnchorError::Unsigned)
+        signed.then_some(()).ok_or(AnchorError::Unsigned)
+    }
+
+    /// Whether an anchor that cannot be added may be an earlier one of this log.
+    fn compare(&self, anchor: &Anchor, verifier: &dyn Verifier) -> Result<(), AnchorError> {
+        let body = &*anchor.body;
+        if body.id.era < self.id().era || body == &*self.handovers[0].body {
+            return Ok(());
+        }
+        let (voters, fits) = if body.id == self.handovers[0].body.id && body.handover == self.run {
+            (self.voters(), false)
+        } else {
+            let at = self.place_of(body.handover).filter(|_| body.id.era == self.id().era && !body.is_order());
+            let at = at.ok_or(AnchorError::Unlinked)?;
+            // The last that this log has from the same voters.
+            let ours = &*self.handovers.get(at + 1).unwrap_or(&self.newest).body;
+            let fits = body == ours || body.id < ours.id && body.voters.is_none() && ours.may_follow(body);
+            (self.handovers[at].body.voters.as_ref().expect("a handover names voters"), fits)
+        };
+        if fits { Ok(()) } else { self.check_signed(anchor, voters, verifier).and(Err(AnchorError::Conflicting)) }
+    }
+
+    /// Where the handover with this hash is among the others.
+    fn place_of(&self, handover: Hash) -> Option<usize> {
+        let last = (handover == self.handover).then(|| self.handovers.len() - 1);
+        last.or_else(|| self.handovers[1..].iter().rposition(|next| next.body.handover == handover))
+    }
+
+    /// What to ask for when a peer's anchors after `after` were [unlinked](AnchorError::Unlinked): its log may have left
+    /// this one earlier. `None` if there is nothing earlier.
+    pub(crate) fn further_back(&self, after: AnchorId) -> Option<AnchorId> {
+        let known = self.handovers.len() - self.handovers_after(after).len();
+        Some(self.handovers[known.saturating_sub(MAX_ANCHORS_SENT - 1)].body.id).filter(|&id| id < after)
+    }
+
+    /// The anchor of this log that shows the conflict to a peer that has the [conflicting](AnchorError::Conflicting) one.
+    pub(crate) fn rival_of(&self, theirs: &AnchorBody) -> &Anchor {
+        let next = self.place_of(theirs.handover).map_or(0, |at| at + 1);
+        self.handovers.get(next).unwrap_or(&self.newest)
     }
 
     /// Adds an anchor that this peer accepted in an earlier life. False if those that it follows from are missing.
@@ -113,12 +157,9 @@ impl AnchorLog {
 
     fn is_linked(&self, body: &AnchorBody) -> bool {
         let ours = self.newest();
-        // Ranks are ordered by their updates, and descent goes by epochs. A false floor could rise in one and fall in the other.
-        let has_risen = body.floor > ours.floor && body.floor.rank.epoch > ours.floor.rank.epoch;
-        let keeps_floor = body.floor == ours.floor || has_risen;
         let follows = match body.is_order() {
             true => body.handover == self.run && body.voters.is_some(),
-            false => body.handover == self.handover && body.id.era == ours.id.era && keeps_floor,
+            false => body.handover == self.handover && body.id.era == ours.id.era && body.may_follow(ours),
         };
         follows && body.voters.as_ref().is_none_or(Voters::is_well_formed)
     }

@@ -17,6 +17,7 @@ mod models;
 mod rounds;
 #[cfg(test)]
 mod tests;
+mod trail;
 mod voters;
 mod votes;
 
@@ -30,6 +31,7 @@ use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, MAX_ANCHORS_SENT};
 pub use self::log::{AnchorError, AnchorLog};
 pub(crate) use self::rounds::Rounds;
+pub use self::trail::Trail;
 pub use self::voters::{Consent, FileId, InvitationId, Voter, Voters};
 pub use self::votes::{Cast, Certificate, Lock, Phase, Vote};
 use crate::action::JobId;

@@ -29,6 +29,9 @@ const QUIET: Duration = ms(1500);
 /// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone
 /// or is in a crowd.
 const ALONE_AFTER: Duration = ms(6000);
+/// Anybody can say that there is a round to join. That puts off a muster for this long in one search, and in a large
+/// swarm for two rounds of turns more.
+const LONGEST_HOPE: Duration = ms(20_000);
 
 pub(super) struct Search {
     since: Time,
@@ -46,6 +49,8 @@ pub(super) struct Search {
     pub stirred: Time,
     /// When there was last news of a round to join.
     hoped: Option<Time>,
+    /// For how much longer it will wait on such news.
+    hope_left: Duration,
 }
 
 impl Lobby {
@@ -57,12 +62,16 @@ impl Lobby {
 
     /// There is a round to join, so mustering can wait.
     pub fn hope(&mut self, now: Time) {
-        self.search.iter_mut().for_each(|search| search.hoped = Some(now));
+        for search in self.search.iter_mut().filter(|search| !search.hope_left.is_zero()) {
+            let added = search.hoped.replace(now).map_or(2 * QUIET, |before| (now - before).min(2 * QUIET));
+            search.hope_left = search.hope_left.saturating_sub(added);
+        }
     }
 
     /// The round that there is has more callers than it can take at once. Looking for others would only add to that.
     pub fn hold_off(&mut self, now: Time) {
-        self.search.iter_mut().for_each(|search| search.swept = Some(now + QUIET));
+        let hopeful = self.search.iter_mut().filter(|search| !search.hope_left.is_zero());
+        hopeful.for_each(|search| search.swept = Some(now + QUIET));
     }
 
     fn is_our_turn(&mut self, cx: &mut Context, search: &Search, host: PeerId) -> bool {
@@ -97,6 +106,7 @@ impl Lobby {
                 enlisted: None,
                 stirred: cx.now,
                 hoped: None,
+                hope_left: LONGEST_HOPE + 2 * Turns::time_for(last.roster.0.len()),
             }
         });
         let host = self.host(cx, standing.tip);

@@ -1,6 +1,7 @@
 //! How anchors get to a peer, and from it to the rest of its round.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::Peer;
 use super::hails::ASK_GAP;
@@ -8,7 +9,10 @@ use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SEN
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News};
 use crate::note::Note;
-use crate::time::Millis;
+use crate::time::{Millis, ms};
+
+/// For this long after a peer's anchors were refused, it is asked for nothing and draws nobody.
+const REFUSED_FOR: Duration = ms(30_000);
 
 impl Peer {
     /// Votes and leads, while it is in a round that works.
@@ -60,9 +64,26 @@ impl Peer {
 
     /// Asks a peer for its anchors, if its newest is later than this one's.
     pub(super) fn ask_for_anchors(&mut self, whom: Contact, theirs: AnchorId) {
-        if theirs > self.cx.anchors.id() && self.asked_anchors_at.is_none_or(|at| self.cx.now - at >= ASK_GAP) {
+        let is_due = self.asked_anchors_at.is_none_or(|at| self.cx.now - at >= ASK_GAP);
+        if theirs > self.cx.anchors.id() && is_due && !self.has_refused(whom.id, theirs) {
             self.asked_anchors_at = Some(self.cx.now);
             self.cx.send_anchoring(whom, AnchorMessage::Ask(self.cx.anchors.id()));
+        }
+    }
+
+    /// Whether it has lately refused the anchors of this peer, whose newest is `theirs`. An order may have mended that.
+    pub(super) fn has_refused(&self, peer: PeerId, theirs: AnchorId) -> bool {
+        let is_recent = self.refused_logs.get(&peer).is_some_and(|&at| self.cx.now - at < REFUSED_FOR);
+        is_recent && theirs.era == self.cx.anchors.id().era
+    }
+
+    fn refuse_log(&mut self, peer: PeerId, error: AnchorError) {
+        self.refused_logs.retain(|_, at| self.cx.now - *at < REFUSED_FOR);
+        self.refused_logs.insert(peer, self.cx.now);
+        if error == AnchorError::Conflicting && !std::mem::replace(&mut self.has_conflict, true) {
+            self.cx.note(Note::Conflict(peer));
+        } else {
+            self.cx.refuse(Some(peer), error);
         }
     }
 
@@ -80,7 +101,9 @@ impl Peer {
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let was_fresh = self.cx.anchors.age(self.cx.now).is_some();
-        let outcome = anchors.into_iter().try_for_each(|it| self.cx.anchors.accept(it, &*self.cx.signer).map(drop));
+        let accept =
+            |it: Anchor| self.cx.anchors.accept(it.clone(), &*self.cx.signer).map(drop).map_err(|why| (why, it));
+        let outcome = anchors.into_iter().try_for_each(accept);
         if self.cx.anchors.id() > before {
             // The age is only the sender's word, and a stale anchor lets any longer branch in. So a peer that has been
             // keeping up does not believe that the next is old, and none that an anchor is older than the round it names.
@@ -101,11 +124,20 @@ impl Peer {
                 self.cx.send_anchoring(from.into(), AnchorMessage::Ask(self.cx.anchors.id()));
             }
             Ok(()) => {}
-            Err(AnchorError::Unlinked) if after > before => self.ask_for_anchors(from.into(), last),
-            Err(AnchorError::Unlinked) if !std::mem::replace(&mut self.has_conflict, true) => {
-                self.cx.note(Note::Conflict(from));
+            Err((AnchorError::Unlinked, _)) if after > before => self.ask_for_anchors(from.into(), last),
+            Err((AnchorError::Unlinked, _)) => match self.cx.anchors.further_back(after) {
+                Some(earlier) => self.cx.send_anchoring(from.into(), AnchorMessage::Ask(earlier)),
+                None => self.refuse_log(from, AnchorError::Unlinked),
+            },
+            Err((error, theirs)) => {
+                // The peer whose log is longer asks for nothing, and would never know.
+                if error == AnchorError::Conflicting && last > self.cx.anchors.id() {
+                    let anchors = vec![self.cx.anchors.rival_of(&theirs.body).clone()];
+                    let news = News { anchors, after: AnchorId::default(), age: None };
+                    self.cx.send_anchoring(from.into(), AnchorMessage::News(news));
+                }
+                self.refuse_log(from, error);
             }
-            Err(error) => self.cx.refuse(Some(from), error),
         }
     }
 

@@ -65,7 +65,7 @@ impl Peer {
         self.ask_for_anchors(card.contact, *anchor);
         let ahead = self.may_be_better(&hail.standing) && !self.replica.has_given_up(now, *tip, *held == Some(*tip));
         let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
-        if ahead || greater {
+        if (ahead || greater) && !self.has_refused(from, *anchor) {
             self.replica.forgive(*tip);
             self.lobby.hope(now);
             if hail.busy {

@@ -9,7 +9,7 @@ mod relay;
 mod snapshot;
 mod waiting;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -60,6 +60,8 @@ pub struct Peer {
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
     asked_anchors_at: Option<Time>,
     has_conflict: bool,
+    /// The peers whose anchors it has refused, and when.
+    refused_logs: BTreeMap<PeerId, Time>,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
@@ -98,6 +100,7 @@ impl Peer {
             clearance: Clearance::default(),
             asked_anchors_at: None,
             has_conflict: false,
+            refused_logs: BTreeMap::new(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             desk: Desk::default(),

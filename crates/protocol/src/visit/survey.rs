@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::lender::{MAX_ADDRESSES, MAX_STORED};
 use super::wish::Arrival;
 use crate::action::Action;
-use crate::anchor::{AnchorError, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
+use crate::anchor::{AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
 use crate::branch::Rank;
 use crate::ids::{Contact, Epoch, PeerId, PeerKey};
 use crate::keys::{Passes, Verifier};
@@ -30,6 +30,9 @@ struct Source {
     address: Option<SocketAddr>,
     heard: Time,
     holdings: Option<Holdings>,
+    /// Whether its newest anchor has been compared with the visitor's log, and until then what is being asked for.
+    is_compared: bool,
+    ask_after: Option<AnchorId>,
 }
 
 pub(super) struct Survey {
@@ -43,7 +46,8 @@ pub(super) struct Survey {
     sources: BTreeMap<PeerId, Source>,
     /// Those who have sent something false. They are not asked again.
     liars: BTreeSet<PeerKey>,
-    has_conflict: bool,
+    /// Whether a peer has shown a genuine anchor that conflicts with the log. Neither is then known to be the newest.
+    pub has_conflict: bool,
     inquire_at: Time,
     /// When the first answer came, or the last that left anchors to be fetched.
     answered_at: Option<Time>,
@@ -100,7 +104,7 @@ impl Survey {
 
     /// Whether everyone has been heard who is likely to be.
     pub fn is_complete(&self) -> bool {
-        let answered = self.sources.values().filter(|source| source.holdings.is_some());
+        let answered = self.sources.values().filter(|source| source.holdings.is_some() && source.is_compared);
         let answered: BTreeSet<SocketAddr> = answered.filter_map(|source| source.address).collect();
         let is_all = || self.addresses.keys().all(|address| answered.contains(address));
         let is_behind = self.holdings().any(|(_, holdings)| holdings.anchor > self.anchors.id());
@@ -134,7 +138,13 @@ impl Survey {
 
     pub fn on_met(&mut self, contact: Contact) {
         if !self.liars.contains(&contact.id.key) && self.sources.len() < MAX_SOURCES {
-            let source = Source { address: contact.address, heard: self.now, holdings: None };
+            let source = Source {
+                address: contact.address,
+                heard: self.now,
+                holdings: None,
+                is_compared: false,
+                ask_after: None,
+            };
             self.sources.entry(contact.id).or_insert(source);
             self.inquire(contact.id);
         }
@@ -157,13 +167,12 @@ impl Survey {
             self.addresses.entry(address).or_insert(self.now);
         }
         let (before, is_full) = (self.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
-        match anchors.into_iter().try_for_each(|anchor| self.anchors.accept(anchor, &*self.verifier).map(drop)) {
-            Err(AnchorError::Unlinked) if !std::mem::replace(&mut self.has_conflict, true) => {
-                self.actions.push_back(Action::Note(Note::Conflict(from)));
-            }
-            Ok(()) | Err(AnchorError::Unlinked) => {}
-            Err(error) => return Err(error.into()),
+        let last = anchors.last().map(|anchor| anchor.body.id);
+        let outcome = anchors.into_iter().try_for_each(|it| self.anchors.accept(it, &*self.verifier).map(drop));
+        if outcome == Err(AnchorError::Unsigned) {
+            return Err(AnchorError::Unsigned.into());
         }
+        self.compare(from, holdings.anchor, last, outcome);
         self.answered_at.get_or_insert(self.now);
         if is_full && self.anchors.id() > before {
             // One peer is enough to fetch a long log from.
@@ -172,6 +181,30 @@ impl Survey {
         }
         self.sources.entry(from).and_modify(|source| source.holdings = Some(holdings));
         Ok(())
+    }
+
+    /// Goes on until a peer's `newest` anchor is known to be in the visitor's log, or to conflict with it. The peer has
+    /// just sent anchors up to `last`. One whose log is the shorter sends none unless it is asked to.
+    fn compare(&mut self, peer: PeerId, newest: AnchorId, last: Option<AnchorId>, outcome: Result<(), AnchorError>) {
+        let is_conflict = outcome == Err(AnchorError::Conflicting);
+        if is_conflict && !std::mem::replace(&mut self.has_conflict, true) {
+            self.actions.push_back(Action::Note(Note::Conflict(peer)));
+        }
+        let ours = self.anchors.id();
+        let Some(source) = self.sources.get_mut(&peer) else { return };
+        let is_news = newest.era >= ours.era && newest.number > 0;
+        source.is_compared =
+            self.has_conflict || outcome.is_ok() && (source.is_compared || !is_news || last == Some(newest));
+        let asked = source.ask_after;
+        source.ask_after = match outcome {
+            _ if source.is_compared => None,
+            Err(_) => self.anchors.further_back(asked.unwrap_or(ours)).or(asked),
+            Ok(()) if last.is_some() => None,
+            Ok(()) => asked.or(Some(AnchorId { number: newest.number - 1, ..newest })),
+        };
+        if source.ask_after.is_some() && source.ask_after != asked {
+            self.inquire(peer);
+        }
     }
 
     /// Passes over a peer that has sent something false.
@@ -214,7 +247,8 @@ impl Survey {
     }
 
     fn inquire(&mut self, peer: PeerId) {
-        self.say(peer, Visit::Inquire { anchor: self.anchors.id(), widely: self.wide_since.is_some() });
+        let anchor = self.sources.get(&peer).and_then(|source| source.ask_after).unwrap_or(self.anchors.id());
+        self.say(peer, Visit::Inquire { anchor, widely: self.wide_since.is_some() });
     }
 
     fn hang_up(&mut self, peer: PeerId) {

@@ -51,23 +51,27 @@ fn voter(index: u32) -> Voter {
     Voter { peer: peer(index).key, file: FileId(0), invitation: FakePasses.invitation(&peer(index).key, &[]).unwrap() }
 }
 
+fn certified(body: AnchorBody, voters: &Voters) -> Anchor {
+    let cast = |it: &Voter| Cast::sign(&FakeSigner(it.peer), Phase::Precommit, Ballot(1), body.hash(), false, true);
+    let votes = voters.list().iter().map(|voter| Some(cast(voter).vote)).collect();
+    Anchor { body: body.into(), proof: Proof::Votes(Certificate { ballot: Ballot(1), votes }) }
+}
+
 /// The founder hands over to three voters, who save these epochs in turn. Each is its anchor's head too.
 fn anchors(saved: &[usize]) -> Vec<Anchor> {
     let (seals, genesis, voters) = (history(), AnchorBody::genesis(&CHARTER), Voters::new((0..3).map(voter)));
-    let sign = |body: AnchorBody, voters: &Voters| {
-        let cast = |it: &Voter| Cast::sign(&FakeSigner(it.peer), Phase::Precommit, Ballot(1), body.hash(), false, true);
-        let votes = voters.list().iter().map(|voter| Some(cast(voter).vote)).collect();
-        Anchor { body: body.into(), proof: Proof::Votes(Certificate { ballot: Ballot(1), votes }) }
-    };
     let id = |number| AnchorId { era: 0, number };
     let handover = AnchorBody { id: id(1), handover: genesis.hash(), voters: Some(voters.clone()), ..genesis.clone() };
     let saving = saved.iter().enumerate().map(|(at, &epoch)| {
         let past = saved[..at].iter().rev().map(|&past| seals[past].rank());
         let past = past.map(|Rank { epoch, closed, seal, .. }| PastFloor { epoch, closed, seal }).collect();
         let (id, head, floor) = (id(at as u64 + 2), seals[epoch].rank(), seals[epoch].checkpoint());
-        sign(AnchorBody { id, handover: handover.hash(), head, floor, past, voters: None, ..genesis.clone() }, &voters)
+        certified(
+            AnchorBody { id, handover: handover.hash(), head, floor, past, voters: None, ..genesis.clone() },
+            &voters,
+        )
     });
-    [sign(handover.clone(), genesis.voters.as_ref().unwrap())].into_iter().chain(saving).collect()
+    [certified(handover.clone(), genesis.voters.as_ref().unwrap())].into_iter().chain(saving).collect()
 }
 
 /// A peer with no quorum that knows epoch 1 to be saved, unless it is at epoch 0.
@@ -106,7 +110,7 @@ impl Script {
             (Visit::Inquire { anchor, widely }, _) => {
                 let told = (0..).zip(peers).filter(|(_, conduct)| widely || **conduct != Conduct::Remote);
                 say(Visit::Catalogue(Box::new(Catalogue {
-                    anchors: self.anchors.iter().filter(|it| it.body.id > anchor).cloned().collect(),
+                    anchors: self.anchors.iter().filter(|it| it.body.id > anchor).take(64).cloned().collect(),
                     holdings: Holdings {
                         anchor: newest.id,
                         is_fresh: self.is_fresh,
@@ -183,7 +187,7 @@ fn drive<T>(
                 }
                 Action::Note(Note::Refused { from: Some(from), .. }) => _ = liars.insert(from.incarnation),
                 Action::Greet(_) | Action::Hangup(_) | Action::Send { message: Message::Ack(..), .. } => {}
-                Action::Send { message: Message::Anchoring(_), .. } => {}
+                Action::Send { message: Message::Anchoring(_), .. } | Action::Note(Note::Conflict(_)) => {}
                 other => panic!("a visitor takes no part in the run, but this one did {other:?}"),
             }
         }
@@ -225,6 +229,51 @@ fn a_history_of_a_members_own_is_not_taken_for_saved_even_with_anchors_of_its_ow
     let forged = AnchorBody { floor: forger.stored[0].checkpoint(), ..AnchorBody::clone(&forger.anchors[2].body) };
     forger.anchors[2].body = forged.into();
     assert_eq!(visit(Wish::Saved, vec![forger, honest(3, &[1])]), (Ok((1, true)), [0].into()));
+}
+
+/// Whether a visitor finds two logs, whichever of these peers it meets first.
+fn finds_two_logs(one: Script, other: Script) -> [bool; 2] {
+    [vec![one.clone(), other.clone()], vec![other, one]].map(|peers| {
+        let (copy, _) = drive(peers, |visitor| visitor.fetch(Wish::Newest, vec![0]), Visitor::outcome);
+        copy.unwrap().has_conflict
+    })
+}
+
+#[test]
+fn two_logs_are_found_whichever_is_met_first_and_a_log_that_is_only_behind_is_not_a_second() {
+    let peer = |saved| saving(saved, honest(4, &[]));
+    assert_eq!(finds_two_logs(peer(&[1, 2]), peer(&[1, 2, 4])), [false; 2]);
+    assert_eq!(finds_two_logs(peer(&[1, 2]), peer(&[1, 3])), [true; 2]);
+    assert_eq!(finds_two_logs(peer(&[1, 4]), peer(&[1, 2, 3])), [true; 2]);
+}
+
+#[test]
+fn two_logs_are_found_that_parted_more_handovers_ago_than_go_in_a_message() {
+    let peer = |handovers, parting| {
+        let mut anchors = anchors(&[]);
+        for number in 2..handovers {
+            let last = &anchors[anchors.len() - 1].body;
+            let (id, reached) = (AnchorId { era: 0, number }, Epoch(u64::from(number >= parting)));
+            let body = AnchorBody { id, handover: last.hash(), reached, ..AnchorBody::clone(last) };
+            anchors.push(certified(body, last.voters.as_ref().unwrap()));
+        }
+        Script { anchors, ..honest(4, &[]) }
+    };
+    assert_eq!(finds_two_logs(peer(200, 300), peer(180, 10)), [true; 2]);
+    assert_eq!(finds_two_logs(peer(200, 300), peer(20, 300)), [false; 2]);
+}
+
+#[test]
+fn anchors_that_no_quorum_has_signed_are_not_a_second_log() {
+    for handover in [None, Some(swarmstep_tensor::Hash::of(b"unknown"))] {
+        let mut liar = saving(&[1, 2], honest(4, &[]));
+        let body = AnchorBody::clone(&liar.anchors[2].body);
+        let (floor, handover) = (history()[3].checkpoint(), handover.unwrap_or(body.handover));
+        liar.anchors[2].body = AnchorBody { floor, handover, ..body }.into();
+        let peers = vec![saving(&[1, 2], honest(4, &[])), liar];
+        let (copy, _) = drive(peers, |visitor| visitor.fetch(Wish::Newest, vec![0]), Visitor::outcome);
+        assert!(!copy.unwrap().has_conflict);
+    }
 }
 
 #[test]

@@ -173,6 +173,7 @@ impl Visitor {
         StateCopy {
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: self.survey.is_fresh(),
+            has_conflict: self.survey.has_conflict,
             run_epoch: self.survey.run_epoch().max(seal.epoch),
             seal,
             chunks,

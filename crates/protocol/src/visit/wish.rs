@@ -64,6 +64,8 @@ pub struct StateCopy {
     pub is_saved: bool,
     /// Whether some peer has a fresh anchor. If not, a newer checkpoint may have been saved out of reach.
     pub is_current: bool,
+    /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
+    pub has_conflict: bool,
     /// The newest epoch that the visitor has heard of.
     pub run_epoch: Epoch,
 }

@@ -1,0 +1,70 @@
+//! A member says that it has another log of anchors, or that it is further on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde_json::json;
+use swarmstep_protocol::{Anchor, AnchorBody, AnchorId, Epoch, Message, Note};
+use swarmstep_tensor::Hash;
+
+use crate::swarm::{Letter, PEERS, Swarm, id};
+use crate::{STRANGER, others, settled};
+
+#[test]
+fn anchors_that_no_quorum_has_signed_raise_no_warning_of_a_conflict() {
+    let mut swarm = settled(0);
+    let real = swarm.peer(0).anchors().anchor().clone();
+    let later = AnchorBody { id: AnchorId { era: 0, number: 1000 }, ..AnchorBody::clone(&real.body) };
+    let unlinked = AnchorBody { handover: Hash::of(b"unknown"), ..later.clone() };
+    let fallen = AnchorBody { floor: AnchorBody::genesis(&crate::charter()).floor, ..later };
+    for body in [unlinked, fallen] {
+        let message = Message::order(Anchor { body: Arc::new(body), ..real.clone() });
+        swarm.inject(Letter { from: 1, to: 0, message, payload: None });
+    }
+    assert!(!swarm.notes.iter().any(|(_, note)| matches!(note, Note::Conflict(_))));
+}
+
+/// How many seconds a restarted swarm takes to close two epochs while a stranger says that it is ahead, if under a minute.
+fn seconds_to_begin(sends_anchors: bool) -> Option<u32> {
+    let mut swarm = settled(1);
+    let real = swarm.peer(0).anchors().anchor().clone();
+    let later = AnchorBody { id: AnchorId { era: 0, number: 1000 }, ..AnchorBody::clone(&real.body) };
+    let news = Message::order(Anchor { body: Arc::new(later), ..real });
+    let goal = swarm.closed() + 2;
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    let mut hail = None;
+    swarm.run(
+        Duration::from_millis(200),
+        |_| false,
+        |_, letter| {
+            if let Message::Hail(sent) = &letter.message {
+                hail = Some(sent.clone());
+            }
+        },
+    );
+    let mut hail = json!(hail.expect("peers that start hail each other"));
+    hail["standing"]["card"]["contact"] = json!({ "id": id(STRANGER), "address": null });
+    hail["standing"]["tier"] = json!("Vouched");
+    hail["standing"]["anchor"]["number"] = json!(1000);
+    hail["standing"]["tip"]["closed"] = json!(1000);
+    hail["standing"]["tip"]["epoch"] = json!(Epoch(1000));
+    let has_begun = |swarm: &Swarm| swarm.closed() >= goal;
+    for to in (0..PEERS).filter(|_| sends_anchors) {
+        swarm.inject(Letter { from: STRANGER, to, message: news.clone(), payload: None });
+    }
+    (0..60).find(|_| {
+        others(STRANGER).for_each(|to| swarm.inject(crate::letter(STRANGER, to, json!({ "Hail": hail }))));
+        swarm.run(Duration::from_secs(1), has_begun, |_, _| {})
+    })
+}
+
+#[test]
+fn hails_that_always_seem_ahead_put_off_a_muster_only_for_a_while() {
+    assert!(seconds_to_begin(false).is_some(), "no epoch has closed in a minute");
+}
+
+#[test]
+fn hails_of_a_peer_whose_anchors_were_refused_put_off_no_muster() {
+    let seconds = seconds_to_begin(true);
+    assert!(seconds.is_some_and(|seconds| seconds < 15), "{seconds:?}");
+}
