@@ -11,16 +11,21 @@ from .errors import ModelMismatchError
 from .records import Run
 
 MOST_DIFFERENCES_NAMED = 6
+# Only a file from `save_weights` has this in its metadata. Exports and peers' own files do not.
+WRITER_KEY = "swarmstep.written_by"
 
 
 def save_weights(model: nn.Module, path: str | os.PathLike[str]) -> None:
     """Writes a model's first weights for `swarmstep init`.
 
     The file is safetensors. Its metadata says which tensors are tied, and which are fixed: buffers, and parameters
-    that do not require a gradient.
+    that do not require a gradient. It replaces a file that this function wrote, and raises `FileExistsError` for any
+    other.
     """
     from safetensors.torch import save_file
 
+    if os.path.lexists(path) and not _is_first_weights(path):
+        raise FileExistsError(f"{os.fspath(path)} is there already, and save_weights did not write it: remove it first")
     tensors, tied = _inventory(model)
     fixed = [name for name, tensor in tensors.items() if not tensor.requires_grad]
     # Copies, as safetensors refuses tensors that are views of one storage.
@@ -29,7 +34,19 @@ def save_weights(model: nn.Module, path: str | os.PathLike[str]) -> None:
         for name, tensor in tensors.items()
     }
     metadata = {"format": "pt", "swarmstep.tied": json.dumps(tied), "swarmstep.fixed": json.dumps(fixed)}
-    save_file(copies, os.fspath(path), metadata)
+    save_file(copies, os.fspath(path), metadata | {WRITER_KEY: "save_weights"})
+
+
+def _is_first_weights(path: str | os.PathLike[str]) -> bool:
+    from safetensors import SafetensorError, safe_open
+
+    if not os.path.isfile(path):
+        return False
+    try:
+        with safe_open(os.fspath(path), "pt") as file:
+            return WRITER_KEY in (file.metadata() or {})
+    except SafetensorError:
+        return False
 
 
 def match(model: nn.Module, run: Run) -> dict[str, torch.Tensor]:

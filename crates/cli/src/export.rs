@@ -7,8 +7,9 @@ use clap::Args;
 use swarmstep_node::find_invitation;
 use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{self, FetchError, Fetched, Visit};
-use swarmstep_organiser::Destination;
+use swarmstep_organiser::{Destination, Occupant};
 use swarmstep_protocol::{Epoch, VisitError, Wish};
+use swarmstep_tensor::Hash;
 use swarmstep_tensor::weights::Slots;
 
 use crate::Failure;
@@ -39,7 +40,7 @@ pub struct Command {
     /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those
     #[arg(long)]
     optimizer: bool,
-    /// Replace FILE even if it is not an earlier export
+    /// Replace FILE even if it is not an earlier export of this run
     #[arg(long)]
     force: bool,
 }
@@ -48,8 +49,12 @@ pub struct Command {
 enum Problem {
     #[error("say which run to export: give --invitation, or a peer's folder with --dir")]
     NoRun,
-    #[error("{0} is there already, and is not an earlier export: choose another name, or replace it with --force")]
+    #[error(
+        "{0} is there already, and is not an earlier export of this run: choose another name, or replace it with --force"
+    )]
     Taken(PathBuf),
+    #[error("{0} is a secret key, or is not an ordinary file, and is never replaced: choose another name")]
+    Untouchable(PathBuf),
     #[error("{0}: {remedy}", remedy = remedy(.0))]
     Visit(VisitError),
 }
@@ -70,18 +75,25 @@ fn remedy(error: &VisitError) -> &'static str {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let destination = Destination::new(&self.file)?;
-        if destination.is_taken() && !self.force {
-            return Err(Problem::Taken(self.file).into());
-        }
+        self.may_replace(&destination, None)?;
         let slots = if self.optimizer { Slots::With } else { Slots::Without };
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));
         let fetched = match &self.dir {
             Some(dir) if self.offline => visit::read_stored(dir)?,
-            _ => self.fetch(wish, slots)?,
+            _ => self.fetch(&destination, wish, slots)?,
         };
+        self.may_replace(&destination, Some(fetched.charter.id()))?;
         destination.write(&fetched, slots)?;
         self.describe(wish, fetched);
         Ok(ExitCode::SUCCESS)
+    }
+
+    fn may_replace(&self, destination: &Destination, run: Option<Hash>) -> Result<(), Problem> {
+        match destination.occupant(run) {
+            Occupant::Untouchable => Err(Problem::Untouchable(self.file.clone())),
+            Occupant::Foreign if !self.force => Err(Problem::Taken(self.file.clone())),
+            _ => Ok(()),
+        }
     }
 
     fn describe(
@@ -126,7 +138,7 @@ impl Command {
         }
     }
 
-    fn fetch(&self, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {
+    fn fetch(&self, destination: &Destination, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {
         let invitation = find_invitation(self.invitation.as_deref())?;
         let empty;
         let folder = match (&self.dir, &invitation) {
@@ -140,6 +152,9 @@ impl Command {
         eprintln!("Asking the swarm what it has.");
         let mut meter = Meter::new();
         let visit = Visit::begin(&folder, invitation, &self.peers, move |tidings| meter.show(tidings));
+        if let Ok(visit) = &visit {
+            self.may_replace(destination, Some(visit.charter().charter().id()))?;
+        }
         let fetched = visit.and_then(|visit| visit.fetch(wish, slots));
         fetched.map_err(|error| match error {
             FetchError::Visit(error) => Problem::Visit(error).into(),

@@ -1,15 +1,20 @@
 //! `swarmstep invite`: prints one volunteer's invitation.
 
-use std::io::{self, Write};
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_node::disk::write_secret;
+use swarmstep_node::disk::sync_name;
 use swarmstep_node::office::Office;
-use swarmstep_node::trust::{Name, Place};
+use swarmstep_node::trust::{Invitation, Name, Place};
+use tempfile::NamedTempFile;
 
 use crate::Failure;
+
+/// No invitation is longer.
+const MAX_INVITATION_BYTES: u64 = 16 << 10;
 
 #[derive(Args)]
 pub struct Command {
@@ -24,9 +29,17 @@ pub struct Command {
     /// Their machines never become voters. For those whom you trust less, or who will seldom be online
     #[arg(long)]
     no_vote: bool,
-    /// Write it to a file that only you can read, instead of printing it
+    /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Problem {
+    #[error("{0} is there already, and is not {1}'s invitation to this run: choose another name")]
+    Taken(PathBuf, Name),
+    #[error("cannot write {0}: {1}")]
+    Unwritable(PathBuf, io::Error),
 }
 
 impl Command {
@@ -35,7 +48,7 @@ impl Command {
         let invite = if self.no_vote { Office::invite_without_vote } else { Office::invite };
         let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
         match &self.out {
-            Some(file) => write_secret(file, format!("{invitation}\n").as_bytes())?,
+            Some(file) => keep(file, &invitation)?,
             None => writeln!(io::stdout(), "{invitation}")?,
         }
         eprintln!("Send this to {0} privately: whoever has it can join the run as {0}.", self.name);
@@ -50,4 +63,25 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Writes an invitation to a file that only its owner can read, and touches no other.
+fn keep(path: &Path, invitation: &Invitation) -> Result<(), Problem> {
+    let name = invitation.volunteer().name;
+    let is_theirs = || {
+        let text = File::open(path).and_then(|file| io::read_to_string(file.take(MAX_INVITATION_BYTES)));
+        let earlier = text.ok().and_then(|text| text.parse::<Invitation>().ok());
+        earlier.is_some_and(|earlier| earlier.run() == invitation.run() && earlier.volunteer().name == name)
+    };
+    if path.symlink_metadata().is_ok_and(|found| !found.is_file() || !is_theirs()) {
+        return Err(Problem::Taken(path.into(), name));
+    }
+    let write = || {
+        let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
+        writeln!(draft, "{invitation}")?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        sync_name(path)
+    };
+    write().map_err(|cause| Problem::Unwritable(path.into(), cause))
 }

@@ -79,11 +79,17 @@ impl Folder {
 
     fn is_replaceable(&self) -> io::Result<bool> {
         if fs::read_to_string(self.path.join(SCENARIO)).is_ok_and(|text| text.starts_with(MARK)) {
-            return Ok(true);
+            // The scenario may have been copied here. A run of real peers makes the file of names before any other.
+            let is_vacant = |name| {
+                let path = self.path.join(name);
+                !path.exists() || fs::read_dir(path).is_ok_and(|mut entries| entries.next().is_none())
+            };
+            return Ok(self.names().exists() || [CHARTER, CHECKPOINT, LOGS, PEERS].into_iter().all(is_vacant));
         }
-        // These alone can only be a lab's.
+        // These alone can only be a lab's, if the record is among them.
         let names: Vec<_> = fs::read_dir(&self.path)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
-        Ok(names.iter().all(|name| [RECORD, REPORT].iter().chain(&plot::FILES).any(|ours| name == ours)))
+        let are_ours = names.iter().all(|name| [RECORD, REPORT].iter().chain(&plot::FILES).any(|ours| name == ours));
+        Ok(are_ours && (names.is_empty() || self.record().exists()))
     }
 
     fn lay_out(&self, scenario_toml: &str) -> io::Result<()> {
@@ -100,6 +106,8 @@ impl Folder {
 
     /// Makes the folders that only real peers need.
     pub fn make_room_for_peers(&self) -> io::Result<()> {
+        // The names come later, but their file shows from now on that these folders are a lab's.
+        File::options().append(true).create(true).open(self.names())?;
         [PEERS, LOGS].iter().try_for_each(|folder| fs::create_dir_all(self.path.join(folder)))
     }
 

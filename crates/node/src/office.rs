@@ -99,6 +99,8 @@ impl Office {
         if file::read(&folder.join(KEY_FILE))?.is_some() {
             return Err(OfficeError::Taken(folder.into()));
         }
+        let written = [KEY_FILE, PEERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE];
+        written.iter().try_for_each(|name| file::refuse_if_there(&folder.join(name)))?;
         let organiser = Organiser::new(charter);
         disk::keep_charter(folder, organiser.charter())?;
         let lines: String = peers.iter().map(|place| format!("{place}\n")).collect();
@@ -238,5 +240,6 @@ fn bounded(peers: Vec<Place>) -> Result<Vec<Place>, OfficeError> {
 
 fn lock(folder: &Path) -> Result<File, FolderError> {
     let path = folder.join(LOCK_FILE);
-    File::create(&path).and_then(|file| file.lock().map(|()| file)).map_err(|cause| FolderError::Io { path, cause })
+    let file = File::options().write(true).create(true).truncate(false).open(&path);
+    file.and_then(|file| file.lock().map(|()| file)).map_err(|cause| FolderError::Io { path, cause })
 }

@@ -4,19 +4,35 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use swarmstep_node::disk::IDENTITY_FILE;
+use swarmstep_node::office::KEY_FILE;
 use swarmstep_node::visit::Fetched;
+use swarmstep_tensor::Hash;
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::weights::{self, OPTIMIZER_STEPS_KEY, SCHEDULE_STEPS_KEY, Slots};
 use tempfile::NamedTempFile;
 
-/// The key of the metadata by which an export is known.
-const SEAL_KEY: &[u8] = b"\"swarmstep.seal_hash\"";
+/// The key of the metadata that names an export's run, as it begins in the file's header.
+const RUN_KEY: &str = "\"swarmstep.run\":\"";
 /// The safetensors format allows no more.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 
 /// A file that is to be written. Until it is whole and synced, whatever was at its path stays there.
 pub struct Destination {
     path: PathBuf,
+}
+
+/// What an export would replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occupant {
+    /// There is no such file.
+    Nothing,
+    /// An export of the same run.
+    EarlierExport,
+    /// Any other file, which the user may choose to give up.
+    Foreign,
+    /// A secret key, or something that is no file, such as a pipe or a device.
+    Untouchable,
 }
 
 /// Why the file was not written.
@@ -35,16 +51,25 @@ impl Destination {
         Ok(destination)
     }
 
-    /// Whether writing would destroy something other than an earlier export.
-    pub fn is_taken(&self) -> bool {
-        let header = || -> io::Result<Vec<u8>> {
-            let (mut file, mut length, mut header) = (File::open(&self.path)?, [0; 8], Vec::new());
+    /// What is at the path now. If the `run` is not known yet, any run's export passes for its own.
+    pub fn occupant(&self, run: Option<Hash>) -> Occupant {
+        let Ok(found) = self.path.symlink_metadata() else { return Occupant::Nothing };
+        let is_key = [KEY_FILE, IDENTITY_FILE]
+            .iter()
+            .any(|key| self.path.file_name().is_some_and(|it| it.eq_ignore_ascii_case(key)));
+        if is_key || !found.is_file() && !found.is_symlink() {
+            return Occupant::Untouchable;
+        }
+        let header = || -> io::Result<String> {
+            let (mut file, mut length) = (File::open(&self.path)?, [0; 8]);
             file.read_exact(&mut length)?;
-            file.take(u64::from_le_bytes(length).min(MAX_HEADER_BYTES)).read_to_end(&mut header)?;
-            Ok(header)
+            io::read_to_string(file.take(u64::from_le_bytes(length).min(MAX_HEADER_BYTES)))
         };
-        let is_export = || header().is_ok_and(|header| header.windows(SEAL_KEY.len()).any(|key| key == SEAL_KEY));
-        self.path.metadata().is_ok_and(|file| file.len() > 0) && !is_export()
+        let own = format!("{RUN_KEY}{}", run.map(|run| run.to_string()).unwrap_or_default());
+        match found.is_file() && header().is_ok_and(|header| header.contains(&own)) {
+            true => Occupant::EarlierExport,
+            false => Occupant::Foreign,
+        }
     }
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.

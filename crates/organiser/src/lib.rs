@@ -6,6 +6,6 @@ mod init;
 mod recipe;
 
 pub use estimate::{Estimate, codec_for, memory_bytes};
-pub use export::{Destination, ExportError};
+pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, Recipe, RecipeError};

@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::thread;
 use std::time::Instant;
-use std::{fs, io, thread};
 
 use clap::Args;
 use swarmstep_lab::check::Excuse;
+use swarmstep_lab::folder::{Folder, FolderError};
 use swarmstep_lab::fuzz::{self, Case, Coverage, Extra};
 use swarmstep_lab::sim::{Options, Played, say};
 
@@ -114,11 +115,11 @@ impl Fuzz {
     }
 }
 
-fn write(dir: &Path, case: &Case, played: &Played) -> io::Result<()> {
-    played.report.write(dir, &played.lines)?;
+fn write(dir: &Path, case: &Case, played: &Played) -> Result<(), FolderError> {
     let Options { mischief, interventions, encodes, notice_lag, calm, .. } = &case.options;
     let mut text = format!("# Only its seed replays this exactly: encodes {encodes}, lag {notice_lag:?}, {calm:?}\n");
     text.extend(mischief.iter().map(|mischief| format!("# {mischief:?}\n")));
     text.extend(interventions.iter().map(|intervention| format!("# {intervention:?}\n")));
-    fs::write(dir.join("scenario.toml"), text + &case.scenario.to_toml())
+    let _claim = Folder::claim(dir, &(text + &case.scenario.to_toml()))?;
+    played.report.write(dir, &played.lines).map_err(|error| FolderError::Unusable(dir.into(), error))
 }

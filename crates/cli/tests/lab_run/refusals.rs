@@ -86,3 +86,26 @@ fn a_folder_in_use_by_another_lab_is_refused_and_is_free_once_that_has_ended() {
     lab.pass();
     assert_ne!(kept()[1], before[1], "the new run has peers of its own");
 }
+
+#[test]
+fn a_folder_that_only_looks_like_an_earlier_run_is_refused() {
+    let (lab, reason) = (Lab::new(&swarm(2, 5)), "holds something other than an earlier lab run");
+    fs::create_dir_all(lab.out()).unwrap();
+    fs::write(lab.out().join("report.json"), "somebody's own file").unwrap();
+    assert_refused(&lab, &mut lab.subcommand("sim"), reason);
+
+    fs::write(lab.out().join("scenario.toml"), "# Played by `swarmstep lab`, and copied here").unwrap();
+    fs::create_dir(lab.out().join("logs")).unwrap();
+    fs::write(lab.out().join("logs/training.txt"), "somebody's own file").unwrap();
+    assert_refused(&lab, &mut lab.subcommand("sim"), reason);
+}
+
+#[test]
+fn the_fuzzer_writes_over_no_scenario_of_the_users() {
+    let out = tempfile::tempdir().unwrap();
+    fs::create_dir(out.path().join("0")).unwrap();
+    fs::write(out.path().join("0/scenario.toml"), "somebody's own file").unwrap();
+    let (before, mut fuzz) = (contents(out.path()), Command::new(env!("CARGO_BIN_EXE_swarmstep")));
+    let output = fuzz.args(["lab", "fuzz", "--seeds", "0", "--out"]).arg(out.path()).output().unwrap();
+    assert!(output.status.code() == Some(2) && contents(out.path()) == before);
+}

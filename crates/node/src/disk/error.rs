@@ -13,6 +13,10 @@ pub enum FolderError {
     InUse(PathBuf),
     #[error("the folder {folder} belongs to another run ({name}, {run:.8}): give this run a folder of its own")]
     AnotherRun { folder: PathBuf, name: String, run: Hash },
+    #[error("{0} is there already, and would be written over: move it, or name a new or empty folder")]
+    Foreign(PathBuf),
+    #[error("{0} is an invitation to another run, whose folder this is: give this run a folder of its own")]
+    AnotherRunsInvitation(PathBuf),
     #[error("{0} is damaged: restore it, or use a new folder")]
     Damaged(PathBuf),
     #[error("both copies of the epoch mark in {0} are damaged: use a new folder")]

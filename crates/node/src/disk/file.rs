@@ -14,6 +14,9 @@ use super::error::FolderError;
 /// The extension of a file that is still being written.
 pub const UNFINISHED: &str = "unfinished";
 
+/// The epoch in a file's name is padded to this many digits.
+const EPOCH_DIGITS: usize = 12;
+
 /// Windows' codes for a file that another program has open.
 const ACCESS_DENIED: i32 = 5;
 const SHARING_VIOLATION: i32 = 32;
@@ -89,6 +92,12 @@ pub(super) fn patiently<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Re
     attempt()
 }
 
+/// Fails if writing `path` would destroy a file, there or under the name that it has while it is unfinished.
+pub(crate) fn refuse_if_there(path: &Path) -> Result<(), FolderError> {
+    let found = [path.into(), path.with_extension(UNFINISHED)].into_iter().find(|it| it.symlink_metadata().is_ok());
+    found.map_or(Ok(()), |path| Err(FolderError::Foreign(path)))
+}
+
 /// A file's bytes, or `None` if there is no such file.
 pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
     match fs::read(path) {
@@ -125,7 +134,19 @@ pub(super) fn files(folder: &Path, extension: &str) -> io::Result<Vec<PathBuf>> 
     Ok(paths)
 }
 
+/// The hash in a file's name, if that is `<epoch>-<seal>` as a peer spells it. Any other file is the user's.
+fn seal_in_name(path: &Path) -> Option<&str> {
+    let (epoch, seal) = path.file_stem()?.to_str()?.split_once('-')?;
+    let is_epoch = epoch.len() >= EPOCH_DIGITS && epoch.bytes().all(|digit| digit.is_ascii_digit());
+    (is_epoch && seal.len() == 2 * size_of::<Hash>() && seal.bytes().all(|it| it.is_ascii_hexdigit())).then_some(seal)
+}
+
+/// Whether a file is named after some seal. A peer deletes no other from among its states and updates.
+pub(super) fn is_of_a_seal(path: &Path) -> bool {
+    seal_in_name(path).is_some()
+}
+
 /// Whether a file is named after this seal.
 pub(super) fn is_of(path: &Path, seal: Hash) -> bool {
-    path.file_stem().is_some_and(|stem| stem.to_string_lossy().ends_with(&seal.to_string()))
+    seal_in_name(path) == Some(&seal.to_string())
 }

@@ -12,7 +12,7 @@ use tracing::warn;
 
 use super::file;
 
-const FILE: &str = "first-weights.safetensors";
+pub(super) const FILE: &str = "first-weights.safetensors";
 
 /// Keeps the state at epoch 0 in a peer's folder, for the peer to begin with.
 pub fn write_first_weights(folder: &Path, model: &Model, state: &[Chunk]) -> Result<(), checkpoint::Error> {

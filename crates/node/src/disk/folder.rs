@@ -25,6 +25,11 @@ pub const IDENTITY_FILE: &str = "identity.key";
 pub const INVITATION_FILE: &str = "invitation";
 const CHARTER_FILE: &str = "charter";
 const LOCK_FILE: &str = "lock";
+/// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
+const CHECKSUMMED_FILES: [&str; 8] =
+    ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic"];
+const OTHER_FILES: [&str; 7] =
+    ["seals.log", "older-seals.log", "handovers.log", "addresses", "port", "status.port", "caps.json"];
 
 /// The public key of the peer that lives in `folder`. The folder and the key are made if they are missing.
 pub fn identity(folder: &Path) -> Result<PeerKey, FolderError> {
@@ -116,7 +121,13 @@ impl Survey {
             Err(FolderError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => None,
             lock => Some(lock?),
         };
-        charter_of(folder, run)?;
+        // A folder that has lost its charter is still its run's.
+        if charter_of(folder, run)?.is_none()
+            && read_invitation(folder).is_ok_and(|it| it.is_some_and(|it| it.run() != run))
+        {
+            return Err(FolderError::AnotherRunsInvitation(folder.join(INVITATION_FILE)));
+        }
+        refuse_users_files(folder)?;
         Mark::of(folder).read()?;
         let identity = read_identity(folder)?.unwrap_or_else(Identity::generate);
         Ok(Self { identity, path: folder.into(), lock })
@@ -152,6 +163,23 @@ impl Survey {
         let addresses = Addresses::of(folder);
         Ok(Folder { lock, path: folder.clone(), mark, seals, addresses, states, updates, votes, found })
     }
+}
+
+/// Refuses a folder in which no peer has been, if it has a file that a peer would write over.
+fn refuse_users_files(folder: &Path) -> Result<(), FolderError> {
+    let is_checksummed = |name| {
+        let path = folder.join(name);
+        path.is_file() && std::fs::read(path).is_ok_and(|bytes| file::intact(&bytes).is_some())
+    };
+    if folder.join(IDENTITY_FILE).exists() || CHECKSUMMED_FILES.into_iter().any(is_checksummed) {
+        return Ok(());
+    }
+    // The user may have put the invitation there for the peer to find.
+    let invitation = Some(INVITATION_FILE).filter(|_| read_invitation(folder).is_err());
+    let mut paths = CHECKSUMMED_FILES.into_iter().chain(OTHER_FILES).chain(invitation).map(|name| folder.join(name));
+    paths.try_for_each(|path| file::refuse_if_there(&path))?;
+    let weights = folder.join(first_weights::FILE);
+    if weights.exists() { Err(FolderError::Foreign(weights)) } else { Ok(()) }
 }
 
 /// The operating system lets go of this lock when the process dies, however it dies.

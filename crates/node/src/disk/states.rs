@@ -65,7 +65,7 @@ impl States {
                 Err(_) => useless.push(path),
             }
         }
-        for path in useless {
+        for path in useless.into_iter().filter(|path| file::is_of_a_seal(path)) {
             warn!("removing {}, which is torn or damaged", path.display());
             file::patiently(|| fs::remove_file(&path)).map_err(FolderError::at(&path))?;
         }

@@ -37,7 +37,7 @@ impl Updates {
                 Err(error) => warn!("cannot read {}: {error}", path.display()),
             }
         }
-        for path in useless {
+        for path in useless.into_iter().filter(|path| file::is_of_a_seal(path)) {
             file::patiently(|| fs::remove_file(&path)).map_err(FolderError::at(&path))?;
         }
         // The last life may have been killed between naming an update and syncing the name.

@@ -88,12 +88,11 @@ impl Checkpoints {
     pub fn new(cx: &mut Context, found: Vec<StoredState>, updates: Vec<UncheckedSeal>, history_bytes: u64) -> Self {
         let mut stored = BTreeMap::new();
         for StoredState { seal, checkpoint } in found {
-            if let Some(seal) = check_found(cx, seal, Action::Delete) {
+            if let Some(seal) = check_found(cx, seal) {
                 stored.insert(seal.rank(), Stored { seal, checkpoint, condition: Condition::Unread });
             }
         }
-        let updates: Vec<_> =
-            updates.into_iter().filter_map(|seal| check_found(cx, seal, Action::DeleteUpdate)).collect();
+        let updates: Vec<_> = updates.into_iter().filter_map(|seal| check_found(cx, seal)).collect();
         let last_found = stored.values().map(|it| &it.seal).chain(&updates).max_by_key(|seal| seal.epoch).cloned();
         let journal = Journal::of(updates.into_iter());
         Self { resume: Resume::new(!stored.is_empty()), stored, journal, last_found, history_bytes, ..Self::default() }
@@ -302,13 +301,11 @@ fn is_due(cx: &Context, seal: &Seal) -> bool {
     seal.update.is_some() && seal.closed.is_multiple_of(cx.charter.checkpoint_every)
 }
 
-/// A seal from this peer's disk. If it is damaged, its file is deleted.
-fn check_found(cx: &mut Context, seal: UncheckedSeal, delete: fn(Hash) -> Action) -> Option<Seal> {
-    let hash = seal.proposal.hash();
+/// A seal from this peer's disk. One that is not this run's may be another's, so its file is left alone.
+fn check_found(cx: &mut Context, seal: UncheckedSeal) -> Option<Seal> {
     let checked = seal.check(&cx.charter, &*cx.signer).ok();
     if checked.is_none() {
         cx.refuse(None, Refusal::DamagedState);
-        cx.act(delete(hash));
     }
     checked
 }

@@ -59,7 +59,8 @@ fn a_damaged_seal_is_cleared_away_and_a_damaged_chunk_comes_back_with_another_ha
 fn fragments_and_updates_under_another_seals_name_are_cleared_away() {
     let home = tempdir().unwrap();
     let (_, file) = store(home.path());
-    for copy in [file.with_extension(UNFINISHED), file.with_file_name("000000000007-other.update")] {
+    let another_seals = format!("000000000007-{}.update", swarmstep_tensor::Hash::of(b"other"));
+    for copy in [file.with_extension(UNFINISHED), file.with_file_name(another_seals)] {
         fs::copy(&file, copy).unwrap();
     }
     assert_eq!((listed(home.path()), fs::read_dir(file.parent().unwrap()).unwrap().count()), (1, 1));

@@ -1,0 +1,110 @@
+//! No command destroys a file that it did not make, another run's, or the organiser's key.
+
+use std::fs;
+use std::process::Command;
+
+use nix::sys::signal::Signal;
+use swarmstep_node::disk::state_files;
+
+use crate::program::{Program, eventually};
+use crate::run::{RECIPE, Run};
+use crate::trainer::Training;
+
+const PRECIOUS: &[u8] = b"precious";
+
+fn plant(run: &Run, name: &str) {
+    fs::create_dir_all(run.path(name).parent().unwrap()).unwrap();
+    fs::write(run.path(name), PRECIOUS).unwrap();
+}
+
+/// Runs a command that must be refused with these words, and leave a file as it was.
+#[track_caller]
+fn assert_spares(run: &Run, name: &str, line: &str, words: &str) {
+    let before = fs::read(run.path(name)).unwrap();
+    let mut program = Program::start(run.command(line));
+    program.says(words);
+    assert!(!program.ends().success() && fs::read(run.path(name)).unwrap() == before, "`{line}`");
+}
+
+/// Makes a second run, `other`, whose first peer is not started.
+fn found_another(run: &Run, beside: &Run) {
+    fs::write(beside.path("run.toml"), RECIPE.replace("'test'", "'other'")).unwrap();
+    beside.succeed(&format!("init run.toml --dir {} --peer 127.0.0.1:1", run.path("other").display()));
+}
+
+#[test]
+fn an_invitation_replaces_only_an_earlier_one_of_the_same_volunteer_and_run() {
+    let run = Run::describe(RECIPE);
+    run.succeed("init run.toml --dir office --peer 127.0.0.1:1");
+    found_another(&run, &Run::describe(RECIPE));
+    plant(&run, "ada.unfinished");
+    (0..2).for_each(|_| _ = run.succeed("invite ada --dir office --out ada.txt"));
+    assert_eq!(fs::read(run.path("ada.unfinished")).unwrap(), PRECIOUS);
+    for (name, whom) in
+        [("office/organiser.key", "ada --dir office"), ("ada.txt", "ben --dir office"), ("ada.txt", "ada --dir other")]
+    {
+        assert_spares(&run, name, &format!("invite {whom} --out {name}"), "is there already");
+    }
+}
+
+#[test]
+fn a_run_is_not_made_over_files_that_have_the_names_of_its_own() {
+    let run = Run::describe(RECIPE);
+    for name in ["peers", "volunteers", "orders", "organiser.unfinished"] {
+        let file = format!("in-{name}/{name}");
+        plant(&run, &file);
+        assert_spares(&run, &file, &format!("init run.toml --dir in-{name}"), "is there already");
+    }
+}
+
+#[test]
+fn a_peer_takes_no_folder_in_which_it_would_write_over_the_users_files() {
+    let (run, first) = Run::begin("");
+    let invitation = run.invite("ada", &first);
+    for name in ["history", "seals.log", "addresses", "invitation", "first-weights.safetensors"] {
+        let file = format!("in-{name}/{name}");
+        plant(&run, &file);
+        assert_spares(&run, &file, &format!("join {invitation} --dir in-{name}"), "is there already");
+    }
+}
+
+#[test]
+fn a_peer_leaves_the_users_files_and_another_runs_among_its_states() {
+    let (other, other_first) = Run::begin_from(&RECIPE.replace("'test'", "'other'"), "");
+    Training::join(&other, &other_first).until(|seal| seal.closed == 2);
+    let state = eventually("a state", || state_files(&other.path("trainer")).unwrap().pop());
+    let copy = format!("ada/states/{}", state.file_name().unwrap().display());
+
+    let (run, first) = Run::begin("");
+    let own = ["ada/states/best.safetensors", "ada/states/best.unfinished", "ada/updates/notes.update"];
+    own.iter().for_each(|name| plant(&run, name));
+    fs::copy(&state, run.path(&copy)).unwrap();
+    let mut ada = run.join("ada", &first, "");
+    run.anchor("ada");
+    ada.program.signal(Signal::SIGINT);
+    ada.program.ends();
+    let gone = Vec::from_iter(own.into_iter().chain([&*copy]).filter(|name| !run.path(name).exists()));
+    assert!(gone.is_empty(), "{gone:?}");
+
+    // Without its charter a folder is still its run's.
+    fs::remove_file(other.path("trainer/charter")).unwrap();
+    let line = format!("join {} --dir trainer", run.path("ada.txt").display());
+    assert_spares(&other, "trainer/invitation", &line, "another run");
+}
+
+#[test]
+fn an_export_replaces_only_an_export_of_the_same_run_and_never_a_key_or_a_pipe() {
+    let ((other, _other_first), (run, _first)) =
+        (Run::begin_from(&RECIPE.replace("'test'", "'other'"), ""), Run::begin(""));
+    other.succeed(&format!("export {} --dir first --newest", run.path("theirs").display()));
+    fs::write(run.path("empty"), "").unwrap();
+    for name in ["theirs", "empty"] {
+        assert_spares(&run, name, &format!("export {name} --dir first --newest"), "--force");
+    }
+    let key = "office/organiser.key";
+    assert_spares(&run, key, &format!("export {key} --dir first --newest --force"), "never replaced");
+    assert!(Command::new("mkfifo").arg(run.path("pipe")).status().unwrap().success());
+    run.attempt("export pipe --dir first --newest --force").assert_refused("never replaced");
+    run.succeed("export theirs --dir first --newest --force");
+    run.succeed("export theirs --dir first --newest");
+}
