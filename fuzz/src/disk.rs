@@ -10,6 +10,8 @@ mod file;
 mod mark;
 #[path = "../../crates/node/src/disk/page.rs"]
 mod page;
+#[path = "../../crates/node/src/disk/place.rs"]
+mod place;
 #[path = "../../crates/node/src/disk/seal_log.rs"]
 mod seal_log;
 #[path = "../../crates/node/src/disk/updates.rs"]
@@ -112,7 +114,7 @@ pub fn seeds() -> Seeds {
     real_seals().iter().take(3).for_each(|seal| log.append(seal).unwrap());
     Votes::open(folder.path()).unwrap().0.write(&VoteFile::founders(), &[first_anchor(), first_anchor()]).unwrap();
     vec![
-        ("votes", postcard::to_stdvec(&VoteFile::founders()).unwrap()),
+        ("votes", file::intact(&fs::read(folder.path().join(VOTES_FILE)).unwrap()).unwrap().to_vec()),
         ("votes", postcard::to_stdvec(&first_anchor()).unwrap()),
         ("votes", fs::read(folder.path().join(HANDOVERS_FILE)).unwrap()),
         ("update", fs::read(store_update(folder.path())).unwrap()),

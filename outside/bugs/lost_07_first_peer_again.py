@@ -13,7 +13,9 @@ import time
 from rig_history import Run
 
 with Run() as run:
-    shutil.copytree(run.dir / "first", run.dir / "copy")
+    (run.dir / "first").rename(run.dir / "copy")
+    shutil.copytree(run.dir / "copy", run.dir / "first")
+    run.command("claim", "--dir", "first")
     others = ["ben", "cy", "dan", "eve"]
     run.join("first", *others)
     run.train("ada")

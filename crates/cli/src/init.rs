@@ -116,14 +116,17 @@ fn advise(out: &mut impl Write, founded: &Founded, dir: &Path, first: Option<&Pl
         Some(place) => (place.to_string(), String::new()),
         None => (format!("HOST:{port}"), format!(" --peer HOST:{port}")),
     };
+    let unless_in_place =
+        if founded.starts_in_place { "    # not needed if it is neither moved nor copied" } else { "" };
     writeln!(
         out,
         "
 Next:
-  1. Move {first_peer} to the machine that volunteers will reach at {place}, and start it:
+  1. Move {first_peer} to the machine that volunteers will reach at {place}, and there claim it and start it:
+       swarmstep claim --dir {first_peer}{unless_in_place}
        swarmstep join --dir {first_peer} --listen 0.0.0.0:{port}
-     It is the first voter, so the run cannot begin without it. Move it and never copy it: a second copy, or one from
-     a backup, can split the run in two.
+     It is the first voter, so the run cannot begin without it. Claim one copy, once: a second, or a backup, can split
+     the run in two.
   2. Back up what is left of {dir}, and keep {key} off the machines that run peers.
   3. Invite each volunteer:
        swarmstep invite NAME --dir {dir}{peer_option}

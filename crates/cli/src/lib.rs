@@ -2,6 +2,7 @@
 
 mod allocator;
 mod audit;
+mod claim;
 mod dashboard;
 mod export;
 mod init;
@@ -46,6 +47,8 @@ enum Command {
     Export(export::Command),
     /// Help a run without training: sum and serve for other peers, and hold checkpoints
     Join(join::Command),
+    /// Say that a peer's folder was moved here, and is no leftover copy, so that it keeps its vote
+    Claim(claim::Command),
     /// Say what a peer on this machine is doing
     Status(status::Command),
     /// Serve a page on localhost that shows the run as a peer on this machine sees it
@@ -86,6 +89,7 @@ pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsSt
         Command::Sign(command) => command.execute(),
         Command::Export(command) => command.execute(),
         Command::Join(command) => command.execute(),
+        Command::Claim(command) => command.execute(),
         Command::Status(command) => command.execute(),
         Command::Dashboard(command) => command.execute(),
         Command::Audit(command) => command.execute(),

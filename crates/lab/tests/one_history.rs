@@ -137,7 +137,18 @@ fn nobody_waits_after_a_blackout_for_the_epochs_of_a_losing_branch_whose_holder_
                   { at_s = 119, do = 'kill', share = 1.0, for_s = 5 }";
     let classes = &[("a", 6, 6.0), ("b", 1, 120.0), ("c", 1, 6.0)];
     for played in (Story { classes, events, interventions: &[], calm_s: 125.0 }).play(None) {
-        assert!(first_answer_s(&played, "a", 124.0) < 154.0);
+        // The voter of class `c` never returns, so they wait for it, and for nothing else.
+        let waits = played.lines.iter().filter(|line| line.t > 154.0).filter_map(|line| match line.entry {
+            Entry::Waiting { wait } => wait,
+            _ => None,
+        });
+        assert!(waits.into_iter().all(|wait| wait == Wait::Voters));
+        for peer in (0..6).map(|index| format!("a-{index}")) {
+            let own = played.lines.iter().filter(|line| line.t < 154.0 && line.peer.as_deref() == Some(&*peer));
+            let last = own.map(|line| &line.entry).rfind(|entry| matches!(entry, Entry::Waiting { .. }));
+            assert_eq!(last, Some(&Entry::Waiting { wait: Some(Wait::Voters) }));
+        }
+        assert!((184.0..214.0).contains(&first_answer_s(&played, "a", 124.0)));
     }
 }
 

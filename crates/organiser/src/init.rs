@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use swarmstep_node::disk::{identity_from, keep_all_seals, make_founder, public_key, write_first_weights};
+use swarmstep_node::disk::{identity_from, keep_all_seals, make_portable_founder, public_key, write_first_weights};
 use swarmstep_node::office::{FIRST_PEER_FOLDER, KEY_FILE, OWN_NAME, Office, OfficeError};
 use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
@@ -21,8 +21,10 @@ pub struct Founded {
     /// The organiser's secret key. No peer needs it.
     pub key_file: PathBuf,
     /// The folder of the first voter, with the charter, an invitation and the first weights. It works on any machine,
-    /// but only one copy of it may ever be started.
+    /// but once it has been copied, the one that is to run must be [claimed](swarmstep_node::disk::claim).
     pub first_peer: PathBuf,
+    /// False if it must be claimed even where it is, since its file system would not show that it had been copied.
+    pub starts_in_place: bool,
 }
 
 /// Why no run was made. Each prints as one line.
@@ -52,8 +54,9 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     let office = Office::found(folder, charter.clone(), peers)?;
     identity_from(&first_peer, secret).map_err(OfficeError::from)?;
     office.prepare_peer(&first_peer, &OWN_NAME.parse().expect("it is a plain word"))?;
-    make_founder(&first_peer).and_then(|()| keep_all_seals(&first_peer)).map_err(OfficeError::from)?;
+    let starts_in_place = make_portable_founder(&first_peer).map_err(OfficeError::from)?;
+    keep_all_seals(&first_peer).map_err(OfficeError::from)?;
     write_first_weights(&first_peer, &charter.model, &initial_state)
         .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
-    Ok(Founded { charter, resumed, key_file, first_peer })
+    Ok(Founded { charter, resumed, key_file, first_peer, starts_in_place })
 }

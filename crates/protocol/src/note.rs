@@ -119,6 +119,12 @@ pub enum Wait {
         /// How far.
         epoch: Epoch,
     },
+    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts a minute
+    /// at most.
+    Voters {
+        /// How many are away.
+        away: u32,
+    },
     /// Its mark is too far beyond the run's epochs to be a true one, so nobody will skip to it.
     Mark {
         /// The mark.

@@ -49,7 +49,7 @@ fn init_says_what_to_expect_keeps_the_key_from_the_first_peer_and_never_replaces
     {
         assert!(said.contains(words), "no {words:?} in:\n{said}");
     }
-    assert!(said.contains("cannot begin without it") && said.contains("never copy it"), "{said}");
+    assert!(said.contains("cannot begin without it") && said.contains("Claim one copy, once"), "{said}");
     let key = fs::read(run.path("office/organiser.key")).unwrap();
     for file in
         fs::read_dir(run.path("office/first-peer")).unwrap().filter_map(|entry| fs::read(entry.ok()?.path()).ok())

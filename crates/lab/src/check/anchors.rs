@@ -98,6 +98,12 @@ impl<'a> Log<'a> {
                 voter.was_wiped |= how == Exit::Wipe;
             }
             Entry::Restored { age_s } => self.voters.entry(peer).or_default().restores_s.push((line.t, line.t - age_s)),
+            // It knows that it has forgotten, and so excuses a fork no more than a wiped one does.
+            Entry::Copied => {
+                let voter = self.voters.entry(peer).or_default();
+                voter.restores_s.pop();
+                voter.was_wiped = true;
+            }
             Entry::Stored { state, .. } => _ = self.stored_by.entry(state).or_default().insert(peer),
             _ => {}
         }

@@ -140,6 +140,19 @@ impl<'a> Holdings<'a> {
             && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
     }
 
+    /// Whether a voter is not among these peers. The newest anchor may be known only to its leader, and a disk that was
+    /// put back since goes by an older one.
+    pub fn lack_voter(&self, peers: &[&Name]) -> bool {
+        let has_forgotten =
+            |name: &&Name| self.peers[name].forgot_s.as_ref().is_some_and(|it| it.contains(&self.newest_at_s));
+        let newest = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
+        let old_s =
+            peers.iter().filter(|name| has_forgotten(name)).filter_map(|name| self.peers[name].forgot_s.clone());
+        let old = old_s.filter_map(|lost_s| Some(self.history.anchors(f64::MIN..=*lost_s.start()).last()?.1));
+        let mut anchors = newest.chain(self.overruled).chain(old);
+        anchors.any(|anchor| anchor.voters.iter().any(|(voter, _)| !peers.contains(&voter)))
+    }
+
     /// Whether these peers cannot make the next anchor. The newest may be known only to its leader, so its own voters
     /// may be needed again. If all their disks are from before it, they cannot follow on from it.
     pub fn lack_quorum(&self, peers: &[&Name]) -> bool {

@@ -238,7 +238,11 @@ impl Cast {
                 harm(self, Exit::Restore);
                 let at = self.members[peer].backups.nearest(self.now, event.age_s.unwrap_or(0.0));
                 self.line(peer, Entry::Restored { age_s: (self.now - at).as_secs_f64() });
-                self.outputs.push_back(Output::Order(peer, Order::Restore(at)));
+                let by_copy = event.by_copy.unwrap_or(false);
+                if by_copy {
+                    self.line(peer, Entry::Copied);
+                }
+                self.outputs.push_back(Output::Order(peer, Order::Restore { at, by_copy }));
             }
             Deed::Slow | Deed::Throttle | Deed::Skew | Deed::Poison | Deed::Fill => {
                 self.members[peer].burdens.push((firing, event.clone()));

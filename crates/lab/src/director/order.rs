@@ -45,7 +45,12 @@ pub enum Order {
         keep_from: Duration,
     },
     /// Once its process has ended, put back the copy of its disk from this time, or an empty disk if there is none.
-    Restore(Duration),
+    Restore {
+        /// The copy's time.
+        at: Duration,
+        /// Whether its files are copied back. If not, the disk is just as it was, and its peer cannot tell.
+        by_copy: bool,
+    },
 }
 
 impl Order {
@@ -54,7 +59,7 @@ impl Order {
         match self {
             Self::Start(_) | Self::Wake => Some(true),
             Self::Stop(_) | Self::Freeze => Some(false),
-            Self::Readdress | Self::Set(_) | Self::BackUp { .. } | Self::Restore(_) => None,
+            Self::Readdress | Self::Set(_) | Self::BackUp { .. } | Self::Restore { .. } => None,
         }
     }
 }

@@ -338,7 +338,7 @@ fn a_restore_goes_back_to_a_copy_of_its_age_and_never_needs_one_that_was_dropped
     for &(t, peer, order) in &stage.orders {
         match order {
             Order::BackUp { at, keep_from } => disks[peer].add(at, keep_from, Some(t)),
-            Order::Restore(at) => restored.push((t, disks[peer].get(at))),
+            Order::Restore { at, .. } => restored.push((t, disks[peer].get(at))),
             _ => {}
         }
     }

@@ -5,7 +5,7 @@ use std::io::{self, BufReader};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use swarmstep_node::disk::{IDENTITY_FILE, MARK_FILES, SEALS_FILE, UNFINISHED, state_files, update_files};
+use swarmstep_node::disk::{IDENTITY_FILE, MARK_FILES, SEALS_FILE, UNFINISHED, claim, state_files, update_files};
 use swarmstep_tensor::{Chunk, Model, checkpoint};
 use walkdir::{DirEntry, WalkDir};
 
@@ -86,12 +86,14 @@ impl Backup {
         files.filter_map(read).collect::<io::Result<_>>().map(Self)
     }
 
-    pub(super) fn restore(&self, folder: &Path) -> io::Result<()> {
+    /// Copies the files back. A snapshot of the disk would have left the vote file in its place, and a claim does the same.
+    pub(super) fn restore(&self, folder: &Path, by_copy: bool) -> io::Result<()> {
         wipe(folder)?;
         self.0.iter().try_for_each(|(path, bytes)| {
             fs::create_dir_all(path.parent().unwrap_or(folder))?;
             fs::write(path, bytes)
-        })
+        })?;
+        if by_copy { Ok(()) } else { claim(folder).map(drop).map_err(io::Error::other) }
     }
 }
 
@@ -157,7 +159,7 @@ mod tests {
         fs::write(&nested, "new").unwrap();
         tear(folder.path()).unwrap();
         assert_eq!(find_state(folder.path(), stand_in.model(), root), None);
-        backup.restore(folder.path()).unwrap();
+        backup.restore(folder.path(), false).unwrap();
         assert_eq!(fs::read(nested).unwrap(), b"old");
         assert!(find_state(folder.path(), stand_in.model(), root).is_some());
         assert_eq!(fs::read_dir(folder.path().join("states")).unwrap().count(), 1);

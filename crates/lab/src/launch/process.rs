@@ -105,7 +105,7 @@ impl Keeper {
             let done = match order {
                 Order::Start(_) if !is_over => self.live().await,
                 Order::BackUp { at, keep_from } => self.back_up(at, keep_from).await,
-                Order::Restore(at) => self.restore(at).await,
+                Order::Restore { at, by_copy } => self.restore(at, by_copy).await,
                 _ => Ok(()),
             };
             if let Err(crash) = done {
@@ -122,9 +122,9 @@ impl Keeper {
         Ok(())
     }
 
-    async fn restore(&self, at: Duration) -> Result<(), Crash> {
+    async fn restore(&self, at: Duration, by_copy: bool) -> Result<(), Crash> {
         let (backup, folder) = (self.backups.get(at), self.assignment.folder.clone());
-        Ok(spawn_blocking(move || backup.restore(&folder)).await.map_err(io::Error::other)??)
+        Ok(spawn_blocking(move || backup.restore(&folder, by_copy)).await.map_err(io::Error::other)??)
     }
 
     async fn live(&mut self) -> Result<(), Crash> {
@@ -241,7 +241,7 @@ impl Keeper {
                 life.signal(if how == Exit::Quit { Signal::SIGTERM } else { Signal::SIGKILL });
                 life.ending = Some((how, Instant::now()));
             }
-            Order::Start(_) | Order::Set(_) | Order::Readdress | Order::BackUp { .. } | Order::Restore(_) => {}
+            Order::Start(_) | Order::Set(_) | Order::Readdress | Order::BackUp { .. } | Order::Restore { .. } => {}
         }
     }
 

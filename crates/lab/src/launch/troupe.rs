@@ -121,7 +121,7 @@ impl Troupe {
                 row.readdress();
                 self.refresh_links();
             }
-            Order::Stop(_) | Order::BackUp { .. } | Order::Restore(_) => {}
+            Order::Stop(_) | Order::BackUp { .. } | Order::Restore { .. } => {}
         }
     }
 

@@ -62,6 +62,8 @@ pub enum Entry {
     },
     /// The lab has put the peer's disk back as it was this long ago.
     Restored { age_s: f64 },
+    /// It did so by copying the files back, which the peer must notice.
+    Copied,
     /// The fuzzer has swapped the states on the peer's disk for older ones, and left its other files.
     StatesSwapped,
     /// The peer's disk fills up, so that it can write nothing, or has room again.
@@ -154,6 +156,8 @@ pub enum Wait {
     Quorum,
     /// A newer state than the best that it can get.
     NewerState,
+    /// The voters who are away, for a minute.
+    Voters,
     /// The run to reach its mark, which is too far ahead to be skipped to.
     Mark,
 }

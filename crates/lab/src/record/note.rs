@@ -112,6 +112,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::State { .. } => Wait::State,
         protocol::Wait::Quorum { .. } => Wait::Quorum,
         protocol::Wait::NewerState { .. } => Wait::NewerState,
+        protocol::Wait::Voters { .. } => Wait::Voters,
         protocol::Wait::Mark { .. } => Wait::Mark,
     }
 }

@@ -44,6 +44,8 @@ pub struct Event {
     pub by_s: Option<f64>,
     /// For `restore`: how far back the disk goes.
     pub age_s: Option<f64>,
+    /// For `restore`: whether the files are copied back, which a peer can notice. If not, it is a snapshot of the disk.
+    pub by_copy: Option<bool>,
 }
 
 impl Event {
@@ -67,6 +69,7 @@ impl Event {
             one_way: None,
             by_s: None,
             age_s: None,
+            by_copy: None,
         }
     }
 }

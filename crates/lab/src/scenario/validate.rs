@@ -126,6 +126,7 @@ fn validate_event_keys(table: &Table, event: &Event) -> Result<(), Flaw> {
         ("one_way", event.one_way.is_some(), deed == Deed::Partition),
         ("by_s", event.by_s.is_some(), deed == Deed::Skew),
         ("age_s", event.age_s.is_some(), deed == Deed::Restore),
+        ("by_copy", event.by_copy.is_some(), deed == Deed::Restore),
     ];
     for (key, is_given, is_allowed) in keys {
         table.require(is_allowed || !is_given, key, format!("does not go with do = \"{deed}\""))?;

@@ -80,8 +80,9 @@ impl Disk {
         *self = Self { full: self.full, slow: self.slow, ..Self::default() };
     }
 
-    /// Goes back to what was on it earlier.
-    pub fn restore(&mut self, earlier: Self) {
+    /// Goes back to what was on it earlier. A vote file that is copied back is not in its old place.
+    pub fn restore(&mut self, mut earlier: Self, by_copy: bool) {
+        earlier.votes = earlier.votes.map(|file| if by_copy { file.copied() } else { file });
         *self = Self { full: self.full, slow: self.slow, ..earlier };
     }
 

@@ -286,7 +286,7 @@ impl<'a> World<'a> {
                 self.rouse(held_up);
             }
             (Order::BackUp { at, keep_from }, _) => machine.backups.add(at, keep_from, machine.disk.clone()),
-            (Order::Restore(at), _) => machine.disk.restore(machine.backups.get(at)),
+            (Order::Restore { at, by_copy }, _) => machine.disk.restore(machine.backups.get(at), by_copy),
             (Order::Readdress, _) => self.net.readdress(now, index),
             // The protocol has no wall clock, so there is none to skew.
             (Order::Set(conditions), Some(process)) => {

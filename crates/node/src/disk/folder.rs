@@ -55,6 +55,12 @@ fn identity_or(folder: &Path, fresh: &Identity) -> Result<PeerKey, FolderError> 
     settle_identity(folder, fresh)
 }
 
+/// Gives a folder that was taken for a copy its vote back, on its user's word that it was moved. False if it has lost none.
+pub fn claim(folder: &Path) -> Result<bool, FolderError> {
+    let _lock = lock(folder, folder.join(IDENTITY_FILE).exists())?;
+    Votes::claim(folder)
+}
+
 /// The charter of the run that `folder` belongs to, if it belongs to one.
 pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
     Ok(read_signed_charter(folder)?.map(|signed| Charter::clone(signed.charter())))

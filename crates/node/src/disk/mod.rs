@@ -18,6 +18,7 @@
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
 //! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next, and each anchor that changed the voters |
+//! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;
 mod dossier;
@@ -30,6 +31,7 @@ mod jotting;
 pub(crate) mod last_epoch;
 mod mark;
 mod page;
+mod place;
 mod seal_log;
 mod states;
 #[cfg(test)]
@@ -44,7 +46,7 @@ pub use file::{UNFINISHED, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
 pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation, read_signed_charter};
-pub use folder::{IDENTITY_FILE, INVITATION_FILE, identity, identity_from, public_key, read_charter};
+pub use folder::{IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter};
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
@@ -53,4 +55,4 @@ pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub use states::state_files;
 pub(crate) use states::{read_state, stored_seals};
 pub use updates::{UPDATES_FOLDER, update_files};
-pub use votes::{VOTES_FILE, make_founder, read_votes};
+pub use votes::{VOTES_FILE, make_founder, make_portable_founder, read_votes};

@@ -1,24 +1,93 @@
 //! The vote file, and beside it every anchor that has changed the voters.
+//!
+//! The file says where it was written. Found anywhere else it is a copy, which may be old, and so has lost its vote.
 
 use std::fs::{File, OpenOptions};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Anchor, VoteFile};
 use tracing::warn;
 
 use super::error::FolderError;
 use super::file;
+use super::place::{Place, Witness};
 
 /// The file that holds the newest anchor, and this peer's votes on the next.
 pub const VOTES_FILE: &str = "votes";
 /// Each record is a length in four bytes, and a checksummed anchor.
 pub(super) const HANDOVERS_FILE: &str = "handovers.log";
 
+/// Where a vote file is the true one.
+#[derive(Serialize, Deserialize)]
+enum Home {
+    Nowhere,
+    /// The only voter is a quorum, and a folder that is left behind never learns that its copy has gone on. So that
+    /// voter has a witness too, and once its folder is copied neither of the two has the vote until one is claimed.
+    At(Place, Option<Witness>),
+    /// Its file system keeps nothing by which to tell.
+    Anywhere,
+}
+
 /// Gives the peer in `folder` the vote file of the charter's founder, unless it has one.
 pub fn make_founder(folder: &Path) -> Result<(), FolderError> {
-    let path = folder.join(VOTES_FILE);
-    if path.exists() { Ok(()) } else { file::write(&path, &file::checksummed(&VoteFile::founders())) }
+    if folder.join(VOTES_FILE).exists() { Ok(()) } else { write_here(folder, &VoteFile::founders()) }
+}
+
+/// The same, in a new folder that is likely to be copied to another machine. Where that would leave no trace, the folder
+/// has no vote until it is claimed, and this gives false.
+pub fn make_portable_founder(folder: &Path) -> Result<bool, FolderError> {
+    let shows_copies = Witness::post(folder).is_some();
+    match shows_copies {
+        true => write_here(folder, &VoteFile::founders())?,
+        false => _ = write_file(folder, &VoteFile::founders(), |_| Home::Nowhere)?,
+    }
+    Ok(shows_copies)
+}
+
+fn write_here(folder: &Path, votes: &VoteFile) -> Result<(), FolderError> {
+    let witness = votes.is_only_voters().then(|| Witness::post(folder)).flatten();
+    if !write_file(folder, votes, |place| Home::At(place, witness.clone()))? {
+        write_file(folder, votes, |_| Home::Anywhere)?;
+    }
+    if witness.is_none() {
+        Witness::dismiss(folder);
+    }
+    Ok(())
+}
+
+/// Says whether the file is still in the same place once it has its name.
+fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home) -> Result<bool, FolderError> {
+    let (path, mut written) = (folder.join(VOTES_FILE), None);
+    let fill = |file: &mut File| {
+        let place = written.insert(Place::of(file, folder)?).clone();
+        file.write_all(&file::checksummed(&(votes, home(place))))
+    };
+    let place = file::replace(&path, fill).and_then(|()| Place::of(&file::patiently(|| File::open(&path))?, folder));
+    Ok(Some(place.map_err(FolderError::at(&path))?) == written)
+}
+
+/// `None` if there is no vote file, or a damaged one.
+fn read_file(folder: &Path) -> io::Result<Option<VoteFile>> {
+    let (path, mut bytes) = (folder.join(VOTES_FILE), Vec::new());
+    let mut file = match File::open(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        file => file?,
+    };
+    file.read_to_end(&mut bytes)?;
+    let Some((votes, home)) = file::verified::<(VoteFile, Home)>(&bytes) else {
+        warn!("{} is damaged, so this peer votes as a new one", path.display());
+        return Ok(None);
+    };
+    let is_home = match home {
+        Home::Nowhere => false,
+        Home::At(place, witness) => {
+            place == Place::of(&file, folder)? && (witness.is_none() || witness == Witness::of(folder))
+        }
+        Home::Anywhere => true,
+    };
+    Ok(Some(if is_home { votes } else { votes.copied() }))
 }
 
 /// The vote file in `folder` if it is intact, and the handovers up to the first that is not. Nothing is changed.
@@ -36,15 +105,25 @@ impl Votes {
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
         // The last life may have been killed between naming the file and syncing the name. Its votes may now be sent.
         file::sync_name(&folder.join(VOTES_FILE)).map_err(FolderError::at(folder))?;
-        Self::read(folder)
+        let (votes, file, handovers) = Self::read(folder)?;
+        if file.as_ref().is_some_and(|file| file.claimed().is_some()) {
+            warn!(
+                "{0} has been copied or restored, so it votes only once the other voters have seated it again. If they \
+                 cannot, and no other copy has run since or ever will, stop this peer and run: swarmstep claim --dir {0}",
+                folder.display()
+            );
+        }
+        Ok((votes, file, handovers))
+    }
+
+    /// The caller holds the folder's lock.
+    pub(super) fn claim(folder: &Path) -> Result<bool, FolderError> {
+        let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
+        found.and_then(|file| file.claimed()).map_or(Ok(false), |file| write_here(folder, &file).map(|()| true))
     }
 
     fn read(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
-        let path = folder.join(VOTES_FILE);
-        let found = file::read(&path)?.map(|bytes| file::verified(&bytes));
-        if let Some(None) = found {
-            warn!("{} is damaged, so this peer votes as a new one", path.display());
-        }
+        let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
         let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
         let mut rest = &log[..];
         let handovers = std::iter::from_fn(|| {
@@ -53,11 +132,7 @@ impl Votes {
             file::verified(record).inspect(|_| rest = tail)
         });
         let handovers = handovers.collect();
-        Ok((
-            Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64 },
-            found.flatten(),
-            handovers,
-        ))
+        Ok((Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64 }, found, handovers))
     }
 
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
@@ -66,7 +141,7 @@ impl Votes {
             let path = self.folder.join(HANDOVERS_FILE);
             self.append(&path, handovers).map_err(FolderError::at(&path))?;
         }
-        file::write(&self.folder.join(VOTES_FILE), &file::checksummed(votes))
+        write_here(&self.folder, votes)
     }
 
     fn append(&mut self, path: &Path, handovers: &[Anchor]) -> io::Result<()> {

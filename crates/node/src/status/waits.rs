@@ -26,6 +26,11 @@ pub enum Wait {
         /// Whether it stops waiting after a minute.
         goes_on: bool,
     },
+    /// Its folder has been copied or restored, and no quorum is in reach to give it its vote again.
+    Copied {
+        /// Whether it stops waiting after a minute.
+        goes_on: bool,
+    },
     /// Everybody in reach has just started, and too few of them are voters.
     Quorum {
         /// The voters in reach who have their vote files.
@@ -46,6 +51,11 @@ pub enum Wait {
     NewerState {
         /// How far.
         epoch: u64,
+    },
+    /// Everybody in reach has just started, and some voters are away.
+    Voters {
+        /// How many.
+        away: u32,
     },
     /// Enough voters are in reach, but have yet to say where the run goes on from.
     Votes,
@@ -68,10 +78,12 @@ impl Wait {
         };
         let goes_on = charter.go_on_alone || peer.is_one_of_few_voters();
         Some(match wait {
+            protocol::Wait::Quorum { .. } if peer.is_unclaimed() => Self::Copied { goes_on },
             protocol::Wait::Quorum { .. } if peer.anchors().id() == AnchorId::default() => Self::FirstPeer { goes_on },
             protocol::Wait::Quorum { present, needed, voters } => Self::Quorum { present, needed, voters, goes_on },
             protocol::Wait::State { epoch } => Self::State { epoch: epoch.0 },
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
+            protocol::Wait::Voters { away } => Self::Voters { away },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
         })
     }
@@ -101,6 +113,13 @@ impl fmt::Display for Wait {
                 "waiting for the run's first peer, or for any peer of a swarm that is running: start it from the \
                  folder that swarmstep init made, or check this machine's connection. If that folder is lost, {RECOVER}"
             ),
+            Self::Copied { .. } => write!(
+                f,
+                "waiting for a quorum of the other voters, as this folder has been copied or restored and may be out of \
+                 date: start the peers that were online last. If no other copy of it has run since or ever will, as \
+                 after a move, stop this peer and run swarmstep claim --dir with its folder. Never claim a backup, or a \
+                 copy that was left behind: if the voters are gone for good, {RECOVER}"
+            ),
             Self::Quorum { present, needed, voters, .. } => write!(
                 f,
                 "waiting for a quorum, as only that can know what the run has saved: it takes {needed} of the {voters} \
@@ -122,6 +141,11 @@ impl fmt::Display for Wait {
                 "waiting for a peer that has epoch {epoch}, which the run had reached: start the peers that were online \
                  last. After a minute the run goes on from the best state in reach"
             ),
+            Self::Voters { away } => write!(
+                f,
+                "waiting for the voters who are away ({away}), as they may know more of the run than the disks in reach: \
+                 start the peers that were online last. After a minute the run goes on without them"
+            ),
             Self::Votes => write!(
                 f,
                 "waiting for the voters to confirm where the run goes on from: check that one peer can be dialled, and \
@@ -134,7 +158,7 @@ impl fmt::Display for Wait {
             ),
         }?;
         match self {
-            Self::FirstPeer { goes_on: true } | Self::Quorum { goes_on: true, .. } => {
+            Self::FirstPeer { goes_on: true } | Self::Copied { goes_on: true } | Self::Quorum { goes_on: true, .. } => {
                 f.write_str(". After a minute this peer goes on all the same, unbacked")
             }
             _ => Ok(()),

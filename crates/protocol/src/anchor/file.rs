@@ -26,12 +26,19 @@ pub struct VoteFile {
     saved: Option<Checkpoint>,
     /// On the anchor after `newest`.
     votes: Votes,
+    /// Whether its peer is the only voter.
+    is_alone: bool,
+    /// The id that it had before it was found to be a copy, for as long as the voters list that one.
+    former: Option<FileId>,
+    /// Whether its driver has just found it elsewhere than where it was written.
+    #[serde(skip)]
+    is_copy: bool,
 }
 
 impl VoteFile {
     /// The file with which the charter's founder begins. Only one copy may ever be used.
     pub fn founders() -> Self {
-        Self::blank(FileId::FOUNDER)
+        Self { is_alone: true, ..Self::blank(FileId::FOUNDER) }
     }
 
     /// Its name.
@@ -49,8 +56,26 @@ impl VoteFile {
         self.saved
     }
 
+    /// Whether it is the file of the only voter, so that any copy of it could make anchors with nobody's help.
+    pub fn is_only_voters(&self) -> bool {
+        self.is_alone
+    }
+
+    /// The same file, found elsewhere than where it was written. It may be an old one, so its peer gives it a new id and
+    /// votes as one that has lost its file. What it says of anchors is still true.
+    pub fn copied(self) -> Self {
+        Self { is_copy: true, ..self }
+    }
+
+    /// The same file under the id that it had, on its user's word that it was moved and so has every vote that was cast
+    /// under that id. `None` if it has lost no id.
+    pub fn claimed(&self) -> Option<Self> {
+        let id = self.former.or(self.is_copy.then_some(self.id))?;
+        Some(Self { id, former: None, is_copy: false, ..self.clone() })
+    }
+
     fn blank(id: FileId) -> Self {
-        Self { id, newest: None, saved: None, votes: Votes::default() }
+        Self { id, newest: None, saved: None, votes: Votes::default(), is_alone: false, former: None, is_copy: false }
     }
 
     fn anchor_id(&self) -> AnchorId {
@@ -71,8 +96,13 @@ impl FileWriter {
     pub fn open(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
         handovers.into_iter().for_each(|handover| _ = cx.anchors.restore(handover));
         // Without its handovers the log is further back than the votes, and they could be cast again.
-        let synced = found.filter(|file| file.newest.clone().is_none_or(|newest| cx.anchors.restore(newest)));
-        let wanted = synced.clone().unwrap_or_else(|| VoteFile::blank(FileId(cx.rng.random_range(1..=u64::MAX))));
+        let found = found.filter(|file| file.newest.clone().is_none_or(|newest| cx.anchors.restore(newest)));
+        let synced = found.clone().filter(|file| !file.is_copy);
+        let wanted = synced.clone().unwrap_or_else(|| {
+            let id = FileId(cx.rng.random_range(1..=u64::MAX));
+            let Some(copy) = found else { return VoteFile::blank(id) };
+            VoteFile { id, former: listed(cx, Some(copy.id)).or(listed(cx, copy.former)), is_copy: false, ..copy }
+        });
         if wanted.anchor_id().era == cx.anchors.id().era {
             cx.anchors.restore_saved(wanted.saved);
         }
@@ -86,6 +116,11 @@ impl FileWriter {
 
     pub fn id(&self) -> FileId {
         self.wanted.id
+    }
+
+    /// Whether it would be a voter's file if it had not been copied.
+    pub fn is_unclaimed(&self) -> bool {
+        self.wanted.former.is_some()
     }
 
     pub fn votes(&self) -> &Votes {
@@ -112,7 +147,9 @@ impl FileWriter {
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
         let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
-        self.wanted = VoteFile { newest, saved, ..VoteFile::blank(self.wanted.id) };
+        let former = listed(cx, self.wanted.former);
+        let is_alone = matches!(cx.anchors.voters().list(), [only] if only.peer == cx.me.id.key);
+        self.wanted = VoteFile { newest, saved, is_alone, former, ..VoteFile::blank(self.wanted.id) };
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
@@ -136,4 +173,9 @@ impl FileWriter {
             None => {}
         }
     }
+}
+
+/// The id, if the voters list this peer with it.
+fn listed(cx: &Context, id: Option<FileId>) -> Option<FileId> {
+    id.filter(|&id| cx.anchors.voters().get(&cx.me.id.key).is_some_and(|voter| voter.file == id))
 }

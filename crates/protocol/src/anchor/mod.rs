@@ -77,6 +77,11 @@ impl Anchoring {
         (!self.file.is_failing()).then_some(self.file.id())
     }
 
+    /// Whether this peer has lost its vote by being copied, and has not been seated again.
+    pub fn is_unclaimed(&self) -> bool {
+        self.file.is_unclaimed()
+    }
+
     /// This peer as a voter, if its invitation may vote and its file is on the disk.
     pub fn voter(&self, cx: &Context) -> Option<Voter> {
         self.file.voter(cx)

@@ -77,6 +77,11 @@ impl Peer {
         self.anchoring.voter(&self.cx)
     }
 
+    /// Whether it has lost its vote by being [copied](crate::VoteFile::copied), and has not been seated again.
+    pub fn is_unclaimed(&self) -> bool {
+        self.anchoring.is_unclaimed()
+    }
+
     /// Whether it is one of so few voters that it goes on without the others, after a while.
     pub fn is_one_of_few_voters(&self) -> bool {
         self.cx.anchors.voters().are_few() && self.is_voter()

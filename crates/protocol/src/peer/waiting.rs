@@ -97,7 +97,7 @@ impl Peer {
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of);
         let (_, lack) = self.clearance.lack.get_or_insert_with(|| (of, lack(&cx.anchors, &round.plan, &round.parent)));
-        if let Some(Wait::NewerState { .. }) = lack {
+        if let Some(Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
             self.clearance.quorate_since.get_or_insert(cx.now);
         }
         *lack
@@ -108,7 +108,9 @@ impl Peer {
         match self.replica.assurance.waits {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
-            Some(Wait::NewerState { .. }) => self.clearance.quorate_since.is_none_or(|at| self.cx.since(at) < GRACE),
+            Some(Wait::NewerState { .. } | Wait::Voters { .. }) => {
+                self.clearance.quorate_since.is_none_or(|at| self.cx.since(at) < GRACE)
+            }
             // A round that slept through a blackout is running, and still the holders have their minute to come back.
             _ => self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE),
         }
@@ -135,5 +137,10 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
     let mut known =
         head.plan().elders().map(|card| &card.contact.id.key).chain(voters.list().iter().map(|it| &it.peer));
     let may_come = known.any(|peer| plan.card_of(peer).is_none()) && !anchor.is_order();
-    (was_further && may_come).then_some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) })
+    if was_further && may_come {
+        return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });
+    }
+    // Disks that have gone back to a snapshot cannot know that the run was further.
+    let away = voters.list().iter().filter(|voter| plan.card_of(&voter.peer).is_none()).count() as u32;
+    (away > 0 && may_come).then_some(Wait::Voters { away })
 }

@@ -368,6 +368,9 @@ fn a_wait_is_excused_only_if_it_is_announced_and_what_it_waits_for_is_absent() {
         (&FIVE[1..], Some(NewerState), 171.0, true),
         (&FIVE[1..], Some(NewerState), 173.0, false),
         (FIVE, Some(NewerState), 113.0, false),
+        (&FIVE[1..], Some(Voters), 171.0, true),
+        (&FIVE[1..], Some(Voters), 173.0, false),
+        (FIVE, Some(Voters), 113.0, false),
         (&FIVE[3..], None, 113.0, false),
     ] {
         let mut script = blackout(back);
@@ -533,6 +536,20 @@ fn a_vote_file_is_lost_only_with_its_disk() {
         match how {
             Exit::Wipe | Exit::Restore => assert_kept(&script),
             _ => assert_only(&script, Checkpoints, "has a new vote file"),
+        }
+    }
+}
+
+#[test]
+fn a_vote_file_that_was_copied_back_must_be_given_up() {
+    for id in [1, 2] {
+        let mut script = five();
+        restart(&mut script, 51.0, "u", Exit::Restore);
+        script.add(51.0, "u", Entry::Copied);
+        script.add(53.0, "u", Entry::VoteFile { id });
+        match id {
+            1 => assert_only(&script, Checkpoints, "was copied back"),
+            _ => assert_kept(&script),
         }
     }
 }

@@ -93,3 +93,100 @@ fn a_founder_that_has_lost_its_votes_to_damage_is_not_given_the_first_file_again
     make_founder(home.path()).unwrap();
     assert_eq!(read_votes(home.path()).unwrap().0, None);
 }
+
+/// A place for shell commands, with a voter's folder in it that is named `peer`.
+#[cfg(target_os = "linux")]
+struct Shell(tempfile::TempDir, VoteFile);
+
+#[cfg(target_os = "linux")]
+impl Shell {
+    fn new(is_alone: bool) -> Self {
+        // Nothing but a running peer makes the file of one voter among several.
+        let mut bytes = postcard::to_stdvec(&VoteFile::founders()).unwrap();
+        let flag = bytes.iter().position(|&byte| byte == 1).unwrap();
+        bytes[flag] = is_alone.into();
+        let shell = Self(tempdir().unwrap(), postcard::from_bytes(&bytes).unwrap());
+        assert_eq!(shell.1.is_only_voters(), is_alone);
+        shell.vote();
+        shell
+    }
+
+    fn vote(&self) {
+        open(&self.0.path().join("peer")).unwrap().votes.write(&self.1, &[]).unwrap();
+    }
+
+    fn run(&self, line: &str) {
+        assert!(std::process::Command::new("sh").args(["-c", line]).current_dir(&self.0).status().unwrap().success());
+    }
+
+    fn has_vote(&self, folder: &str) -> bool {
+        let found = open(&self.0.path().join(folder)).unwrap().found.votes.unwrap();
+        assert!(found == self.1 || found == self.1.clone().copied());
+        found == self.1
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_copied_folder_has_no_vote_until_it_is_claimed() {
+    for line in ["cp -r peer copy", "cp -a peer copy", "mkdir copy && tar -cC peer . | tar -xC copy"] {
+        let shell = Shell::new(false);
+        shell.run(line);
+        assert!(shell.has_vote("peer") && !shell.has_vote("copy"), "{line}");
+        assert!(claim(&shell.0.path().join("copy")).unwrap() && shell.has_vote("copy"), "{line}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn old_files_that_are_put_back_over_their_own_folder_have_no_vote() {
+    let lines =
+        ["cp -a old/. peer", "cp -a old/votes peer", "tar -cC old . | tar -xC peer", "rm -r peer && mv old peer"];
+    // A file system may give every second file the same number.
+    for (line, writes) in lines.into_iter().flat_map(|line| [(line, 1), (line, 2)]) {
+        let shell = Shell::new(false);
+        // Times of birth are as coarse as the kernel's tick.
+        shell.run("cp -a peer old && sleep 0.02");
+        (0..writes).for_each(|_| shell.vote());
+        shell.run(line);
+        assert!(!shell.has_vote("peer"), "{line}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_folder_that_is_started_again_renamed_or_looked_at_keeps_its_vote() {
+    for is_alone in [false, true] {
+        let shell = Shell::new(is_alone);
+        assert!(shell.has_vote("peer") && shell.has_vote("peer"));
+        shell.run("mkdir elsewhere && mv peer elsewhere/moved && du -s . && ls -lR >/dev/null");
+        assert!(shell.has_vote("elsewhere/moved") && !claim(&shell.0.path().join("elsewhere/moved")).unwrap());
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn once_the_founders_new_folder_is_copied_neither_it_nor_the_copy_has_the_vote() {
+    for line in ["cp -a new copy", "mkdir copy && tar --atime-preserve -cC new . | tar -xC copy"] {
+        let shell = Shell::new(true);
+        let new = shell.0.path().join("new");
+        identity(&new).unwrap();
+        assert_eq!(make_portable_founder(&new).unwrap(), shell.has_vote("new"));
+        shell.run(&format!("sleep 0.02 && {line}"));
+        assert!(!shell.has_vote("new") && !shell.has_vote("copy"), "{line}");
+        assert!(claim(&shell.0.path().join("copy")).unwrap());
+        assert!(!shell.has_vote("new") && shell.has_vote("copy"), "{line}");
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_only_voters_folder_loses_its_vote_to_a_copy_that_is_as_new_as_itself() {
+    let shell = Shell::new(true);
+    let records_reads = super::super::place::Witness::post(shell.0.path()).is_some();
+    shell.run("cp -a peer backup");
+    shell.vote();
+    assert!(shell.has_vote("peer") && !shell.has_vote("backup"));
+    shell.run("cp -a peer copy");
+    assert_eq!((shell.has_vote("peer"), shell.has_vote("copy")), (!records_reads, false));
+}

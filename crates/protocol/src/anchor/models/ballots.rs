@@ -29,6 +29,8 @@ enum Kind {
     MayForget,
     /// It has, and may again at will. So it signs what `OldDisk` does, but marked.
     Forgot,
+    /// It is honest, and any number of copies of its folder run beside it, each of any age. They sign as `Forgot` does.
+    Copied,
 }
 
 /// A value, 0 or 1, in a ballot.
@@ -122,7 +124,7 @@ impl Voting {
                 _ if machine.signed[phase as usize] & choice.bit() != 0 => Some(false),
                 Kind::Liar => Some(false),
                 Kind::OldDisk if is_asked => Some(false),
-                Kind::Forgot if is_asked => Some(self.rules != Rules::NoMarks),
+                Kind::Forgot | Kind::Copied if is_asked => Some(self.rules != Rules::NoMarks),
                 _ => None,
             })
         };
@@ -159,7 +161,7 @@ impl Model for Voting {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let locks: Vec<Choice> = self.choices().filter(|&it| self.is_certified(state, Phase::Prevote, it)).collect();
         for (index, machine) in state.0.iter().enumerate() {
-            if matches!(machine.kind, Kind::Honest | Kind::MayForget) {
+            if matches!(machine.kind, Kind::Honest | Kind::MayForget | Kind::Copied) {
                 steps.extend(self.choices().map(|choice| Step::Prevote(index, choice)));
                 steps.extend(locks.iter().map(|&choice| Step::See(index, choice)));
             }
@@ -232,6 +234,17 @@ fn one_more_old_disk_or_lost_file_than_the_voters_bear_forks_the_log() {
         refute(Voting::new(size, &[(borne.len(), Kind::OldDisk)], 2), ONE_ANCHOR);
         for (old, &lost) in borne.iter().enumerate().filter(|&(old, lost)| old + lost < size && size - old <= 4) {
             refute(Voting::new(size, &[(old, Kind::OldDisk), (lost + 1, Kind::MayForget)], 2), ONE_ANCHOR);
+        }
+    }
+}
+
+#[test]
+fn copied_folders_are_borne_as_lost_files_are_but_only_if_they_are_noticed() {
+    for (size, borne) in BORNE.into_iter().filter(|(size, _)| *size <= 4) {
+        let copies = || Voting::new(size, &[(borne[0], Kind::Copied)], 2);
+        explore(copies());
+        if borne[0] >= borne.len() {
+            refute(Voting { rules: Rules::NoMarks, ..copies() }, ONE_ANCHOR);
         }
     }
 }

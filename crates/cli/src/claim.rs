@@ -1,0 +1,32 @@
+//! `swarmstep claim`: gives a folder that was moved its vote back.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Args;
+use swarmstep_node::disk::claim;
+
+use crate::Failure;
+
+const CAUTION: &str = "A folder that was copied or restored has lost its vote, since it may not know how it has voted. \
+    Claim it only if no other copy has run since this one was made, and none ever will. To claim a backup, or a copy that \
+    was left behind, can split the run in two and lose what it has saved.";
+
+#[derive(Args)]
+#[command(after_help = CAUTION)]
+pub struct Command {
+    /// The folder, whose peer must not be running
+    #[arg(long, value_name = "DIR")]
+    dir: PathBuf,
+}
+
+impl Command {
+    pub fn execute(self) -> Result<ExitCode, Failure> {
+        let dir = self.dir.display();
+        match claim(&self.dir)? {
+            true => println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder."),
+            false => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

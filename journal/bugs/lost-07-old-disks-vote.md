@@ -1,0 +1,58 @@
+# LOST 7: old disks vote before they have caught up
+
+**Narrowed.** A copied or restored folder has no vote, and a quorum waits a minute for absent voters, but a snapshot of a whole disk cannot be noticed.
+
+## How it showed
+
+`scp` left the first peer's folder behind. Started after epoch 300, it told epoch 0 as backed, and newcomers saved a second history
+with it. Two of four voters were restored from backups beside one that had been off: they went on at once, and saved checkpoints
+were lost though the sound voter was back 50 s later.
+
+## Cause
+
+Nothing in a vote file showed that it was a copy, and the first peer alone is a quorum. A swarm at rest waited for the absent only if
+somebody present remembered more, which an old disk cannot.
+
+## Fix
+
+- The vote file records its own number and time of birth in the file system, and its folder's time of birth. It is replaced at every
+  write, so a copy, and an old file that is put back over it, have other ones. A restart or a rename changes none.
+- A file that is found elsewhere gets a new id, so its peer's votes are marked as those of a lost file until a handover seats it again.
+  It keeps its anchors, and remembers the old id while the voters list that. `swarmstep claim` takes the old id back.
+- A folder that is left behind is still in its place, and cannot learn that its copy has gone on. That matters only for the only voter.
+  Its folder has a file that no peer reads, and the vote file records when that was last read. So once the folder is copied neither of the
+  two votes, until one is claimed. A folder that nobody copied starts as before. Where reads are not recorded, `init` gives the vote to no folder.
+- After a blackout a quorum waits its minute whenever a voter is away, except on an order of the organiser's.
+
+## Tests
+
+- `crates/node/src/disk/tests/votes.rs`: `cp`, `tar`, files put back over their folder, renames, and the folder that is left behind.
+- `crates/cli/tests/organiser/moves.rs`: both copies of a first peer wait and name the command, and the claimed one begins.
+- `crates/lab/tests/old_disks.rs`: the lab's `restore` is the snapshot, and with `by_copy` the copy. The checker demands a new vote file after a copy.
+- The model in `ballots.rs` has voters whose copies run beside them.
+
+## Cost
+
+A move to another file system takes one more command, if the other voters cannot seat the peer. So does the next start of the only voter
+after a backup of its stopped folder. If a quorum's folders are all restored, the run waits for `recover`. A blackout from which a
+voter does not return costs 60 s. The vote file's format has changed.
+
+## What is left
+
+**A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. The lab's
+`snapshots_lose_nothing_saved_if_the_only_sound_voter_is_away_for_longer` is the expected failure.
+
+No rule can prevent that and still bear a dead machine. Take two runs that are alike until a time T. In one, the power fails at T and one voter
+never returns. In the other the run goes on and saves more; then a quorum's disks go back to T, and that voter is away. The peers in reach have the
+same bytes and get the same messages in both, so they do the same. Waiting for ever would stop the first run, and going on forks the second. Waiting for
+every voter would not even do, since all of them may be snapshots, and the only voter knows of no others.
+
+After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover` makes it one again.
+
+These leave no more trace than a snapshot does:
+
+- A false claim.
+- The only voter's original, left behind by a move that recorded no read: by reflink, by a tool that opens files with `O_NOATIME`, or (once the
+  peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
+- Among several voters, the original of a folder that was moved and claimed is one old disk, of which the voters bear some.
+- A vote file that is put back by a hard link; or in place, on a file system that keeps no time of birth.
