@@ -87,11 +87,14 @@ pub fn write_each(
     Header { metadata, entries: entries(model) }.write(&mut writer)?;
     let mut hashes = Vec::new();
     for chunk in state {
-        let chunk = chunk?;
+        let (chunk, index) = (chunk?, hashes.len() as u32);
+        if index >= model.state_chunks() || chunk.len() != model.state_chunk_len(index) {
+            return Err(Error::AnotherModel);
+        }
         writer.write_all(&chunk.bytes())?;
         hashes.push(chunk.hash());
     }
-    if Hash::root(&hashes) != root {
+    if hashes.len() != model.state_chunks() as usize || Hash::root(&hashes) != root {
         return Err(Error::Corrupt);
     }
     Ok(writer.flush()?)

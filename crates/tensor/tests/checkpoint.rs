@@ -82,6 +82,16 @@ fn a_file_of_another_model_is_refused() {
     }
 }
 
+#[test]
+fn chunks_that_could_not_be_read_back_are_not_written_even_if_they_have_the_root() {
+    let state = trained(&small(), 2);
+    let short = [&[Chunk::from_values(vec![1.0])], &state[1..]].concat();
+    for chunks in [short, state[..state.len() - 1].to_vec(), [&state[..], &state[..1]].concat()] {
+        let root = Chunk::root(&chunks);
+        assert!(checkpoint::write_each(Vec::new(), &small(), root, chunks.into_iter().map(Ok), &metadata()).is_err());
+    }
+}
+
 proptest! {
     #[test]
     fn what_is_written_is_valid_safetensors_and_reads_back_the_same(model in any_model()) {
