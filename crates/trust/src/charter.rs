@@ -8,6 +8,11 @@ use swarmstep_tensor::Hash;
 
 use crate::key::{OrganiserKey, Secret, signed};
 
+/// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
+/// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
+const FORMAT_LINE: &[u8] = b"swarmstep format 2\n";
+const ANY_FORMAT: &[u8] = b"swarmstep format ";
+
 /// Which run, and whose. Every signature in this crate covers both, so none counts in another run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -31,10 +36,15 @@ pub struct SignedCharter {
     signature: Signature,
 }
 
-/// Bytes that are not a charter with a good signature.
+/// Why some bytes are not taken for a charter.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("this is not a charter that its organiser signed")]
-pub struct CharterError;
+#[allow(missing_docs)] // The messages say it.
+pub enum CharterError {
+    #[error("this is not a charter that its organiser signed")]
+    Unsigned,
+    #[error("the charter was made by another version of swarmstep")]
+    Format,
+}
 
 impl SignedCharter {
     pub(crate) fn sign(charter: Arc<Charter>, secret: &Secret) -> Self {
@@ -54,14 +64,23 @@ impl SignedCharter {
 
     /// For a file or the wire.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self.run.organiser, self.signature, &self.charter)).expect("plain data always encodes")
+        let signed = postcard::to_stdvec(&(self.run.organiser, self.signature, &self.charter));
+        [FORMAT_LINE, &signed.expect("plain data always encodes")].concat()
     }
 
     /// Reads what [`Self::encode`] wrote, and checks the signature.
     pub fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
+        match bytes.strip_prefix(FORMAT_LINE) {
+            Some(signed) => Self::checked(signed).ok_or(CharterError::Unsigned),
+            None if bytes.starts_with(ANY_FORMAT) || Self::checked(bytes).is_some() => Err(CharterError::Format),
+            None => Err(CharterError::Unsigned),
+        }
+    }
+
+    fn checked(bytes: &[u8]) -> Option<Self> {
         let (organiser, signature, charter): (OrganiserKey, Signature, Arc<Charter>) =
-            postcard::from_bytes(bytes).map_err(|_| CharterError)?;
+            postcard::from_bytes(bytes).ok()?;
         let run = Run { id: charter.id(), organiser };
-        signed(&organiser.0, &run.digest(), &signature).then_some(Self { charter, run, signature }).ok_or(CharterError)
+        signed(&organiser.0, &run.digest(), &signature).then_some(Self { charter, run, signature })
     }
 }

@@ -17,6 +17,11 @@ pub enum FolderError {
     Foreign(PathBuf),
     #[error("{0} is an invitation to another run, whose folder this is: give this run a folder of its own")]
     AnotherRunsInvitation(PathBuf),
+    #[error(
+        "the folder {0} was made by another version of swarmstep, whose files this one cannot read. Nothing in it has \
+         been changed: go on with that version, or export the model with it and begin a new run from those weights"
+    )]
+    AnotherVersion(PathBuf),
     #[error("{0} is damaged: restore it, or use a new folder")]
     Damaged(PathBuf),
     #[error("both copies of the epoch mark in {0} are damaged: use a new folder")]

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use swarmstep_protocol::{Anchor, Charter, Epoch, PeerKey, StoredState, UncheckedSeal, VoteFile};
-use swarmstep_trust::{Invitation, Run, SignedCharter};
+use swarmstep_trust::{CharterError, Invitation, Run, SignedCharter};
 
 use super::addresses::Addresses;
 use super::error::FolderError;
@@ -69,7 +69,11 @@ pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
 /// As [`read_charter`], with the organiser's signature.
 pub(crate) fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
     let path = folder.join(CHARTER_FILE);
-    file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(|_| FolderError::Damaged(path))).transpose()
+    let refusal = |error| match error {
+        CharterError::Format => FolderError::AnotherVersion(folder.into()),
+        CharterError::Unsigned => FolderError::Damaged(path.clone()),
+    };
+    file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(refusal)).transpose()
 }
 
 /// The invitation that the peer in `folder` was last started with.

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `lock` | nothing; locked while a peer runs here |
 //! | `identity.key` | the secret key |
-//! | `charter` | the run that the folder belongs to, signed by its organiser |
+//! | `charter` | the format of the folder's files, and the run that it belongs to, signed by its organiser |
 //! | `invitation` | the volunteer's invitation, which is a secret |
 //! | `revocations`, `passes` | who has been expelled, and whose peers are whose |
 //! | `mark.0`, `mark.1` | two copies of the highest epoch that the peer has announced |
