@@ -20,6 +20,7 @@ enum Conduct {
     Honest,
     SendsWrongChunks,
     LendsAnotherState,
+    CallsItsLastSaved,
     /// It goes on talking, but sends no chunk.
     Stalls,
     DiesAfterOneChunk,
@@ -114,7 +115,11 @@ impl Script {
                     holdings: Holdings {
                         anchor: newest.id,
                         is_fresh: self.is_fresh,
-                        saved: self.stored.last().map(|seal| seal.checkpoint()).filter(|_| tip.epoch.0 == 9),
+                        saved: self
+                            .stored
+                            .last()
+                            .map(|seal| seal.checkpoint())
+                            .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved),
                         held: Some(newest.merit(tip)),
                         stored: self.stored.iter().map(|seal| seal.rank()).collect(),
                         mark: tip.epoch,
@@ -220,6 +225,18 @@ fn the_saved_checkpoint_is_the_one_that_the_newest_anchor_names_however_many_pee
     assert_eq!(visit(Wish::Saved, vec![honest(4, &[3, 1]); 5]).0, Ok((1, true)));
     assert_eq!(visit(Wish::Saved, vec![honest(4, &[1]), saving(&[1, 3], honest(4, &[3]))]).0, Ok((3, true)));
     assert_eq!(visit(Wish::Saved, vec![honest(4, &[1]), saving(&[1, 3], honest(4, &[]))]).0, Err(no_lender(3, &[1])));
+}
+
+#[test]
+fn a_floor_without_receipts_is_not_called_saved_on_one_peers_word() {
+    let mut unsigned = saving(&[1, 3], honest(4, &[3]));
+    let Anchor { body, proof: Proof::Votes(certificate) } = &mut unsigned.anchors[2] else { unreachable!() };
+    for (vote, voter) in Arc::make_mut(&mut certificate.votes).iter_mut().zip(Voters::new((0..3).map(voter)).list()) {
+        *vote = Some(Cast::sign(&FakeSigner(voter.peer), Phase::Precommit, Ballot(1), body.hash(), false, false).vote);
+    }
+    let claiming = Script { conduct: Conduct::CallsItsLastSaved, ..unsigned.clone() };
+    assert_eq!(visit(Wish::Saved, vec![claiming.clone(), unsigned.clone(), unsigned.clone()]).0, Ok((3, false)));
+    assert_eq!(visit(Wish::Saved, vec![claiming.clone(), claiming, unsigned]).0, Ok((3, true)));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Which state a visitor takes. The anchors decide that, and the peers' word only says whom to ask for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Visitor;
@@ -25,12 +25,24 @@ impl Visitor {
         *state == anchor.floor.rank || anchor.past.contains(&PastFloor { epoch, closed, seal })
     }
 
-    /// The newest floor that is known to have had three holders' receipts. They may have been on an anchor that only a peer
-    /// has seen, so its word is taken for that, but only of what is anchored anyway.
+    /// The newest floor that is known to have had three holders' receipts. They may have been on an anchor that only the
+    /// peers have seen. The word of two voters is taken for that, but only of what is anchored anyway.
     pub(super) fn saved(&self) -> Option<Rank> {
-        let said = self.survey.holdings().map(|(_, holdings)| holdings.saved).chain([self.disk.saved]);
-        let said = said.flatten().map(|saved| saved.rank).filter(|rank| self.is_anchored(rank));
-        said.chain(self.survey.anchors.saved().map(|saved| saved.rank)).max_by_key(|rank| rank.closed)
+        let voters = self.survey.anchors.voters();
+        let said = self.survey.holdings().filter(|(peer, _)| voters.get(&peer.key).is_some());
+        let said = said.filter_map(|(peer, holdings)| Some((peer.key, holdings.saved?.rank)));
+        let said = BTreeMap::from_iter(said.filter(|(_, rank)| self.is_anchored(rank)));
+        let mut said = Vec::from_iter(said.into_values());
+        said.sort_by_key(|rank| rank.closed);
+        let own = self.disk.saved.map(|saved| saved.rank).filter(|rank| self.is_anchored(rank));
+        let proved = self.survey.anchors.saved().map(|saved| saved.rank);
+        [said.into_iter().nth_back(1), own, proved].into_iter().flatten().max_by_key(|rank| rank.closed)
+    }
+
+    /// The newest anchored checkpoint that anybody says is saved. That is enough to fetch it, and not to call it so.
+    fn said_to_be_saved(&self) -> Option<Rank> {
+        let said = self.survey.holdings().filter_map(|(_, holdings)| Some(holdings.saved?.rank));
+        said.filter(|rank| self.is_anchored(rank)).chain(self.saved()).max_by_key(|rank| rank.closed)
     }
 
     /// The anchored checkpoints that a peer in reach, or the visitor's own disk, is said to have.
@@ -45,7 +57,7 @@ impl Visitor {
         let floor = Some(self.survey.anchors.newest().floor.rank).filter(|floor| floor.closed > 0);
         match self.wish? {
             // A floor that is not saved yet may have no holder in reach.
-            Wish::Saved => floor.filter(|floor| self.in_reach().contains(floor)).or(self.saved()).or(floor),
+            Wish::Saved => floor.filter(|floor| self.in_reach().contains(floor)).or(self.said_to_be_saved()).or(floor),
             // Not all of a past floor's rank is anchored, so a liar can list it under a false one. Then the two take turns.
             Wish::Epoch(epoch) => {
                 let ranks = Vec::from_iter(self.in_reach().into_iter().filter(|rank| rank.epoch == epoch));
