@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
 use self::search::Search;
@@ -75,6 +76,7 @@ pub(crate) struct Lobby {
     has_met: bool,
     has_joined: bool,
     probe_at: Time,
+    greet_roster_at: Time,
     looked_up: Time,
 }
 
@@ -90,6 +92,7 @@ impl Lobby {
             has_met: false,
             has_joined: false,
             probe_at: cx.now,
+            greet_roster_at: cx.now,
             looked_up: cx.now,
         }
     }
@@ -208,6 +211,15 @@ impl Lobby {
     pub fn spread_news(&mut self, cx: &mut Context, plan: &Plan) {
         let strangers = self.book.next_to_probe(&mut cx.rng, &plan.addresses, HINTS);
         self.greet(cx, &strangers);
+    }
+
+    /// Greets a few of the roster's addresses, if it has not just done so.
+    pub fn greet_roster(&mut self, cx: &mut Context, plan: &Plan) {
+        if cx.now >= self.greet_roster_at {
+            self.greet_roster_at = cx.now + ENLIST_EVERY;
+            let addresses = plan.addresses.iter().copied().sample(&mut cx.rng, GREETINGS);
+            self.greet(cx, &addresses);
+        }
     }
 
     /// While the round works: looks now and then for peers that are not in it.

@@ -277,7 +277,7 @@ impl Proposal {
                 (&self.lineage, self.rollback) == (&parent.lineage, parent.rollback)
                     && self.deciders == inherited.decider_ids()
             }
-            false => self.lineage == parent.lineage.fork(self.round, parent.rank()),
+            false => self.lineage.is_trimmed_from(&parent.lineage.fork(self.round, parent.rank())),
         };
         let follows = self.parent == parent.hash()
             && self.bases == parent.next_bases(staleness)

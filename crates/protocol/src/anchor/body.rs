@@ -50,6 +50,8 @@ pub struct AnchorBody {
     pub handover: Hash,
     /// The seal on which a quorum was.
     pub head: Rank,
+    /// The branch of the update before the head's last. A blackout may leave the holders with no more than that.
+    pub stem: RoundId,
     /// The round on that seal in which they were. Its id fixes its roster.
     pub round: RoundId,
     /// Every later history descends from this state, unless the organiser orders otherwise.
@@ -72,8 +74,10 @@ pub struct AnchorBody {
 pub enum Tier {
     /// It does not descend from the floor. Nobody follows it or trains on it.
     BelowFloor,
-    /// It descends from the floor, but not from the head.
+    /// It descends from the floor, but lacks more than the head's last update.
     LacksHead,
+    /// It does not descend from the head, but has all of the head's updates before the last.
+    NearHead,
     /// It descends from the head.
     HasHead,
     /// The anchor is fresh, and this is the branch that its voters were on.
@@ -105,6 +109,7 @@ impl AnchorBody {
             id: AnchorId::default(),
             handover: charter.id(),
             head: seal.rank(),
+            stem: RoundId::default(),
             round: RoundId::default(),
             floor: seal.checkpoint(),
             past: Vec::new(),
@@ -128,6 +133,7 @@ impl AnchorBody {
             id: AnchorId { era, number: 0 },
             handover: charter.id(),
             head: head.unwrap_or(floor.rank),
+            stem: RoundId::default(),
             round: RoundId::default(),
             floor,
             past,
@@ -160,7 +166,19 @@ impl AnchorBody {
         let id = AnchorId { number: self.id.number.saturating_add(1), ..self.id };
         let (past, reached) = (self.past_before(floor), self.reached.max(head.epoch));
         let trail = if floor == self.floor { self.trail.clone() } else { self.trail.and(self.floor.rank) };
-        Self { id, handover, head, round, floor, past, trail, rollback: self.rollback, reached, voters }
+        Self {
+            id,
+            handover,
+            head,
+            stem: head.branch,
+            round,
+            floor,
+            past,
+            trail,
+            rollback: self.rollback,
+            reached,
+            voters,
+        }
     }
 
     /// True if its floor descends from `seal`. False if that was never a floor of its history. `None` if it has forgotten.
@@ -214,11 +232,15 @@ impl AnchorBody {
 
     /// How a branch that ends in `seal` agrees with it. Only a peer can say that one is [`Tier::Vouched`].
     pub fn tier(&self, seal: &Seal) -> Tier {
-        let follows_floor = seal.rollback == self.rollback && seal.has_behind_it(self.floor.rank);
-        if seal.hash() != self.floor.rank.seal && !follows_floor {
+        // The head descends from the floor, so a seal that has the one has the other, whatever it has forgotten.
+        let has_head = seal.has_behind_it(self.head);
+        let has_floor = has_head || seal.has_behind_it(self.floor.rank) || seal.proves_descent_from(&self.floor);
+        if seal.hash() != self.floor.rank.seal && !(has_floor && seal.rollback == self.rollback) {
             Tier::BelowFloor
-        } else if seal.has_behind_it(self.head) {
+        } else if has_head {
             Tier::HasHead
+        } else if seal.lineage.includes_update(seal.rank(), self.stem, self.head.closed.saturating_sub(1)) {
+            Tier::NearHead
         } else {
             Tier::LacksHead
         }

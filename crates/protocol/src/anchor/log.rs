@@ -192,7 +192,8 @@ impl AnchorLog {
 
     /// What the next anchor says if it names this round on `head`, this floor, and these voters.
     pub(crate) fn next(&self, head: &Seal, round: RoundId, floor: Checkpoint, voters: Option<Voters>) -> AnchorBody {
-        self.newest().next(self.handover, (head.rank(), round), floor, voters)
+        let stem = head.lineage.branch_of(head.closed.saturating_sub(1)).unwrap_or_default();
+        AnchorBody { stem, ..self.newest().next(self.handover, (head.rank(), round), floor, voters) }
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.

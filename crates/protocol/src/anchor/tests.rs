@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::*;
-use crate::fixtures::{CHARTER, card, chunks, closing, peer, sealed, skipping};
-use crate::{Body, Card, Epoch, Rank, Roster, RoundId};
+use crate::fixtures::{CHARTER, ORGANISER, card, chunks, closing, peer, sealed, skipping};
+use crate::{Body, Card, Epoch, Rank, Roster, RoundId, Staleness};
 
 fn voter(index: u32, invitation: u64) -> Voter {
     Voter { peer: peer(index).key, file: FileId(1), invitation: InvitationId(invitation) }
@@ -119,7 +119,7 @@ fn two_lives_of_one_peer_are_one_holder() {
 }
 
 fn anchored(floor: &Seal, head: &Seal) -> AnchorBody {
-    AnchorBody::genesis(&CHARTER).next(Default::default(), (head.rank(), RoundId::default()), floor.checkpoint(), None)
+    AnchorLog::new(&CHARTER, ORGANISER).next(head, RoundId::default(), floor.checkpoint(), None)
 }
 
 fn child(parent: &Seal, term: u32) -> Seal {
@@ -130,19 +130,62 @@ fn child(parent: &Seal, term: u32) -> Seal {
 fn a_branch_is_judged_by_where_it_parts_from_the_anchored_one() {
     let first = child(&Seal::genesis(&CHARTER), 1);
     let floor = child(&first, 0);
-    let head = child(&floor, 0);
+    let head = child(&child(&floor, 0), 0);
     let seals = [first.clone(), child(&child(&first, 2), 0), floor.clone(), child(&floor, 2), child(&head, 2)];
     let tiers = [Tier::BelowFloor, Tier::BelowFloor, Tier::LacksHead, Tier::LacksHead, Tier::HasHead];
     assert_eq!(seals.map(|seal| anchored(&floor, &head).tier(&seal)), tiers);
 }
 
 #[test]
+fn a_branch_is_near_the_head_if_it_lacks_only_its_last_update() {
+    let floor = child(&Seal::genesis(&CHARTER), 1);
+    // The last two updates may each begin a branch, and skips may follow.
+    for (terms, skips) in [[0, 0], [0, 3], [3, 0], [3, 3]].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let parent = child(&floor, terms[0]);
+        let last = child(&parent, terms[1]);
+        let head = if skips { sealed(skipping(&last, 4, Epoch(9))) } else { last };
+        let seals = [&parent, &child(&parent, 2), &floor, &child(&child(&floor, 2), 0)];
+        let tiers = [Tier::NearHead, Tier::NearHead, Tier::LacksHead, Tier::LacksHead];
+        assert_eq!(seals.map(|seal| anchored(&floor, &head).tier(seal)), tiers);
+    }
+}
+
+/// So many musters, each by a proposer whose newest anchor has this floor, and the head that `head` makes of the tip.
+fn mustered(from: &Seal, count: usize, floor: &Seal, head: impl Fn(&Seal) -> Rank) -> Seal {
+    (0..count).fold(from.clone(), |tip, _| {
+        let body = closing(&tip, 1, &chunks(2.0));
+        let seal = sealed(Body { floor: floor.rank(), lineage: body.lineage.clone().trimmed_to(head(&tip)), ..body });
+        seal.check_follows(&tip, Staleness::Zero).expect("it may forget that much");
+        seal
+    })
+}
+
+#[test]
 fn the_floor_is_still_behind_a_branch_after_more_musters_than_a_lineage_remembers() {
     let floor = child(&Seal::genesis(&CHARTER), 1);
-    let muster = |tip: Seal, _| sealed(Body { floor: floor.rank(), ..closing(&tip, 1, &chunks(2.0)) });
-    let tip = (0..20).fold(floor.clone(), muster);
+    let tip = mustered(&floor, 20, &floor, |tip| tip.rank());
     assert!(!tip.descends_from(floor.rank()));
     assert_eq!(anchored(&floor, &floor).tier(&tip), Tier::HasHead);
+}
+
+#[test]
+fn a_floor_that_no_proposer_has_heard_of_is_behind_a_branch_whose_lineage_has_forgotten_it() {
+    let start = Seal::genesis(&CHARTER);
+    let floor = mustered(&start, 10, &start, |tip| tip.rank());
+    let tip = mustered(&floor, 300, &start, |tip| tip.rank());
+    assert!(!tip.has_behind_it(floor.rank()));
+    assert_eq!(anchored(&floor, &child(&child(&child(&floor, 0), 0), 0)).tier(&tip), Tier::LacksHead);
+}
+
+#[test]
+fn the_head_is_still_behind_a_branch_after_any_number_of_musters_and_so_is_one_that_it_has_not_heard_of() {
+    let floor = child(&Seal::genesis(&CHARTER), 1);
+    let head = mustered(&floor, 40, &floor, |tip| tip.rank());
+    let unheard = mustered(&head, 30, &floor, |_| head.rank());
+    let tip = mustered(&unheard, 1000, &floor, |_| head.rank());
+    assert_eq!([&head, &unheard].map(|head| anchored(&floor, head).tier(&tip)), [Tier::HasHead; 2]);
+    // Nor does it count as having a head that it never had.
+    assert_eq!(anchored(&floor, &child(&child(&unheard, 2), 0)).tier(&tip), Tier::LacksHead);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Peer;
 use crate::anchor::Tier;
+use crate::context::HEARTBEAT;
 use crate::ids::{Contact, PeerId};
 use crate::message::{Hail, Message, Standing, Turnout};
 use crate::note::Refusal;
@@ -93,6 +94,13 @@ impl Peer {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
         self.lobby.share(&mut self.cx, &plan);
         if let Some(turnout) = self.turnout() {
+            // Its round may have died while it slept. Members that have restarted are at the roster's addresses under new
+            // ids, so they hear nothing that it sends, and may be waiting for its state.
+            let alive_at = self.round.as_ref().map_or(self.cx.now, |round| round.alive_at());
+            let awake_for = self.cx.since(alive_at);
+            if !turnout.lively && awake_for < self.cx.now - alive_at && awake_for > HEARTBEAT {
+                self.lobby.greet_roster(&mut self.cx, &plan);
+            }
             return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
         }
         let standing = self.standing();

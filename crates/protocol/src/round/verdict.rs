@@ -96,7 +96,10 @@ pub(super) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         closed: parent.closed + u64::from(update.is_some()),
         parent: parent.hash(),
         round: plan.id,
-        lineage: if plan.term == 0 { parent.lineage.clone() } else { parent.lineage.fork(plan.id, parent.rank()) },
+        lineage: match plan.term {
+            0 => parent.lineage.clone(),
+            _ => parent.lineage.fork(plan.id, parent.rank()).trimmed_to(cx.anchors.newest().head),
+        },
         ancestry: parent.next_ancestry(),
         deciders: plan.decider_ids(),
         bases: parent.next_bases(cx.charter.staleness),

@@ -8,8 +8,12 @@ fn grow(from: &Seal, term: u32, count: u64) -> Seal {
     (0..count).fold(from.clone(), |tip, at| sealed(closing(&tip, if at == 0 { term } else { 0 }, &chunks(1.0))))
 }
 
+/// Each muster is anchored before the next, so the first are forgotten.
 fn muster_often(from: &Seal) -> Seal {
-    (0..20).fold(from.clone(), |tip, _| grow(&tip, 9, 1))
+    (0..20).fold(from.clone(), |tip, _| {
+        let body = closing(&tip, 9, &chunks(1.0));
+        sealed(Body { lineage: body.lineage.clone().trimmed_to(tip.rank()), ..body })
+    })
 }
 
 fn discarded(ours: &Seal, theirs: &Seal) -> u64 {
@@ -45,4 +49,13 @@ fn a_parting_that_has_been_forgotten_is_never_overcounted() {
     assert!((1..=8).contains(&discarded(&ours, &theirs)), "{}", discarded(&ours, &theirs));
     assert_eq!(discarded(&trunk(), &theirs), 0);
     assert!((1..=20).contains(&discarded(&theirs, &grow(&trunk(), 0, 30))));
+}
+
+#[test]
+fn a_full_lineage_says_that_it_has_forgotten_its_middle() {
+    let seals = Vec::from_iter(std::iter::successors(Some(trunk()), |tip| Some(grow(tip, 9, 1))).take(300));
+    let tip = &seals[299];
+    let remembered = Vec::from_iter(seals.iter().map(|seal| tip.descends_from(seal.rank())));
+    assert!(remembered[..64].iter().chain(&remembered[237..]).all(|&it| it) && !remembered[150]);
+    assert_eq!(Vec::from_iter(seals.iter().map(|seal| tip.lineage.reaches_back_to(seal.epoch))), remembered);
 }

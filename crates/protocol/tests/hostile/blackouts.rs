@@ -1,0 +1,57 @@
+//! Everybody restarts but one peer, which has slept, and which then trains by itself until its branch is the longest.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Peer, Seal};
+
+use crate::RECOVERY;
+use crate::histories::{Paced, descends};
+use crate::swarm::{Letter, PEERS, Steady, Swarm, charter};
+
+const SLEEPER: usize = 3;
+const NAP: Duration = Duration::from_secs(30);
+
+/// Everybody votes, and the run's start is the floor.
+fn settled(seed: u64) -> Swarm {
+    let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
+    let is_settled = |peer: &Peer| peer.anchors().voters().list().len() == PEERS && peer.snapshot().assurance.backed;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled) && swarm.closed() > 2, |_, _| {}));
+    swarm
+}
+
+/// Restarts the others. They meet the sleeper late in their minute of waiting. Gives how many of the updates that
+/// lead to `told` are lost.
+fn lost_in_a_blackout(mut swarm: Swarm, told: &Seal) -> usize {
+    (0..SLEEPER).for_each(|index| swarm.reboot(index));
+    swarm.set_trainer(SLEEPER, Paced(Duration::from_millis(10)));
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| (it.from == SLEEPER) == (it.to == SLEEPER)));
+    let is_longer = |swarm: &Swarm| swarm.peer(SLEEPER).snapshot().tip.closed > told.closed + 5;
+    assert!(swarm.run(RECOVERY, is_longer, |_, _| {}));
+
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.backed);
+    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    let tip = swarm.peer(0).snapshot().tip;
+    let before = std::iter::successors(Some(told), |seal| swarm.history.get(&seal.parent));
+    before.take_while(|seal| !descends(&swarm, &tip, seal)).filter(|seal| seal.update.is_some()).count()
+}
+
+#[test]
+fn a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update() {
+    for seed in 0..3 {
+        let mut swarm = settled(seed);
+        swarm.freeze(SLEEPER, NAP);
+        swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+        let is_anchored =
+            |peer: &Peer| peer.snapshot().held.is_some_and(|it| it.rank() == peer.anchors().newest().head);
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peers().take(SLEEPER).all(is_anchored), |_, _| {}));
+        swarm.run(Duration::from_millis(50), |_| false, |_, _| {});
+        let head = swarm.history[&swarm.peer(0).anchors().newest().head.seal].clone();
+        assert!(head.closed > swarm.peer(SLEEPER).snapshot().tip.closed + 2);
+        for index in 0..SLEEPER {
+            swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed < head.closed);
+            swarm.disk(index).states.remove(&head.hash());
+        }
+        assert_eq!(lost_in_a_blackout(swarm, &head), 1, "seed {seed}");
+    }
+}
