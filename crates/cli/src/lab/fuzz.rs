@@ -37,8 +37,8 @@ pub struct Fuzz {
     /// Have up to a quarter of the machines miscalculate their steps for a while, on top of the seed's faults
     #[arg(long)]
     wrong_steps: bool,
-    /// Add these kinds of fault to the seed's own: empty-folders, old-disks. A seed then fails too if a sound disk deletes a saved checkpoint that
-    /// a recovery or a fork has abandoned
+    /// Add these kinds of fault to the seed's own: empty-folders, old-disks, full-disks, hung-disks, failed-reads,
+    /// broken-pairs. A seed then fails too if a sound disk deletes a saved checkpoint that a recovery or a fork has abandoned
     #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
     add: Vec<Extra>,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED

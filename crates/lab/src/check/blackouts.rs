@@ -111,6 +111,7 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
 
 impl<'a> Watch<'a> {
     fn follow(&mut self, line: &'a Line) {
+        let was_full = line.peer.as_ref().and_then(|name| self.holdings.peers.get(name)).is_some_and(|it| it.is_full);
         self.holdings.follow(line);
         let Some(name) = &line.peer else { return };
         let presence = self.presence.entry(name).or_default();
@@ -127,8 +128,7 @@ impl<'a> Watch<'a> {
             _ => return,
         }
         let peer = &self.holdings.peers[name];
-        if presence.harmed_at_s.last() == Some(&line.t) || matches!(line.entry, Entry::DiskFull { .. }) || peer.is_full
-        {
+        if presence.harmed_at_s.last() == Some(&line.t) || was_full || peer.is_full {
             self.disk_trouble_s = line.t;
         }
         let since_s = presence.spans_s.pop_if(|(_, until_s)| until_s.is_infinite()).map(|(from_s, _)| from_s);

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::Promise::{CatchingUp, Checkpoints};
 use super::circles::{Circle, Circles};
 use super::holdings::Holdings;
+use super::writes::Writes;
 use super::{Findings, Forks, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name, Wait};
 use crate::scenario::Deed;
@@ -35,6 +36,7 @@ struct Peer {
     down_mbit: Option<f64>,
     /// A peer that cannot write its mark may not say where it is. Infinite while its disk is full.
     disk_full_until_s: Option<f64>,
+    writes: Writes,
     link_changed_at_s: Option<f64>,
     /// When it left that branch to wait for a state, if it has.
     left_at_s: Option<f64>,
@@ -115,7 +117,11 @@ fn is_churn(line: &Line) -> bool {
     matches!((&line.entry, &line.peer), (Anchored(_), None))
         || matches!(
             line.entry,
-            Online | Offline { .. } | Cut { .. } | Healed { .. } | Disturbed { deed: Deed::Readdress, .. }
+            Online
+                | Offline { .. }
+                | Cut { .. }
+                | Healed { .. }
+                | Disturbed { deed: Deed::Readdress | Deed::Sever, .. }
         )
 }
 
@@ -135,8 +141,10 @@ impl<'a> Swarm<'a> {
         if let (Entry::Applied { .. } | Entry::CaughtUp { .. }, Some(name)) = (&line.entry, &line.peer) {
             self.note_resumption(name, line.t);
         }
-        if let (Entry::DiskFull { on: false } | Entry::Disturbed { deed: Deed::Fill, on: false, .. }, Some(name)) =
-            (&line.entry, &line.peer)
+        if let Some(name) = &line.peer
+            && let Some(mut writes) = self.peers.get(name).map(|peer| peer.writes)
+            && writes.follow(&line.entry)
+            && !writes.are_blocked()
         {
             self.note_room(name, line.t);
         }
@@ -161,8 +169,8 @@ impl<'a> Swarm<'a> {
                 peer.left_at_s = peer.left_at_s.or((wait == Some(Wait::State)).then_some(line.t));
             }
             Entry::Link { down_mbit, .. } => (peer.down_mbit, peer.link_changed_at_s) = (down_mbit, Some(line.t)),
-            Entry::DiskFull { on } | Entry::Disturbed { deed: Deed::Fill, on, .. } => {
-                peer.disk_full_until_s = Some(if on { f64::INFINITY } else { line.t })
+            _ if peer.writes.follow(&line.entry) => {
+                peer.disk_full_until_s = Some(if peer.writes.are_blocked() { f64::INFINITY } else { line.t })
             }
             Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => {
                 (peer.at, peer.left_at_s, peer.waited) = (Some((epoch, seal)), None, None);

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::anchors::quorum;
+use super::writes::Writes;
 use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
-use crate::scenario::Deed;
 
 #[derive(Clone, Default)]
 pub(super) struct Holding {
@@ -17,7 +17,9 @@ pub(super) struct Holding {
     stored: BTreeSet<Digest>,
     journaled: Option<Digest>,
     vote_file: Option<u64>,
+    /// Whether its disk is full or hangs.
     pub is_full: bool,
+    writes: Writes,
     is_undialable: bool,
     /// How many partitions it is in.
     cuts: usize,
@@ -105,7 +107,7 @@ impl<'a> Holdings<'a> {
             }
             Entry::Journaled { seal, .. } => peer.journaled = Some(seal),
             Entry::VoteFile { id } => peer.vote_file = Some(id),
-            Entry::DiskFull { on } | Entry::Disturbed { deed: Deed::Fill, on, .. } => peer.is_full = on,
+            _ if peer.writes.follow(&line.entry) => peer.is_full = peer.writes.are_blocked(),
             Entry::Cut { .. } => peer.cuts += 1,
             Entry::Healed { .. } => peer.cuts = peer.cuts.saturating_sub(1),
             Entry::Link { reachable, .. } => peer.is_undialable = !reachable,

@@ -18,6 +18,7 @@ mod seals;
 #[cfg(test)]
 mod tests;
 mod vote_files;
+mod writes;
 
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;

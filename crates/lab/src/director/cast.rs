@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::backups::BackupTimes;
-use super::{Conditions, Order, Output, Partitions};
+use super::{Conditions, DiskFaults, Order, Output, Partitions};
 use crate::record::{Digest, Entry, Exit, Line};
 use crate::scenario::{Activity, Deed, Enrolled, Event, Link, Scenario};
 
@@ -89,8 +89,10 @@ impl Member {
     /// Slowdowns multiply, skews add up, and the newest throttle of each direction holds.
     fn conditions(&self) -> Conditions {
         let Enrolled { samples_per_s, link, .. } = self.enrolled;
-        let mut conditions = Conditions { samples_per_s, link, skew_s: 0.0, poisoned: false, disk_full: false };
-        for (_, event) in &self.burdens {
+        let disk_faults = DiskFaults::default();
+        let mut conditions =
+            Conditions { samples_per_s, link, skew_s: 0.0, poisoned: false, disk_full: false, disk_faults };
+        for (firing, event) in &self.burdens {
             if event.deed == Deed::Slow {
                 conditions.samples_per_s /= event.factor.unwrap_or(DEFAULT_SLOW_FACTOR);
             }
@@ -99,6 +101,10 @@ impl Member {
             conditions.skew_s += event.by_s.unwrap_or(0.0);
             conditions.poisoned |= event.deed == Deed::Poison;
             conditions.disk_full |= event.deed == Deed::Fill;
+            let faults = &mut conditions.disk_faults;
+            faults.over_quota |= event.deed == Deed::Quota;
+            faults.stalled |= event.deed == Deed::Stall;
+            faults.misread = faults.misread.max((event.deed == Deed::Misread).then_some(*firing));
         }
         conditions
     }
@@ -244,7 +250,14 @@ impl Cast {
                 }
                 self.outputs.push_back(Output::Order(peer, Order::Restore { at, by_copy }));
             }
-            Deed::Slow | Deed::Throttle | Deed::Skew | Deed::Poison | Deed::Fill => {
+            Deed::Slow
+            | Deed::Throttle
+            | Deed::Skew
+            | Deed::Poison
+            | Deed::Fill
+            | Deed::Quota
+            | Deed::Stall
+            | Deed::Misread => {
                 self.members[peer].burdens.push((firing, event.clone()));
                 self.reconditioned(peer, event.deed, true);
             }
@@ -253,6 +266,11 @@ impl Cast {
                 self.partitions.cut(peer, firing, island, one_way);
                 self.partitions_changed = true;
                 self.line(peer, Entry::Cut { partition: firing, island, one_way });
+            }
+            Deed::Sever => {
+                self.partitions.sever(peer, firing, nth as u32 / 2);
+                self.partitions_changed = true;
+                self.disturbed(peer, event.deed, true);
             }
             Deed::Readdress => {
                 // The invitation still names its old address.
@@ -274,7 +292,14 @@ impl Cast {
                 self.disturbed(peer, deed, false);
                 self.bring(peer);
             }
-            Deed::Slow | Deed::Throttle | Deed::Skew | Deed::Poison | Deed::Fill => {
+            Deed::Slow
+            | Deed::Throttle
+            | Deed::Skew
+            | Deed::Poison
+            | Deed::Fill
+            | Deed::Quota
+            | Deed::Stall
+            | Deed::Misread => {
                 self.members[peer].burdens.retain(|(started_by, _)| *started_by != firing);
                 self.reconditioned(peer, deed, false);
             }
@@ -282,6 +307,11 @@ impl Cast {
                 self.partitions.heal(peer, firing);
                 self.partitions_changed = true;
                 self.line(peer, Entry::Healed { partition: firing });
+            }
+            Deed::Sever => {
+                self.partitions.mend(peer, firing);
+                self.partitions_changed = true;
+                self.disturbed(peer, deed, false);
             }
             Deed::Join if self.members[peer].is_online() => self.remove(peer, Exit::Quit, Return::Freely),
             Deed::Join | Deed::Readdress | Deed::Calm => {}

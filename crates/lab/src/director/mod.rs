@@ -27,7 +27,7 @@ use cues::{Cue, Cues, ceil_ms};
 use events::Events;
 use firing::Firing;
 use first_close::FirstClose;
-pub use order::{Conditions, MissReason, MissedEvent, Order, Outcome, Output};
+pub use order::{Conditions, DiskFaults, MissReason, MissedEvent, Order, Outcome, Output};
 pub use partitions::Partitions;
 pub use schedule::{Schedule, Unforeseeable};
 

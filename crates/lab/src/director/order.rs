@@ -77,6 +77,19 @@ pub struct Conditions {
     pub poisoned: bool,
     /// Whether every write to its disk fails.
     pub disk_full: bool,
+    /// What else is wrong with its disk.
+    pub disk_faults: DiskFaults,
+}
+
+/// The faults of a disk that only the simulator plays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskFaults {
+    /// See [`Deed::Quota`].
+    pub over_quota: bool,
+    /// See [`Deed::Stall`].
+    pub stalled: bool,
+    /// The latest firing of a [`Deed::Misread`] that is in force. Each fails one read.
+    pub misread: Option<u32>,
 }
 
 /// How a run ended. Times count from the launch.

@@ -86,6 +86,7 @@ impl Stage {
             skew_s: 0.0,
             poisoned: false,
             disk_full: false,
+            disk_faults: Default::default(),
         }))
     }
 

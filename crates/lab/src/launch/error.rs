@@ -33,6 +33,9 @@ pub enum LaunchError {
     /// The kernel's links stay as they were built.
     #[error("`{0}` can only be played on emulated links")]
     NeedsEmulation(Deed),
+    /// The lab cannot do this to a real process.
+    #[error("`{0}` can only be played in the simulator: use `swarmstep lab sim`")]
+    NeedsSimulator(Deed),
     /// Ctrl-C, or SIGTERM.
     #[error("interrupted; every peer is stopped, and the record so far is in {}", .0.display())]
     Interrupted(PathBuf),

@@ -67,6 +67,11 @@ pub struct Finished {
     pub overrun_packets: u64,
 }
 
+fn check_deeds(scenario: &Scenario) -> Result<(), LaunchError> {
+    let mut deeds = scenario.events.iter().map(|event| event.deed);
+    deeds.find(|deed| deed.is_only_simulated()).map_or(Ok(()), |deed| Err(LaunchError::NeedsSimulator(deed)))
+}
+
 /// Plays a scenario, showing its progress on standard output, and writes report.json and record.jsonl.
 ///
 /// The peers die with the thread that calls this, however that ends.
@@ -74,6 +79,7 @@ pub fn run(
     scenario: &Scenario,
     Setting { program, out, port, kernel_links }: Setting,
 ) -> Result<Finished, LaunchError> {
+    check_deeds(scenario)?;
     capacity::check(scenario, out, 1)?;
     let port = Port::reserve(port)?;
     let homes = kernel_links.map(|links| Homes::build(scenario, port.number, links)).transpose()?.map(Rc::new);

@@ -94,6 +94,12 @@ pub enum Deed {
     Restore,
     /// Its disk is full: every write fails.
     Fill,
+    /// Its disk has no room for a new file, and says so only when one is written. The mark can still be overwritten.
+    Quota,
+    /// Its disk hangs: no read or write ends.
+    Stall,
+    /// The next state or update that it reads fails to read, once. The file is sound.
+    Misread,
     /// Frozen and silent, its connections left open.
     Sleep,
     /// It computes more slowly.
@@ -102,6 +108,8 @@ pub enum Deed {
     Throttle,
     /// The victims reach each other and nobody else.
     Partition,
+    /// The victims are paired off. The two of a pair cannot reach each other, and do reach everybody else.
+    Sever,
     /// It carries on at a new address.
     Readdress,
     /// Its wall clock jumps.
@@ -112,6 +120,13 @@ pub enum Deed {
     Join,
     /// No stay ends and nobody arrives.
     Calm,
+}
+
+impl Deed {
+    /// Whether the lab has no way to do this to a real process.
+    pub fn is_only_simulated(self) -> bool {
+        matches!(self, Self::Quota | Self::Stall | Self::Misread | Self::Sever)
+    }
 }
 
 impl fmt::Display for Deed {

@@ -135,6 +135,8 @@ fn validate_event_keys(table: &Table, event: &Event) -> Result<(), Flaw> {
     table.require(event.until_s.is_none() || event.every_s.is_some(), "until_s", "needs every_s")?;
     table.require(deed != Deed::Skew || event.by_s.is_some(), "do", "is skew, which needs by_s")?;
     table.require(deed != Deed::Restore || event.age_s.is_some(), "do", "is restore, which needs age_s")?;
+    let has_two = event.share.is_some() || event.count.is_some_and(|count| count > 1);
+    table.require(deed != Deed::Sever || has_two, "do", "is sever, which needs a share, or a count of 2 or more")?;
     let has_link = event.up_mbit.is_some() || event.down_mbit.is_some();
     table.require(deed != Deed::Throttle || has_link, "do", "is throttle, which needs up_mbit or down_mbit")
 }

@@ -1,10 +1,12 @@
 //! Carries out the protocol's actions in the simulated world.
 
 use swarmstep_protocol::{Action, Contact, MAX_MESSAGE_BYTES, Message, Note, Seal, Traffic};
+use swarmstep_tensor::Hash;
 
 use super::audit::Breach;
-use super::disk::Write;
+use super::disk::{File, Write};
 use super::halt::Cause;
+use super::machine::Machine;
 use super::net::Letter;
 use super::shift::{Errand, Shift};
 use super::world::World;
@@ -30,9 +32,12 @@ impl Shift<'_> {
             Action::Log(_) => {}
             // A symbol takes no memory, and shelving holds nothing up.
             Action::Shelve(_) => {}
-            Action::Delete(seal) => process.delete(now, Write::Delete(seal)),
+            Action::Delete(seal) => {
+                process.delete(now, Write::Delete(seal));
+                self.record_deletion(seal);
+            }
             Action::DeleteUpdate(seal) => process.delete(now, Write::DeleteUpdate(seal)),
-            Action::Remember(_) if machine.disk.full => {}
+            Action::Remember(_) if machine.disk.full || machine.disk.faults.ordered.over_quota => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,
             Action::Greet(_) | Action::Hangup(_) | Action::Lookup(_) | Action::Note(Note::Sealed(_)) | Action::Stop => {
                 return Err(Errand::Act(Box::new(action)));
@@ -42,6 +47,20 @@ impl Shift<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A peer says nothing when it deletes a checkpoint that it takes for damaged. If that is sound, the record must.
+    fn record_deletion(&mut self, seal: Hash) {
+        let Machine { disk, entries, now, .. } = &mut *self.machine;
+        let Some(file) = disk.files.get(&seal).filter(|file| file.checkpoint) else { return };
+        let dropped = |file: &File| Entry::Dropped { epoch: file.seal.epoch.0, state: file.seal.state_root().into() };
+        let entry = dropped(file);
+        if entries.last().is_none_or(|(_, last)| *last != entry)
+            && !disk.files.iter().any(|(other, twin)| *other != seal && twin.checkpoint && dropped(twin) == entry)
+            && self.commons.audit.taken(self.commons.charter, seal, &file.state).is_ok()
+        {
+            entries.push((*now, entry));
+        }
     }
 
     fn send(&mut self, to: Contact, mut letter: Letter) -> Result<(), Errand> {

@@ -9,6 +9,7 @@ use swarmstep_protocol::{Anchor, Epoch, Payload, Seal, StoredState, VoteFile};
 use swarmstep_tensor::Hash;
 
 use super::symbol;
+use crate::director::DiskFaults;
 
 /// A state, as it was written.
 #[derive(Clone)]
@@ -41,6 +42,37 @@ pub struct Disk {
     pub full: bool,
     /// While it is slow, every write takes long.
     pub slow: bool,
+    pub faults: Faults,
+}
+
+/// What events have done to a disk, and what has come of that so far.
+#[derive(Clone, Copy, Default)]
+pub struct Faults {
+    pub ordered: DiskFaults,
+    /// Whether a state or an update has not fitted. Only then does a node ask for room before it writes its mark.
+    lacks_room: bool,
+    /// The last firing whose read has failed.
+    misread: Option<u32>,
+}
+
+impl Faults {
+    /// Whether the read that ends now fails.
+    pub fn fail_read(&mut self) -> bool {
+        let fails = self.ordered.misread > self.misread;
+        self.misread = self.misread.max(self.ordered.misread);
+        fails
+    }
+
+    /// A new process has yet to find out.
+    pub fn restart(&mut self, ordered: DiskFaults) {
+        (self.ordered, self.lacks_room) = (ordered, false);
+    }
+
+    fn refuse(&mut self, write: &Write) -> bool {
+        let is_bulky = matches!(write, Write::Store(_) | Write::StoreUpdate(..));
+        self.lacks_room = self.ordered.over_quota && (self.lacks_room || is_bulky);
+        if let Write::Mark(_) = write { self.lacks_room } else { self.ordered.over_quota }
+    }
 }
 
 impl Disk {
@@ -49,7 +81,7 @@ impl Disk {
         match write {
             Write::Delete(seal) => drop(self.files.remove(&seal)),
             Write::DeleteUpdate(seal) => drop(self.updates.remove(&seal)),
-            _ if self.full => return false,
+            _ if self.full || self.faults.refuse(&write) => return false,
             Write::Mark(epoch) => self.mark = epoch,
             Write::Store(file) => drop(self.files.insert(file.seal.hash(), file)),
             Write::StoreUpdate(seal, update) => drop(self.updates.insert(seal.hash(), (seal, update))),
@@ -59,6 +91,11 @@ impl Disk {
             }
         }
         true
+    }
+
+    /// Whether a vote file could be written now.
+    pub fn takes_files(&self) -> bool {
+        !self.full && !self.faults.ordered.over_quota && !self.faults.ordered.stalled
     }
 
     pub fn load(&self, seal: Hash) -> Option<Vec<Payload>> {
@@ -77,13 +114,13 @@ impl Disk {
     }
 
     pub fn wipe(&mut self) {
-        *self = Self { full: self.full, slow: self.slow, ..Self::default() };
+        *self = Self { full: self.full, slow: self.slow, faults: self.faults, ..Self::default() };
     }
 
     /// Goes back to what was on it earlier. A vote file that is copied back is not in its old place.
     pub fn restore(&mut self, mut earlier: Self, by_copy: bool) {
         earlier.votes = earlier.votes.map(|file| if by_copy { file.copied() } else { file });
-        *self = Self { full: self.full, slow: self.slow, ..earlier };
+        *self = Self { full: self.full, slow: self.slow, faults: self.faults, ..earlier };
     }
 
     /// Cuts every stored state and update in half.

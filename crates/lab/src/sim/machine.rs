@@ -92,6 +92,7 @@ impl Machine {
     pub fn boot(&mut self, now: Duration, invitation: &Invitation, conditions: Conditions) -> PeerId {
         let id = PeerId { incarnation: self.rng.random(), key: self.key };
         self.fill_disk(conditions.disk_full);
+        self.disk.faults.restart(conditions.disk_faults);
         let start = Start {
             charter: invitation.charter.clone(),
             organiser: ORGANISER,

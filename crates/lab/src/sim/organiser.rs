@@ -84,7 +84,7 @@ impl World<'_> {
         let own = self.organiser.order.as_ref().map(|order| &*order.body);
         let newest = peers().map(|(_, peer)| peer.anchors().newest()).chain(own).max_by_key(|body| body.id)?;
 
-        let mut able: Vec<_> = peers().filter(|(machine, _)| !machine.disk.full).collect();
+        let mut able: Vec<_> = peers().filter(|(machine, _)| machine.disk.takes_files()).collect();
         able.sort_by_key(|(machine, _)| !machine.enrolled.reachable);
         let voters = Voters::new(able.iter().filter_map(|(_, peer)| peer.voter()));
         voters.list().first()?;

@@ -117,9 +117,9 @@ impl Process {
     }
 
     /// When a batch or a job next ends.
-    pub fn finishes_at(&self) -> Duration {
-        let others =
-            self.trainer.due().into_iter().chain(self.disk_work.iter().filter_map(|queue| Some(queue.front()?.0)));
+    pub fn finishes_at(&self, disk: &Disk) -> Duration {
+        let queues = self.disk_work.iter().filter(|_| !disk.faults.ordered.stalled);
+        let others = self.trainer.due().into_iter().chain(queues.filter_map(|queue| Some(queue.front()?.0)));
         others.fold(self.results.next_at(), Duration::min).saturating_add(self.frozen_for)
     }
 
@@ -229,10 +229,12 @@ impl Process {
     /// The next batch or job that has ended by `now`.
     pub fn finish(&mut self, now: Duration, disk: &mut Disk) -> Option<Event> {
         let now = self.work_time(now);
-        while let Some(queue) = self.disk_work.iter_mut().find(|queue| queue.front().is_some_and(|(at, _)| *at <= now))
+        while !disk.faults.ordered.stalled
+            && let Some(queue) = self.disk_work.iter_mut().find(|queue| queue.front().is_some_and(|(at, _)| *at <= now))
         {
             let (job, output) = match queue.pop_front()?.1 {
                 DiskWork::Write(job, write) => (job, disk.write(write).then(Vec::new)),
+                DiskWork::Load(job, _) | DiskWork::LoadUpdate(job, _) if disk.faults.fail_read() => (Some(job), None),
                 DiskWork::Load(job, seal) => (Some(job), disk.load(seal)),
                 DiskWork::LoadUpdate(job, seal) => (Some(job), disk.load_update(seal)),
             };
@@ -249,7 +251,7 @@ impl Process {
     /// Ends the process. One that leaves finishes its writes. If it is killed, those under way may or may not land.
     pub fn end(self, has_left: bool, disk: &mut Disk, rng: &mut impl Rng) {
         for queue in self.disk_work {
-            let landing = if has_left { queue.len() } else { rng.random_range(0..=1) };
+            let landing = if has_left && !disk.faults.ordered.stalled { queue.len() } else { rng.random_range(0..=1) };
             for (_, work) in queue.into_iter().take(landing) {
                 if let DiskWork::Write(_, write) = work {
                     disk.write(write);

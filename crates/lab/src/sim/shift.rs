@@ -142,7 +142,10 @@ impl Shift<'_> {
                 action.iter().for_each(|action| tracer.action(now_s, self.index, action));
             }
             let Some(action) = action else {
-                return Ok(process.tick_at().max(process.ticked_at + TIMER_GRAIN).min(process.finishes_at()));
+                return Ok(process
+                    .tick_at()
+                    .max(process.ticked_at + TIMER_GRAIN)
+                    .min(process.finishes_at(&self.machine.disk)));
             };
             self.perform(action)?;
         }

@@ -30,6 +30,8 @@ const AN_INSTANT: Duration = Duration::from_nanos(1);
 /// How long a run that talks stays silent at most, in real time.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const LEAVING_MAX: Duration = Duration::from_secs(30);
+/// How long `swarmstep join` waits for a leaving peer's writes.
+const LEAVING_LIMIT: Duration = Duration::from_secs(8);
 
 pub struct World<'a> {
     scenario: &'a Scenario,
@@ -292,6 +294,7 @@ impl<'a> World<'a> {
             (Order::Set(conditions), Some(process)) => {
                 process.trainer.set(process.work_time(now), conditions.samples_per_s, conditions.poisoned);
                 machine.fill_disk(conditions.disk_full);
+                machine.disk.faults.ordered = conditions.disk_faults;
                 self.net.throttle(index, &conditions.link);
             }
             (Order::Freeze | Order::Wake | Order::Set(_), None) => {}
@@ -326,7 +329,12 @@ impl<'a> World<'a> {
         }
         for index in 0..self.machines.len() {
             let machine = &mut self.machines[index];
-            if machine.leaving_since.is_some_and(|since| self.now > since + LEAVING_MAX) {
+            let has_lingered = |limit| machine.leaving_since.is_some_and(|since| self.now > since + limit);
+            if machine.disk.faults.ordered.stalled && has_lingered(LEAVING_LIMIT) {
+                self.stop(index, false)?;
+                continue;
+            }
+            if has_lingered(LEAVING_MAX) {
                 self.running = index;
                 return Err(Cause::Stays);
             }

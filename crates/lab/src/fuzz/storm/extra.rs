@@ -20,11 +20,20 @@ pub enum Extra {
     EmptyFolders,
     /// Peers come back with old disks, often while the others are away.
     OldDisks,
+    /// Disks have no room for new files, while the mark can still be overwritten.
+    FullDisks,
+    /// Disks hang.
+    HungDisks,
+    /// One read of a sound file fails, mostly the first after a restart.
+    FailedReads,
+    /// Pairs of peers cannot reach each other.
+    BrokenPairs,
 }
 
 impl Extra {
     /// Every kind.
-    pub const ALL: [Self; 2] = [Self::EmptyFolders, Self::OldDisks];
+    pub const ALL: [Self; 6] =
+        [Self::EmptyFolders, Self::OldDisks, Self::FullDisks, Self::HungDisks, Self::FailedReads, Self::BrokenPairs];
 }
 
 impl fmt::Display for Extra {
@@ -43,11 +52,18 @@ impl Case {
         for _ in 0..weighted(rng, &[(3, 1), (2, 2), (1, 4)]) {
             let at_s = rounded(rng.random_range(0.0..calm.last_strike_s - WAITING_S));
             match extra {
-                Extra::EmptyFolders | Extra::OldDisks if !may_forget => {}
+                Extra::EmptyFolders | Extra::OldDisks | Extra::FullDisks if !may_forget => {}
                 Extra::EmptyFolders => events.extend(lost_disks(rng, Event::new(at_s, Deed::Empty))),
                 Extra::OldDisks => {
                     let age_s = Some(spread(rng, 2.0..at_s + 5.0));
                     events.extend(lost_disks(rng, Event { age_s, ..Event::new(at_s, Deed::Restore) }));
+                }
+                Extra::FullDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Quota), 0.3)),
+                Extra::HungDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Stall), 0.3)),
+                Extra::FailedReads => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Misread), 0.8)),
+                Extra::BrokenPairs => {
+                    let (count, for_s) = (weighted(rng, &[(3, 2), (1, 6)]), spread(rng, 10.0..200.0));
+                    events.push(Event { count: Some(count), for_s: Some(for_s), ..Event::new(at_s, Deed::Sever) });
                 }
             }
         }
@@ -69,8 +85,8 @@ fn are_founders_gone(scenario: &Scenario) -> bool {
     scenario.events.first().is_some_and(|event| kills_all(event) && event.for_s.is_none())
 }
 
-/// One peer, some holders or a share of all lose their disks. Half of the time they are back before anybody else.
-fn lost_disks(rng: &mut ChaCha8Rng, loss: Event) -> Vec<Event> {
+/// One peer, some holders, or a share of all.
+fn aimed(rng: &mut ChaCha8Rng, event: Event) -> Event {
     let (count, share, pick) = weighted(
         rng,
         &[
@@ -81,10 +97,25 @@ fn lost_disks(rng: &mut ChaCha8Rng, loss: Event) -> Vec<Event> {
             (1, (None, Some(0.7), Pick::Random)),
         ],
     );
-    let blackout = rng.random_bool(0.5).then(|| Event {
-        share: Some(1.0),
-        for_s: Some(spread(rng, 10.0..150.0)),
-        ..Event::new(rounded(loss.at_s + AT_ONCE_S), Deed::Kill)
-    });
-    [Event { count, share, pick, for_s: Some(spread(rng, 0.5..10.0)), ..loss }].into_iter().chain(blackout).collect()
+    Event { count, share, pick, ..event }
+}
+
+fn blackout(at_s: f64, for_s: f64) -> Event {
+    Event { share: Some(1.0), for_s: Some(for_s), ..Event::new(rounded(at_s), Deed::Kill) }
+}
+
+/// Half of the time, those who lose their disks are back before anybody else.
+fn lost_disks(rng: &mut ChaCha8Rng, loss: Event) -> Vec<Event> {
+    let loss = aimed(rng, loss);
+    let blackout = rng.random_bool(0.5).then(|| blackout(loss.at_s + AT_ONCE_S, spread(rng, 10.0..150.0)));
+    [Event { for_s: Some(spread(rng, 0.5..10.0)), ..loss }].into_iter().chain(blackout).collect()
+}
+
+/// Many last for longer than the minute after which the others must be in step and saving. With this chance, everybody
+/// is restarted meanwhile.
+fn burdened_disks(rng: &mut ChaCha8Rng, burden: Event, restart_chance: f64) -> Vec<Event> {
+    let burden = Event { for_s: Some(spread(rng, 10.0..200.0)), ..aimed(rng, burden) };
+    let restart =
+        rng.random_bool(restart_chance).then(|| blackout(burden.at_s + spread(rng, 0.2..8.0), spread(rng, 0.5..5.0)));
+    [burden].into_iter().chain(restart).collect()
 }

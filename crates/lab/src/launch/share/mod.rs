@@ -49,6 +49,7 @@ pub struct Share<'a> {
 pub fn run_share(plan: &Plan, share: Share) -> Result<usize, LaunchError> {
     let (scenario, place) = (&plan.terms.scenario, share.place);
     let berths = berths(plan, share)?;
+    super::check_deeds(scenario)?;
     capacity::check(scenario, share.disks, plan.terms.hosts.len())?;
     let _lock = Folder::lock(share.out)?;
     let mut heading = Heading { terms: plan.terms.clone(), fingerprint: plan.fingerprint(), place, life: 0 };
