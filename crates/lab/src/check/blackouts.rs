@@ -1,6 +1,6 @@
 //! Checks that a blackout with intact disks loses at most one epoch, unless the holders of more stay away (promise 6).
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::Promise::FreshAnswers;
 use super::circles::Circles;
@@ -23,6 +23,10 @@ struct Blackout<'a> {
     anchored: usize,
     /// The most that each peer could bring back.
     kept: BTreeMap<&'a Name, usize>,
+    /// For each sleeper that was stopped since: when, and the most that it had on its disk.
+    stopped: BTreeMap<&'a Name, (f64, usize)>,
+    /// The most that had been told by peers whose disks were not harmed while they had it.
+    told_unharmed: usize,
     sleepers: Vec<&'a Name>,
     /// Whether holders had every chance to keep up: no disk was harmed or full in the minute before.
     were_disks_sound: bool,
@@ -31,7 +35,15 @@ struct Blackout<'a> {
     first_answers: BTreeMap<usize, &'a Line>,
 }
 
-impl Blackout<'_> {
+impl<'a> Blackout<'a> {
+    /// What a sleeper had only in memory goes with its process.
+    fn stop_sleeper(&mut self, watch: &Watch<'a>, line: &Line) {
+        for name in self.sleepers.extract_if(.., |name| Some(*name) == line.peer.as_ref()) {
+            let on_disk = watch.holdings.peers[name].states().map(|seal| watch.history.closed(seal)).max();
+            self.stopped.insert(name, (line.t, on_disk.unwrap_or(0)));
+        }
+    }
+
     /// How many updates from before it lead to a seal.
     fn left(&self, history: &History, seal: Digest) -> usize {
         let base = history.ancestry(seal).find(|known| known.t <= self.first_return_s.unwrap_or(f64::MAX));
@@ -60,13 +72,15 @@ struct Watch<'a> {
     presence: HashMap<&'a Name, Presence>,
     /// The last seal that each peer told since the last blackout.
     told: HashMap<&'a Name, Digest>,
+    /// Those whose disks had what they last told, or the update before, and have been harmed since.
+    robbed: HashSet<&'a Name>,
     disk_trouble_s: f64,
 }
 
 pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &Forks, findings: &mut Findings) {
-    let (presence, told) = Default::default();
+    let (presence, told, robbed) = Default::default();
     let mut watch =
-        Watch { lines, history, holdings: Holdings::new(history), presence, told, disk_trouble_s: f64::MIN };
+        Watch { lines, history, holdings: Holdings::new(history), presence, told, robbed, disk_trouble_s: f64::MIN };
     let (mut open, mut ended): (Vec<Blackout>, _) = (Vec::new(), Vec::new());
     for line in lines {
         let peer = line.peer.as_ref().and_then(|name| watch.holdings.peers.get(name));
@@ -75,7 +89,7 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
         watch.follow(line);
         match line.entry {
             Entry::Offline { how } if !matches!(how, Exit::Sleep | Exit::End | Exit::Lost) => {
-                open.iter_mut().for_each(|blackout| blackout.sleepers.retain(|name| Some(*name) != line.peer.as_ref()));
+                open.iter_mut().for_each(|blackout| blackout.stop_sleeper(&watch, line));
                 if was_running && !watch.holdings.peers.values().any(Holding::is_running) {
                     open.push(watch.begin(line.t));
                 }
@@ -111,13 +125,22 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
 
 impl<'a> Watch<'a> {
     fn follow(&mut self, line: &'a Line) {
-        let was_full = line.peer.as_ref().and_then(|name| self.holdings.peers.get(name)).is_some_and(|it| it.is_full);
+        let before = line.peer.as_ref().and_then(|name| Some((name, self.holdings.peers.get(name)?)));
+        let was_full = before.is_some_and(|(_, peer)| peer.is_full);
+        if matches!(line.entry, Entry::Offline { how } if how.harms_disk()) || line.entry == Entry::StatesSwapped {
+            let closed = |seal| self.history.closed(seal);
+            let had_it = |(name, peer): &(&Name, &Holding)| {
+                self.told.get(name).is_some_and(|told| peer.on_disk().any(|seal| closed(seal) + 1 >= closed(*told)))
+            };
+            self.robbed.extend(before.filter(had_it).map(|(name, _)| name));
+        }
         self.holdings.follow(line);
         let Some(name) = &line.peer else { return };
         let presence = self.presence.entry(name).or_default();
         match line.entry {
             Entry::Applied { seal, .. } | Entry::CaughtUp { seal, .. } => {
                 self.told.insert(name, seal);
+                self.robbed.remove(name);
                 return;
             }
             Entry::Cut { .. } => presence.cuts += 1,
@@ -151,7 +174,10 @@ impl<'a> Watch<'a> {
         let kept =
             holdings.peers.iter().filter_map(|(name, peer)| Some((*name, peer.states().filter_map(closed).max()?)));
         let were_disks_sound = self.disk_trouble_s < at_s - CALM_S && !holdings.peers.values().any(|peer| peer.is_full);
+        let unharmed = told_by.iter().filter(|(name, _)| !self.robbed.contains(*name));
         let blackout = Blackout {
+            told_unharmed: unharmed.map(|(_, told)| *told).max().unwrap_or(0),
+            stopped: BTreeMap::new(),
             at_s,
             told,
             told_by,
@@ -207,10 +233,15 @@ impl<'a> Watch<'a> {
                 && is_intact(name, by_s)
                 && self.could_meet([name, own_name], by_s - HEARD_AFTER_S)
         };
-        if let Some((name, closed)) = kept.iter().find(|(name, closed)| **closed > left && is_back(name)) {
+        let mut brought = kept.iter().map(|(name, closed)| match blackout.stopped.get(name) {
+            Some((at_s, on_disk)) if *at_s <= t => (name, *closed.min(on_disk)),
+            _ => (name, *closed),
+        });
+        if let Some((name, closed)) = brought.find(|(name, closed)| *closed > left && is_back(name)) {
             return Some(format!("{loss}, though {name} was back in time with {closed}"));
         }
         let most = kept.values().copied().max().unwrap_or(0);
-        (most + 1 < told && blackout.were_disks_sound).then(|| format!("{loss}, since no disk had more than {most}"))
+        (most + 1 < blackout.told_unharmed && blackout.were_disks_sound)
+            .then(|| format!("{loss}, since no disk had more than {most}"))
     }
 }

@@ -21,6 +21,8 @@ struct Disk {
     /// Those that it had at a power cut, and that the lab has yet to read back.
     unverified: HashSet<Checkpoint>,
     exit: Option<(f64, Exit)>,
+    /// The seals under which its peer has reached each state.
+    reached: HashMap<Checkpoint, Vec<Digest>>,
 }
 
 pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Saves, findings: &mut Findings) {
@@ -31,6 +33,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
     let sealed_at_s = |checkpoint: &Checkpoint| Some(history.seal(seal_of(checkpoint)?)?.t);
     let closed_at = |checkpoint: &Checkpoint| seal_of(checkpoint).map_or(0, |seal| history.closed(seal));
     let called_saved = called_saved_in_gaps(history, gaps, sealed_at_s);
+    let twins = floors_with_twins(history);
     for line in lines {
         let Some(peer) = &line.peer else { continue };
         if let Entry::Stored { epoch, state } | Entry::Saved { epoch, state, .. } = line.entry
@@ -68,6 +71,11 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }
                 disk.exit = None;
+            }
+            Entry::Applied { epoch, seal, state, .. } | Entry::CaughtUp { epoch, seal, state, .. }
+                if twins.contains_key(&(epoch, state)) =>
+            {
+                disks.entry(peer).or_default().reached.entry((epoch, state)).or_default().push(seal);
             }
             Entry::StatesSwapped => disks.entry(peer).or_default().lose_all(line.t),
             Entry::Stored { epoch, state } => {
@@ -126,6 +134,11 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                     "deleted saved checkpoint {state:.8} before a newer one was saved that descends from it, \
                      and left {left} sound copies"
                 );
+                // A peer that made the same bits under a seal of its own never held the one that was saved.
+                let own_seals = disks[peer].reached.get(&checkpoint);
+                if left > 0 && own_seals.is_some_and(|own| own.iter().all(|seal| !twins[&checkpoint].contains(seal))) {
+                    continue;
+                }
                 if is_released(&checkpoint)
                     || saved.iter().any(|(other, closed)| is_newer(other, *closed) && !is_released(other))
                     || called_saved.iter().any(may_be_saved)
@@ -138,6 +151,21 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
             _ => {}
         }
     }
+}
+
+/// For each checkpoint that was a floor and that several seals name, those of them that were.
+fn floors_with_twins(history: &History) -> HashMap<Checkpoint, HashSet<Digest>> {
+    let floors: HashSet<Digest> = history.anchors(f64::MIN..=f64::MAX).iter().map(|(_, it)| it.floor).collect();
+    let mut seals: HashMap<Checkpoint, HashSet<Digest>> = HashMap::new();
+    for (sealed, state) in history.seals().filter_map(|sealed| Some((sealed, sealed.resulting_state()?))) {
+        seals.entry((sealed.epoch, state)).or_default().insert(sealed.seal);
+    }
+    seals.retain(|_, seals| {
+        let has_twins = seals.len() > 1;
+        seals.retain(|seal| floors.contains(seal));
+        has_twins && !seals.is_empty()
+    });
+    seals
 }
 
 /// Whether a rollback has gone back to before a seal that was made without word of it.

@@ -1,8 +1,8 @@
 //! Follows which awake peers have some way of finding each other, for the check that they converge (promise 4).
 //!
 //! This is what physics allows, whatever the protocol makes of it. A peer can dial the invitation's addresses and any
-//! that it was told. Peers that can reach each other tell each other all that they know, and only a wipe makes them
-//! forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, a
+//! that it was told. Peers that can reach each other tell each other all that they know, and only an empty or old disk
+//! makes them forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, a
 //! peer that cannot be dialled must first notice that another has moved, and nothing crosses a healed cut sooner than
 //! the run's shortest path allows. So peers are in different circles only if nobody could have told them the way to one
 //! another.
@@ -33,6 +33,17 @@ struct Peer<'a> {
     is_unlisted: bool,
     /// Every address that it could have been told. A circle shares one set, or two just after a move.
     told: Rc<BTreeSet<Address<'a>>>,
+    /// What that has been, and since when.
+    told_before: Vec<(f64, Rc<BTreeSet<Address<'a>>>)>,
+}
+
+impl<'a> Peer<'a> {
+    fn tell(&mut self, t: f64, told: Rc<BTreeSet<Address<'a>>>) {
+        if self.told_before.last().is_none_or(|(_, last)| last.len() != told.len() || !self.is_online) {
+            self.told_before.push((t, told.clone()));
+        }
+        self.told = told;
+    }
 }
 
 /// Awake peers that can find each other.
@@ -95,7 +106,14 @@ impl<'a> Circles<'a> {
                 }
                 (peer.is_online, peer.has_started) = (true, true);
             }
-            Entry::Offline { how } if how.clears_disk() => (peer.is_online, peer.told) = (false, Rc::default()),
+            Entry::Offline { how } if how.clears_disk() => {
+                peer.is_online = false;
+                peer.tell(line.t, Rc::default());
+            }
+            Entry::Restored { age_s } => {
+                let then = peer.told_before.iter().rfind(|(since_s, _)| *since_s < line.t - age_s);
+                peer.tell(line.t, then.map(|(_, told)| told.clone()).unwrap_or_default());
+            }
             Entry::Offline { .. } => peer.is_online = false,
             Entry::Cut { partition, island, .. } => {
                 // Too soon for anything to have crossed.
@@ -165,7 +183,7 @@ impl<'a> Circles<'a> {
             }
             for name in members {
                 let peer = self.peers.entry(name).or_default();
-                peer.told = if peer.is_undialable { noticed.clone() } else { told.clone() };
+                peer.tell(t, if peer.is_undialable { noticed.clone() } else { told.clone() });
             }
         }
         // Too late to have been passed on.

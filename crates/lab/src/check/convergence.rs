@@ -57,6 +57,10 @@ impl Peer {
         self.at.filter(|_| self.left_at_s.is_none())
     }
 
+    fn can_mark(&self, t: f64) -> bool {
+        self.disk_full_until_s.is_none_or(|until_s| t - until_s > FIND_ROOM_S)
+    }
+
     fn waits_for(&self, t: f64) -> Option<Wait> {
         self.wait.or(self.waited.filter(|(_, ended_s)| t - ended_s <= FIRST_ANSWER_S).map(|(wait, _)| wait))
     }
@@ -187,7 +191,8 @@ impl<'a> Swarm<'a> {
 
     /// Whether what a member of a circle says that it waits for is really absent.
     fn has_cause(&self, wait: Wait, members: &[&Name], t: f64) -> bool {
-        let is_running = |name: &&Name| self.peers[name].running_at().is_some();
+        // One that cannot write its mark is in no roster, and so has no round for others to join.
+        let is_running = |name: &&Name| self.peers[name].running_at().is_some() && self.peers[name].can_mark(t);
         match wait {
             // No lab event raises a mark above what was sealed.
             Wait::Mark => false,
@@ -317,8 +322,7 @@ impl<'a> Swarm<'a> {
         let state_s = peer.download_s(start.and_then(|start| start.state_bytes));
         let allowed_s = if state_s > CALM_S { CALM_S + state_s } else { CALM_S };
         let since_s = peer.link_changed_at_s.into_iter().chain(peer.resumed_at_s).fold(self.churn_at_s, f64::max);
-        let can_mark = peer.disk_full_until_s.is_none_or(|until_s| t - until_s > FIND_ROOM_S);
-        can_mark && update_s <= self.epoch_s && t - since_s > allowed_s
+        peer.can_mark(t) && update_s <= self.epoch_s && t - since_s > allowed_s
     }
 }
 

@@ -43,7 +43,11 @@ impl Holding {
 
     /// The seals whose states it has, on its disk or in memory.
     pub fn states(&self) -> impl Iterator<Item = Digest> {
-        self.stored.iter().copied().chain(self.journaled).chain(self.at)
+        self.on_disk().chain(self.at)
+    }
+
+    pub fn on_disk(&self) -> impl Iterator<Item = Digest> {
+        self.stored.iter().copied().chain(self.journaled)
     }
 }
 
@@ -126,9 +130,14 @@ impl<'a> Holdings<'a> {
             && !self.history.is_undone(seal, self.t)
     }
 
-    /// Whether these peers have no state that the swarm may go on from.
+    /// Whether these peers have no state that the swarm may go on from. An order that could reach nobody changes nothing.
     pub fn lack_state(&self, peers: &[&Name]) -> bool {
-        self.best_epoch(peers).is_none()
+        match self.overruled {
+            Some(overruled) => {
+                !self.all_states(peers).into_iter().any(|seal| self.history.descends(seal, overruled.floor))
+            }
+            None => self.best_epoch(peers).is_none(),
+        }
     }
 
     /// Whether somebody else could bring a state that these peers lack: one of a later epoch than any of theirs, or
@@ -193,9 +202,14 @@ impl<'a> Holdings<'a> {
         self.states(peers).into_iter().filter_map(|seal| Some(self.history.seal(seal)?.sealed.epoch)).max()
     }
 
-    /// The states that these peers could go on from. Everybody has the initial one.
+    /// The states that these peers could go on from.
     fn states(&self, peers: &[&Name]) -> Vec<Digest> {
+        self.all_states(peers).into_iter().filter(|seal| self.is_admissible(*seal)).collect()
+    }
+
+    /// Everybody has the initial one.
+    fn all_states(&self, peers: &[&Name]) -> Vec<Digest> {
         let states = peers.iter().filter_map(|name| self.peers.get(name)).flat_map(Holding::states);
-        states.chain(self.history.start().map(|start| start.seal)).filter(|seal| self.is_admissible(*seal)).collect()
+        states.chain(self.history.start().map(|start| start.seal)).collect()
     }
 }

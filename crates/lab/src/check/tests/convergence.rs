@@ -290,3 +290,37 @@ fn two_branches_that_keep_pace_but_never_meet_are_caught() {
     script.close_all('b', 5..=15, &["r"]);
     assert!(check(&script.record()).iter().any(|violation| violation.evidence.contains("on another history")));
 }
+
+#[test]
+fn an_old_disk_forgets_the_addresses_that_came_after_it_and_no_others() {
+    for (age_s, is_allowed) in [(19.0, true), (5.0, false)] {
+        let mut script = leave_r_behind(12);
+        unlist(&mut script, &["p"]);
+        script.add(-10.0, "q", link(100.0, true, true));
+        script.add(1.5, "q", link(100.0, true, true));
+        script.add(5.0, "p", moved());
+        script.add(21.0, "q", link(100.0, false, false));
+        restart(&mut script, 22.0, "r", Exit::Restore);
+        script.add(22.0, "r", Entry::Restored { age_s });
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "has not caught up"),
+        }
+    }
+}
+
+#[test]
+fn a_quota_and_a_stall_let_their_peer_off_until_the_last_of_them_ends() {
+    let disturbed = |deed, on| Entry::Disturbed { deed, on, samples_per_s: None };
+    for (stall_ends_at_s, is_allowed) in [(200.0, true), (60.0, false)] {
+        let mut script = leave_r_behind(12);
+        script.add(21.0, "r", disturbed(Deed::Quota, true));
+        script.add(22.0, "r", disturbed(Deed::Stall, true));
+        script.add(30.0, "r", disturbed(Deed::Quota, false));
+        script.add(stall_ends_at_s, "r", disturbed(Deed::Stall, false));
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "is at epoch 3"),
+        }
+    }
+}

@@ -327,6 +327,103 @@ fn a_blackout_may_lose_one_epoch_and_more_only_if_their_holders_stay_away_for_a_
 }
 
 #[test]
+fn what_a_sleeper_has_in_memory_counts_after_a_blackout_unless_it_is_killed_too() {
+    for (is_killed, has_it_on_disk, is_allowed) in [(true, false, true), (false, false, false), (true, true, false)] {
+        let mut script = five();
+        script.add(45.0, "u", Entry::StatesSwapped);
+        script.all(50.6, if has_it_on_disk { &["p"] } else { &[] }, Entry::Journaled { epoch: 6, seal: seal("a6") });
+        script.add(50.8, "p", Entry::Offline { how: Exit::Sleep });
+        script.all(51.0, &FIVE[1..], Entry::Offline { how: Exit::Kill });
+        script.all(52.0, FIVE, Entry::Online);
+        if is_killed {
+            restart(&mut script, 52.5, "p", Exit::Kill);
+        }
+        go_on(&mut script, 70.0, "a2");
+        script.add(71.0, "p", Entry::CaughtUp { epoch: 7, seal: seal("c7"), state: state("a2"), backed: true });
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, FreshAnswers, Some("q"), "though p was back in time with 6"),
+        }
+    }
+}
+
+#[test]
+fn epochs_that_went_with_a_disk_long_before_a_blackout_are_not_its_loss_if_that_disk_had_them() {
+    for was_journaled in [true, false] {
+        let mut script = five();
+        script.all(50.6, &["q"], Entry::Journaled { epoch: 6, seal: seal("a6") });
+        script.add(51.0, "u", cut(0));
+        for n in 7..=9 {
+            script.close(
+                3.0 * f64::from(n) + 33.0,
+                &format!("b{n}"),
+                &format!("{}{}", ["b", "a"][usize::from(n == 7)], n - 1),
+                &["u"],
+            );
+        }
+        script.all(61.0, if was_journaled { &["u"] } else { &[] }, Entry::Journaled { epoch: 9, seal: seal("b9") });
+        script.add(62.0, "u", Entry::Offline { how: Exit::Wipe });
+        script.all(200.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
+        script.all(201.0, &FIVE[..4], Entry::Online);
+        let answer = skip(&mut script, 202.0, "c7", "a6", true);
+        add_anchor(&mut script, 202.5, signed_by(&FIVE[..4], anchor(4, "c7", "a2", FIVE)));
+        script.all(203.0, &FIVE[..4], answer);
+        match was_journaled {
+            true => assert_kept(&script),
+            false => assert_only(&script, FreshAnswers, "since no disk had more than 6"),
+        }
+    }
+}
+
+#[test]
+fn a_peer_may_delete_the_saved_bits_that_it_made_under_another_seal_unless_they_are_the_last() {
+    for (own_seal, are_others_wiped, is_allowed) in [("b2", false, true), ("a2", false, false), ("b2", true, false)] {
+        let mut script = five();
+        let twin = Sealed { seal: seal("b2"), ..script.sealed("a2").clone() };
+        script.seal(9.5, twin);
+        script.add(12.0, "v", Entry::CaughtUp { epoch: 2, seal: seal(own_seal), state: state("a2"), backed: false });
+        script.add(13.0, "v", stored("a2"));
+        script.all(51.0, if are_others_wiped { ALL } else { &[] }, Entry::Offline { how: Exit::Wipe });
+        script.add(52.0, "v", dropped("a2"));
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, Checkpoints, "deleted saved checkpoint"),
+        }
+    }
+}
+
+#[test]
+fn a_peer_whose_disk_is_full_has_no_branch_for_a_waiting_one_to_join() {
+    for is_full in [true, false] {
+        let mut script = five();
+        script.add(50.8, "p", Entry::DiskFull { on: is_full });
+        script.all(51.0, &FIVE[1..], Entry::Offline { how: Exit::Kill });
+        script.add(52.0, "q", Entry::Online);
+        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Quorum) });
+        end(&mut script, 113.0);
+        match is_full {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "waits for quorum without cause"),
+        }
+    }
+}
+
+#[test]
+fn a_rollbacks_floor_ends_a_wait_for_a_state_only_if_the_order_could_be_handed_over() {
+    for is_dialable in [false, true] {
+        let mut script = blackout(&["s"]);
+        let link =
+            Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 0.0, reachable: is_dialable, bootstrap: true };
+        script.add(52.0, "s", link);
+        script.add(53.0, "s", Entry::Waiting { wait: Some(Wait::State) });
+        add_order(&mut script, 54.0, "a0", true);
+        end(&mut script, 120.0);
+        let waits_without_cause = |it: &Violation| it.evidence.contains("waits for state without cause");
+        assert_eq!(check(&script.record()).iter().any(waits_without_cause), is_dialable);
+    }
+}
+
+#[test]
 fn a_fork_excuses_a_blackouts_loss_only_if_it_comes_before_the_first_backed_answer() {
     for (forks_at_s, is_allowed) in [(69.3, true), (75.0, false)] {
         let mut script = blackout(&[]);
