@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::Promise::Checkpoints;
-use super::{Findings, Gaps};
+use super::{Excuse, Findings, Gaps};
 use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
 
 /// So many voters must have stored a checkpoint before it becomes the floor, or all if there are fewer.
@@ -72,15 +72,22 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
             continue;
         }
         let mut faults = log.faults(history, gaps, line.t, anchor);
+        let epoch = history.seal(anchor.head).map_or(0, |head| head.sealed.epoch);
         if first.anchor != anchor.anchor {
             match log.may_fork(first_s, [first, anchor]) {
-                true => _ = forks.0.insert(anchor.era, Fork { at_s: line.t, shared_until_s: first_s }),
+                true => {
+                    forks.0.insert(anchor.era, Fork { at_s: line.t, shared_until_s: first_s });
+                    let old = log.voters.iter().filter(|(_, voter)| !voter.restores_s.is_empty());
+                    let old: BTreeSet<_> = old.map(|(name, _)| name).collect();
+                    let Anchored { era, number, .. } = **anchor;
+                    let evidence = || format!("made a second anchor {era}.{number}, after old disks at {old:?}");
+                    findings.let_off(Excuse::Forked, line, epoch, evidence);
+                }
                 false => {
                     faults.push(format!("conflicts with {:.8}, though its voters bear their old disks", first.anchor))
                 }
             }
         }
-        let epoch = history.seal(anchor.head).map_or(0, |head| head.sealed.epoch);
         for fault in faults {
             findings.blame(Checkpoints, line, epoch, format!("anchor {}.{} {fault}", anchor.era, anchor.number));
         }

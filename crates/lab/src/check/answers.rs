@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::Promise::FreshAnswers;
-use super::{CALM_S, Findings, Gaps, Saves};
+use super::{CALM_S, Excuse, Findings, Gaps, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// A peer that calls its epoch backed has had word of every checkpoint that was saved this long before.
@@ -70,9 +70,13 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                 continue;
             }
         };
+        let at_start = peer.started_at_s.filter(|_| !is_backed).map(|by_s| Known { by_s, era: u64::MAX });
+        let epoch = history.seal(seal).map_or(0, |known| known.sealed.epoch);
         if let Some(evidence) = answers.judge(name, line.t, seal, is_backed) {
-            let epoch = history.seal(seal).map_or(0, |known| known.sealed.epoch);
             findings.blame(FreshAnswers, line, epoch, evidence);
+        } else if let Some(saved) = at_start.and_then(|known| answers.lacks_saved(seal, known, line.t)) {
+            let evidence = || format!("started and answered from below the checkpoint saved at epoch {saved}");
+            findings.let_off(Excuse::UnbackedBelowSaved, line, epoch, evidence);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::Promise::FreshAnswers;
 use super::circles::Circles;
 use super::holdings::{Holding, Holdings};
-use super::{CALM_S, Findings, Forks};
+use super::{CALM_S, Excuse, Findings, Forks};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// How long a swarm waits for the holders of its newest epochs, once anybody is back.
@@ -42,6 +42,11 @@ impl<'a> Blackout<'a> {
             let on_disk = watch.holdings.peers[name].states().map(|seal| watch.history.closed(seal)).max();
             self.stopped.insert(name, (line.t, on_disk.unwrap_or(0)));
         }
+    }
+
+    fn loss(&self, left: usize) -> String {
+        let Self { told, at_s, .. } = self;
+        format!("went on with {left} of the {told} updates that were told before the blackout at {at_s:.1} s")
     }
 
     /// How many updates from before it lead to a seal.
@@ -114,11 +119,15 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
         // Unbacked answers would have yielded to the anchored branch, so a fork counts until one of them is backed.
         let is_forked = |answer: &Line| backed_at_s.iter().chain([&answer.t]).any(|t| forks.is_open(history, *t));
         let left = blackout.left(history, *seal);
-        if let Some(answer) = blackout.first_answers.get(&left).filter(|answer| !is_forked(answer))
-            && let Some(evidence) = watch.judge(blackout, answer, left)
-        {
-            let epoch = history.seal(*seal).map_or(0, |known| known.sealed.epoch);
+        let Some(answer) = blackout.first_answers.get(&left).filter(|answer| !is_forked(answer)) else { continue };
+        let epoch = history.seal(*seal).map_or(0, |known| known.sealed.epoch);
+        if let Some(evidence) = watch.judge(blackout, answer, left) {
             findings.blame(FreshAnswers, answer, epoch, evidence);
+        } else if left + 1 < blackout.told {
+            findings.let_off(Excuse::BlackoutLoss, answer, epoch, || {
+                let richer: Vec<_> = blackout.kept.iter().filter(|(_, kept)| **kept > left).collect();
+                format!("{}; more were with {richer:?}", blackout.loss(left))
+            });
         }
     }
 }
@@ -207,8 +216,7 @@ impl<'a> Watch<'a> {
         if left + 1 >= told {
             return None;
         }
-        let loss =
-            format!("went on with {left} of the {told} updates that were told before the blackout at {at_s:.1} s");
+        let loss = blackout.loss(left);
         let is_intact =
             |name: &Name, until_s: f64| !self.presence[name].harmed_at_s.iter().any(|it| (at_s..until_s).contains(it));
         // It waits for what it can know of: the anchored head, and the epochs of those who are back.

@@ -100,6 +100,13 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                     let evidence = format!("called {state:.8} saved, but of {holders:?} only {true_holders:?} hold it");
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }
+                let lost_at_s = |holder: &&Name| *disks.get(holder)?.copies.get(&checkpoint)?;
+                let losses_s: Vec<f64> = true_holders.iter().filter_map(lost_at_s).collect();
+                if true_holders.len() >= COPIES && true_holders.len() - losses_s.len() < COPIES {
+                    let evidence =
+                        || format!("called {state:.8} saved by {holders:?}, after losses at {losses_s:.3?} s");
+                    findings.let_off(Excuse::CopyJustLost, line, epoch, evidence);
+                }
                 saved.entry(checkpoint).or_insert_with(|| closed_at(&checkpoint));
             }
             Entry::Dropped { epoch, state } => {
@@ -143,7 +150,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                     || saved.iter().any(|(other, closed)| is_newer(other, *closed) && !is_released(other))
                     || called_saved.iter().any(may_be_saved)
                 {
-                    findings.excuse(Excuse::DeletedAbandoned, line.t, Some(peer), epoch, || evidence);
+                    findings.let_off(Excuse::DeletedAbandoned, line, epoch, || evidence);
                 } else {
                     findings.blame(Checkpoints, line, epoch, evidence);
                 }

@@ -84,6 +84,11 @@ impl<'a> Circles<'a> {
         self.circles.iter()
     }
 
+    /// Whether no partition lies between two peers.
+    pub fn are_on_one_side(&self, one: &Name, other: &Name) -> bool {
+        self.peers[one].side == self.peers[other].side
+    }
+
     /// Takes in a line. Changes that are made at one instant take effect together, once time has moved on.
     pub fn follow(&mut self, line: &'a Line) {
         self.advance_to(line.t);

@@ -7,7 +7,7 @@ use super::Promise::{CatchingUp, Checkpoints};
 use super::circles::{Circle, Circles};
 use super::holdings::Holdings;
 use super::writes::Writes;
-use super::{Findings, Forks, Saves};
+use super::{Excuse, Findings, Forks, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name, Wait};
 use crate::scenario::Deed;
 
@@ -242,15 +242,57 @@ impl<'a> Swarm<'a> {
     /// Judges what has held from `since_s` until `t`.
     fn compare(&mut self, t: f64, since_s: f64, findings: &mut Findings) {
         self.circles.advance_to(t);
-        for members in self.circles.iter().map(|circle| self.members(circle)).collect::<Vec<_>>() {
+        let circles: Vec<_> = self.circles.iter().map(|circle| self.members(circle)).collect();
+        self.excuse_strays(&circles, t, findings);
+        for members in circles {
             let newest = members.iter().filter_map(|name| Some((self.peers[name].running_at()?, *name))).max();
             self.compare_members(&members, newest, t, findings);
             if let Some(((_, seal), leader)) = newest.filter(|_| !self.is_saving_blamed)
                 && let Some(epoch) = self.overdue_checkpoint(&members, seal, t, since_s)
             {
-                let evidence = "has a quorum within reach, but nothing was saved within a minute of this checkpoint";
-                findings.add(Checkpoints, t, Some(leader), epoch, evidence.into());
-                self.is_saving_blamed = true;
+                self.judge_saving(&members, leader, epoch, t, findings);
+            }
+        }
+    }
+
+    /// The checkpoint of this epoch is overdue, which is a fault if these peers could have seen to it.
+    fn judge_saving(&mut self, members: &[&'a Name], leader: &Name, epoch: u64, t: f64, findings: &mut Findings) {
+        let able: Vec<_> = members.iter().copied().filter(|name| self.is_bound(&self.peers[name], t)).collect();
+        if able.len() < COPIES || self.holdings.lack_state(&able) {
+            return;
+        }
+        if self.holdings.lack_quorum(&able) {
+            let unreplaced = self.holdings.unreplaced_voters(&able);
+            let excuse = if unreplaced.is_empty() { Excuse::VotersAway } else { Excuse::VotersNotReplaced };
+            let evidence =
+                || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
+            return findings.excuse(excuse, t, None, epoch, evidence);
+        }
+        let evidence = "has a quorum within reach, but nothing was saved within a minute of this checkpoint";
+        findings.add(Checkpoints, t, Some(leader), epoch, evidence.into());
+        self.is_saving_blamed = true;
+    }
+
+    fn absent_voters(&self, members: &[&Name]) -> String {
+        let voters = self.holdings.newest().map_or(&[][..], |anchor| &anchor.voters);
+        let absent = voters.iter().filter(|(name, _)| !members.contains(&name)).count();
+        let unreplaced = self.holdings.unreplaced_voters(members).len();
+        format!("{absent} of {} voters are out of reach, and {unreplaced} have quit or lost their keys", voters.len())
+    }
+
+    /// Counts those who are not compared with the largest running circle on their side, for want of an address.
+    fn excuse_strays(&self, compared: &[Vec<&'a Name>], t: f64, findings: &mut Findings) {
+        let running = |members: &[&'a Name]| members.iter().copied().find(|it| self.peers[it].running_at().is_some());
+        for circle in self.circles.iter().filter(|circle| !circle.is_listed) {
+            let is_beside = |other: &Name| self.circles.are_on_one_side(circle.members[0], other);
+            let beside =
+                compared.iter().filter_map(|members| Some((members, running(members).filter(|it| is_beside(it))?)));
+            let Some((largest, other)) = beside.max_by_key(|(members, _)| members.len()) else { continue };
+            for name in circle.members.iter().filter(|name| !largest.contains(name)) {
+                let peer = &self.peers[name];
+                let excuse = if peer.has_joined { Excuse::NoAddress } else { Excuse::NewcomerShutOut };
+                let evidence = || format!("the invitation leads to nobody, and it knows no way to {other}");
+                findings.excuse(excuse, t, Some(name), peer.epoch(), evidence);
             }
         }
     }
@@ -265,14 +307,33 @@ impl<'a> Swarm<'a> {
         let (mut parted, mut causes) = (HashMap::new(), HashMap::new());
         for &name in members {
             let peer = &self.peers[name];
-            if self.blamed.contains(name) || !self.is_bound(peer, t) {
+            if self.blamed.contains(name) {
+                continue;
+            }
+            if !self.is_bound(peer, t) {
+                if let Some(((newest, _), leader)) = newest.filter(|((newest, _), _)| *newest > peer.epoch() + 1)
+                    && let Some((excuse, why)) = self.hindrance(peer, t)
+                {
+                    findings
+                        .excuse(excuse, t, Some(name), peer.epoch(), || format!("{why}, and {leader} is at {newest}"));
+                }
                 continue;
             }
             let wait = peer.waits_for(t).filter(|_| peer.running_at().is_none());
             // An anchor can come just before the seal that it names. Such a peer is held to its last epoch.
             let has_just_left = peer.at.is_some() && peer.left_at_s.is_some_and(|at_s| t - at_s <= FIRST_ANSWER_S);
             let fault = match (wait, newest) {
-                (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => continue,
+                (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => {
+                    let excuse = match wait {
+                        Wait::Quorum => Excuse::NoQuorum,
+                        Wait::State => Excuse::NoState,
+                        _ => Excuse::BlackoutsMinute,
+                    };
+                    let evidence =
+                        || format!("waits for {wait} among {}; {}", members.len(), self.absent_voters(members));
+                    findings.excuse(excuse, t, Some(name), peer.epoch(), evidence);
+                    continue;
+                }
                 (Some(wait), _) if !has_just_left => format!("waits for {wait} without cause"),
                 (_, None) if !has_just_left && self.holdings.newest().is_some() => {
                     "has not caught up, and does not say why".into()
@@ -298,7 +359,7 @@ impl<'a> Swarm<'a> {
     }
 
     /// The epoch of a checkpoint on this branch that was due a minute ago, in the calm, if neither it nor a later one is
-    /// saved though these peers could have seen to that.
+    /// saved.
     fn overdue_checkpoint(&self, members: &[&'a Name], seal: Digest, t: f64, since_s: f64) -> Option<u64> {
         let every = self.history.start()?.checkpoint_every? as usize;
         let is_due = |seal: Digest| self.history.closed(seal).is_multiple_of(every);
@@ -310,9 +371,20 @@ impl<'a> Swarm<'a> {
         {
             return None;
         }
-        let able: Vec<_> = members.iter().copied().filter(|name| self.is_bound(&self.peers[name], t)).collect();
-        let can_save = able.len() >= COPIES && !self.holdings.lack_quorum(&able) && !self.holdings.lack_state(&able);
-        can_save.then_some(due.sealed.epoch)
+        Some(due.sealed.epoch)
+    }
+
+    /// What keeps a peer from being bound, unless that is only the minute after a change.
+    fn hindrance(&self, peer: &Peer, t: f64) -> Option<(Excuse, &'static str)> {
+        let start = self.history.start()?;
+        if !peer.can_mark(t) {
+            Some((Excuse::CannotMark, "its disk is full or hangs"))
+        } else if peer.download_s(start.update_bytes) > self.epoch_s {
+            Some((Excuse::ThinLink, "its link cannot carry an update in an epoch"))
+        } else {
+            (peer.download_s(start.state_bytes) > CALM_S)
+                .then_some((Excuse::ThinLink, "its link cannot carry the state in a minute"))
+        }
     }
 
     /// Physics makes three exceptions: a link too thin for an update an epoch or a state a minute, and a full disk.

@@ -4,7 +4,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::Promise::Checkpoints;
-use super::{Findings, Forks};
+use super::{Excuse, Findings, Forks};
 use crate::record::{Digest, Entry, History, Line, Name};
 
 /// The first time that a checkpoint was called saved in an era.
@@ -82,9 +82,18 @@ pub(super) fn check(lines: &[Line], history: &History, saves: &Saves, findings: 
     let Some((last, end_s)) = history.last().pop().zip(lines.last().map(|line| line.t)) else { return };
     let (seal, epoch) = (last.sealed.seal, last.sealed.epoch);
     // A swarm whose newest epochs are with absent peers has not left them, as long as it seals nothing of its own.
-    for saved in saves.all.iter().filter(|saved| saves.binds(saved, end_s) && !are_on_one_history(seal, saved.seal)) {
+    for saved in saves.all.iter().filter(|saved| !are_on_one_history(seal, saved.seal)) {
         let evidence = format!("called a checkpoint saved that the final history, at epoch {epoch}, has abandoned");
-        findings.blame(Checkpoints, saved.line, saved.epoch, evidence);
+        let mut orders = history.orders(end_s).filter(|(_, order)| order.era > saved.era);
+        if saves.binds(saved, end_s) {
+            findings.blame(Checkpoints, saved.line, saved.epoch, evidence);
+        } else if let Some((at_s, order)) = orders.find(|(_, order)| !history.descends(order.floor, saved.seal)) {
+            let kind = if order.rollback == order.era { "rollback" } else { "recovery" };
+            let evidence = || format!("{evidence}, by the {kind} at {at_s:.1} s");
+            findings.let_off(Excuse::GivenUpByOrder, saved.line, saved.epoch, evidence);
+        } else {
+            findings.let_off(Excuse::Forked, saved.line, saved.epoch, || evidence);
+        }
     }
     if history.is_undone(seal, end_s) {
         findings.add(Checkpoints, end_s, None, epoch, "ends the final history, which a rollback has undone".into());

@@ -8,6 +8,38 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Excuse {
+    /// A peer says that it waits for a quorum, and none is in reach.
+    NoQuorum,
+    /// A peer says that it waits for a state, and none is in reach.
+    NoState,
+    /// After a blackout a peer says that it waits for those who are away, and somebody is.
+    BlackoutsMinute,
+    /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch.
+    ThinLink,
+    /// A peer is behind while its disk takes no writes, and so may tell no epoch.
+    CannotMark,
+    /// Nobody could have told a peer where the others are.
+    NoAddress,
+    /// Peers train and save nothing, since too many voters were killed, are asleep or are cut off.
+    VotersAway,
+    /// A checkpoint was called saved within seconds of the loss of one of its three copies.
+    CopyJustLost,
+    /// A saved checkpoint is not in the final history, by the organiser's order.
+    GivenUpByOrder,
+    /// More voters came back on old disks than the log bears, and it has forked.
+    Forked,
+    /// An empty or old disk tells a lower epoch than its peer once did, and all who know better are away.
+    EpochForgotten,
+    /// The same, though a peer that knows better is online.
+    AnsweredTooSoon,
+    /// A first answer after a start is not backed, and lacks a saved checkpoint.
+    UnbackedBelowSaved,
+    /// A newcomer stays out of a running swarm, since the peers that its invitation names are gone.
+    NewcomerShutOut,
+    /// Peers train and save nothing, and some of the voters that they lack left in good order or are back with new keys.
+    VotersNotReplaced,
+    /// A blackout has lost more than one epoch, which only absent or harmed disks had.
+    BlackoutLoss,
     /// A sound disk has deleted a saved checkpoint that a recovery or a fork had abandoned.
     DeletedAbandoned,
 }
@@ -17,6 +49,11 @@ impl Excuse {
     pub fn known_issue(self) -> Option<&'static str> {
         match self {
             Self::DeletedAbandoned => Some("LOST 2"),
+            Self::AnsweredTooSoon | Self::UnbackedBelowSaved => Some("WRONG 6"),
+            Self::NewcomerShutOut => Some("LATE 1"),
+            Self::VotersNotReplaced => Some("HANG 4"),
+            Self::BlackoutLoss => Some("CHECK 2"),
+            _ => None,
         }
     }
 }

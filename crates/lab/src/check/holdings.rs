@@ -177,6 +177,14 @@ impl<'a> Holdings<'a> {
             || before.into_iter().chain([newest]).any(|anchor| !self.can_vote(peers, &anchor.voters))
     }
 
+    /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys.
+    pub fn unreplaced_voters(&self, peers: &[&Name]) -> Vec<&'a Name> {
+        let has_quit =
+            |name| !peers.contains(&name) && self.peers.get(name).is_some_and(|it| it.exit == Some(Exit::Quit));
+        let voters = self.newest().into_iter().flat_map(|anchor| &anchor.voters);
+        voters.filter(|voter| has_quit(&voter.0) || !self.keys.is_alive(voter)).map(|(name, _)| name).collect()
+    }
+
     /// Whether only a full disk may be keeping this peer from voting.
     pub fn is_full_voter(&self, name: &Name) -> bool {
         let mut anchors = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));

@@ -2,8 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use super::Findings;
 use super::Promise::{CatchingUp, EpochsAndTags, SameAverage};
+use super::{Excuse, Findings};
 use crate::record::{Digest, Entry, Exit, History, Line, Name, Offered, Sealed};
 use crate::scenario::Activity;
 
@@ -16,6 +16,10 @@ struct Life {
     mark: u64,
     /// What that has been, and since when.
     marks: Vec<(f64, u64)>,
+    /// The highest that it has ever announced, on any disk.
+    highest: u64,
+    /// How many partitions it is in.
+    cuts: usize,
     /// The time to which its disk was last put back.
     restored_to_s: f64,
     /// When and how it last went offline.
@@ -33,6 +37,9 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
     let mut lives: HashMap<&Name, Life> = HashMap::new();
     for line in lines {
         let Some(peer) = &line.peer else { continue };
+        if let Entry::Applied { epoch, .. } | Entry::CaughtUp { epoch, .. } = line.entry {
+            excuse_forgotten_epoch(&lives, peer, line, epoch, findings);
+        }
         let life = lives.entry(peer).or_insert_with(|| Life { restarts_at_s: Some(line.t), ..Life::default() });
         if life.restarts_at_s.take_if(|at_s| *at_s <= line.t).is_some() {
             life.restart(initial_state);
@@ -44,6 +51,8 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                     life.marks.push((line.t, 0));
                 }
             }
+            Entry::Cut { .. } => life.cuts += 1,
+            Entry::Healed { .. } => life.cuts = life.cuts.saturating_sub(1),
             Entry::Restored { age_s } => life.restored_to_s = line.t - age_s,
             Entry::Online => match life.exit.take() {
                 None | Some((_, Exit::Sleep)) => {}
@@ -81,6 +90,19 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
     }
 }
 
+/// Counts an answer that is not below the mark on a peer's disk, but below one that it had on an earlier disk.
+fn excuse_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line, epoch: u64, findings: &mut Findings) {
+    let Some(own) = lives.get(peer).filter(|own| (own.mark..own.highest).contains(&epoch)) else { return };
+    let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && life.mark >= own.highest;
+    let fault = || format!("had told epoch {} before its disk was replaced", own.highest);
+    match lives.iter().filter(|(_, life)| knows_better(life)).map(|(name, _)| name).min() {
+        Some(other) => findings.let_off(Excuse::AnsweredTooSoon, line, epoch, || {
+            format!("{}, and {other} is online at epoch {}", fault(), lives[other].mark)
+        }),
+        None => findings.let_off(Excuse::EpochForgotten, line, epoch, fault),
+    }
+}
+
 impl Life {
     /// The initial state follows from the invitation, so a peer that was never further needs no catching up for it.
     fn restart(&mut self, initial_state: Option<Digest>) {
@@ -97,7 +119,7 @@ impl Life {
         if epoch < self.mark {
             findings.blame(EpochsAndTags, line, epoch, format!("its epoch fell from {} to {epoch}", self.mark));
         }
-        self.mark = self.mark.max(epoch);
+        (self.mark, self.highest) = (self.mark.max(epoch), self.highest.max(epoch));
         self.marks.push((line.t, self.mark));
         self.state = Some(state);
         self.held.insert(state);

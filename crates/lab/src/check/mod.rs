@@ -146,6 +146,11 @@ impl Findings {
         }
     }
 
+    /// Excuses the peer that wrote a line.
+    fn let_off(&mut self, excuse: Excuse, line: &Line, epoch: u64, evidence: impl FnOnce() -> String) {
+        self.excuse(excuse, line.t, line.peer.as_ref(), epoch, evidence);
+    }
+
     /// Blames the peer that wrote a line.
     fn blame(&mut self, promise: Promise, line: &Line, epoch: u64, evidence: String) {
         self.add(promise, line.t, line.peer.as_ref(), epoch, evidence);

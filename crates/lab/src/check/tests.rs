@@ -1,6 +1,7 @@
 //! Each promise's planted violations are caught, and what the design allows is let through.
 
 mod convergence;
+mod excuses;
 mod history;
 mod hosts;
 

@@ -3,12 +3,12 @@
 use super::*;
 use crate::scenario::Deed;
 
-fn link(down_mbit: f64, reachable: bool, bootstrap: bool) -> Entry {
+pub(super) fn link(down_mbit: f64, reachable: bool, bootstrap: bool) -> Entry {
     Entry::Link { up_mbit: None, down_mbit: Some(down_mbit), latency_ms: 0.0, reachable, bootstrap }
 }
 
 /// Peer r stops at epoch 3, and the others go on to this epoch.
-fn leave_r_behind(last_epoch: u64) -> Script {
+pub(super) fn leave_r_behind(last_epoch: u64) -> Script {
     let mut script = clean();
     script.close_all('a', 4..=last_epoch, &["p", "q"]);
     script

@@ -3,7 +3,7 @@
 use super::*;
 use crate::record::{Anchored, Line, Wait};
 
-const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
+pub(super) const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
 
 /// All these voters sign it, and each has vote file 1.
 pub(super) fn anchor(number: u64, head: &str, floor: &str, voters: &[&str]) -> Anchored {
@@ -27,17 +27,17 @@ fn add_anchor(script: &mut Script, t: f64, anchor: Anchored) {
     script.add(t, "p", Entry::Anchored(Box::new(anchor)));
 }
 
-fn add_order(script: &mut Script, t: f64, floor: &str, is_rollback: bool) {
+pub(super) fn add_order(script: &mut Script, t: f64, floor: &str, is_rollback: bool) {
     let order = Anchored { era: 1, rollback: is_rollback.into(), ..signed_by(&[], anchor(0, floor, floor, FIVE)) };
     script.lines.push(Line { t, entry: Entry::Anchored(Box::new(order)), peer: None });
 }
 
-fn unbacked(label: &str) -> Entry {
+pub(super) fn unbacked(label: &str) -> Entry {
     Entry::CaughtUp { epoch: epoch(label), seal: seal(label), state: state(label), backed: false }
 }
 
 /// A skip, which keeps its parent's state, and the answer of a peer that takes it.
-fn skip(script: &mut Script, t: f64, label: &str, parent: &str, backed: bool) -> Entry {
+pub(super) fn skip(script: &mut Script, t: f64, label: &str, parent: &str, backed: bool) -> Entry {
     script.seal(t, Sealed::skip(epoch(label), seal(label), seal(parent), epoch(parent), state(parent)));
     Entry::CaughtUp { epoch: epoch(label), seal: seal(label), state: state(parent), backed }
 }
@@ -48,7 +48,7 @@ fn save(script: &mut Script, t: f64, label: &str) {
 }
 
 /// Five voters close epochs 1 to 6, the last at t = 50. Epoch 2 is saved by p, q and r, and epoch 6 is anchored.
-fn five() -> Script {
+pub(super) fn five() -> Script {
     let mut script = Script::new(FIVE);
     script.all(-10.0, FIVE, Entry::VoteFile { id: 1 });
     add_anchor(&mut script, -9.0, anchor(1, "a0", "a0", FIVE));
@@ -60,7 +60,7 @@ fn five() -> Script {
 }
 
 /// Everybody is killed at t = 51, when p has journaled epoch 6, and these are back at t = 52.
-fn blackout(back: &[&str]) -> Script {
+pub(super) fn blackout(back: &[&str]) -> Script {
     let mut script = five();
     script.add(50.6, "p", Entry::Journaled { epoch: 6, seal: seal("a6") });
     script.all(51.0, FIVE, Entry::Offline { how: Exit::Kill });
@@ -71,7 +71,7 @@ fn blackout(back: &[&str]) -> Script {
     script
 }
 
-fn end(script: &mut Script, t: f64) {
+pub(super) fn end(script: &mut Script, t: f64) {
     script.add(t, "q", Entry::Decider { on: false });
 }
 
@@ -299,7 +299,7 @@ fn one_of_three_voters_may_go_on_alone_but_not_from_below_a_checkpoint_that_it_k
 }
 
 /// All but p are back from a blackout, and go on from a state.
-fn go_on(script: &mut Script, t: f64, from: &str) {
+pub(super) fn go_on(script: &mut Script, t: f64, from: &str) {
     let answer = skip(script, t - 1.0, "c7", from, true);
     add_anchor(script, t - 0.5, signed_by(&FIVE[1..], anchor(4, "c7", "a2", FIVE)));
     script.all(t, &FIVE[1..], answer);

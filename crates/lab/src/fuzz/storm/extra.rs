@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::WAITING_S;
 use super::night::AT_ONCE_S;
-use crate::fuzz::{Case, rounded, spread, weighted};
+use crate::fuzz::{Case, rounded, spread, swarm, weighted};
 use crate::scenario::{Deed, Event, Pick, Scenario};
 
 /// A kind of fault that can be added to any seed's.
@@ -48,6 +48,7 @@ impl Case {
         let Some(calm) = &mut self.options.calm else { return };
         let rng = &mut self.scenario.stream("extra", extra as u64);
         let may_forget = !are_founders_gone(&self.scenario);
+        let dialable = swarm::online(&self.scenario, |class| class.reachable);
         let mut events = Vec::new();
         for _ in 0..weighted(rng, &[(3, 1), (2, 2), (1, 4)]) {
             let at_s = rounded(rng.random_range(0.0..calm.last_strike_s - WAITING_S));
@@ -61,6 +62,8 @@ impl Case {
                 Extra::FullDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Quota), 0.3)),
                 Extra::HungDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Stall), 0.3)),
                 Extra::FailedReads => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Misread), 0.8)),
+                // With fewer, a broken pair may leave somebody no way to the others.
+                Extra::BrokenPairs if dialable < 3 => {}
                 Extra::BrokenPairs => {
                     let (count, for_s) = (weighted(rng, &[(3, 2), (1, 6)]), spread(rng, 10.0..200.0));
                     events.push(Event { count: Some(count), for_s: Some(for_s), ..Event::new(at_s, Deed::Sever) });

@@ -1,0 +1,122 @@
+//! What is let pass is counted under its own name, and what only an open bug excuses says so.
+
+use super::convergence::{leave_r_behind, link};
+use super::history::{FIVE, add_order, blackout, end, five, go_on, skip, unbacked};
+use super::*;
+use crate::record::Wait;
+
+/// The excuses that a record needs, which must break no promise.
+#[track_caller]
+fn excuses(script: &Script) -> Vec<Excuse> {
+    let (violations, excuses) = examine(&script.record());
+    assert_eq!(violations, []);
+    excuses.into_iter().map(|used| used.excuse).collect()
+}
+
+fn newcomer_whose_invitation_leads_nowhere() -> Script {
+    let mut script = clean();
+    script.close_all('a', 4..=12, ALL);
+    script.all(1.0, ALL, link(100.0, true, false));
+    script.add(5.0, "new", link(100.0, true, false));
+    script.add(5.0, "new", Entry::Online);
+    script
+}
+
+/// Two of five voters go in this way, and the others train on for two minutes.
+fn two_voters_gone(how: Exit) -> Script {
+    let mut script = five();
+    script.sealed("a0").checkpoint_every = Some(2);
+    script.all(51.0, &FIVE[3..], Entry::Offline { how });
+    for n in 7..=19 {
+        script.seal_epoch(10.0 * (n - 1) as f64, &format!("a{n}"), &format!("a{}", n - 1), ALL);
+        script.all(10.0 * (n - 1) as f64, ALL, unbacked(&format!("a{n}")));
+    }
+    script
+}
+
+/// Peer r had told epoch 3, and tells epoch 1 on an empty disk while these others are away.
+fn lower_epoch(away: &[&str]) -> Script {
+    let mut script = clean();
+    script.all(20.5, away, Entry::Offline { how: Exit::Sleep });
+    restart(&mut script, 21.0, "r", Exit::Empty);
+    script.add(23.0, "r", unbacked("a1"));
+    script
+}
+
+fn blackout_whose_holder_stays_away() -> Script {
+    let mut script = blackout(&FIVE[1..]);
+    go_on(&mut script, 115.0, "a2");
+    script
+}
+
+#[test]
+fn an_untroubled_record_needs_no_excuse() {
+    assert_eq!(excuses(&five()), []);
+}
+
+#[test]
+fn each_wait_with_a_cause_is_counted_once_for_each_peer() {
+    for (back, wait, excuse) in [
+        (&FIVE[3..], Wait::State, Excuse::NoState),
+        (&FIVE[2..], Wait::Quorum, Excuse::NoQuorum),
+        (&FIVE[1..], Wait::NewerState, Excuse::BlackoutsMinute),
+    ] {
+        let mut script = blackout(back);
+        script.all(53.0, back, Entry::Waiting { wait: Some(wait) });
+        [120.0, 130.0].into_iter().for_each(|t| end(&mut script, t));
+        let (_, used) = examine(&script.record());
+        assert_eq!(Vec::from_iter(used.iter().map(|it| (it.excuse, it.count))), [(excuse, back.len())]);
+    }
+}
+
+#[test]
+fn a_hindered_peer_is_counted_only_if_it_is_behind() {
+    for (entry, excuse) in
+        [(link(0.5, true, true), Excuse::ThinLink), (Entry::DiskFull { on: true }, Excuse::CannotMark)]
+    {
+        let mut script = leave_r_behind(15);
+        script.add(21.0, "r", entry.clone());
+        assert_eq!(excuses(&script), [excuse]);
+        let mut script = clean();
+        script.close_all('a', 4..=15, ALL);
+        script.add(21.0, "r", entry);
+        assert_eq!(excuses(&script), []);
+    }
+}
+
+#[test]
+fn a_saved_checkpoint_that_an_order_gives_up_is_counted_with_that_order() {
+    let mut script = five();
+    add_order(&mut script, 52.0, "a1", false);
+    let answer = skip(&mut script, 53.0, "c7", "a1", false);
+    script.all(54.0, FIVE, answer);
+    let (_, used) = examine(&script.record());
+    assert!(matches!(&used[..], [it] if it.evidence.ends_with("by the recovery at 52.0 s")), "{used:?}");
+}
+
+#[test]
+fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
+    for (script, excuse, issue) in [
+        (two_voters_gone(Exit::Kill), Excuse::VotersAway, None),
+        (two_voters_gone(Exit::Quit), Excuse::VotersNotReplaced, Some("HANG 4")),
+        (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
+        (lower_epoch(&["p"]), Excuse::AnsweredTooSoon, Some("WRONG 6")),
+        (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
+    ] {
+        assert_eq!((excuses(&script), excuse.known_issue()), (vec![excuse], issue));
+    }
+    assert!(excuses(&blackout_whose_holder_stays_away()).contains(&Excuse::BlackoutLoss));
+}
+
+#[test]
+#[should_panic(expected = "known issue CHECK 2")]
+fn a_record_fails_if_only_an_open_bug_excuses_it() {
+    let scripts = [
+        two_voters_gone(Exit::Quit),
+        lower_epoch(&["p"]),
+        newcomer_whose_invitation_leads_nowhere(),
+        blackout_whose_holder_stays_away(),
+    ];
+    let passing = scripts.iter().filter(|script| check(&script.record()).is_empty()).count();
+    assert!(passing == 0, "known issue CHECK 2: {passing} records pass that break a promise");
+}
