@@ -277,7 +277,12 @@ impl<'a> Swarm<'a> {
         let voters = self.holdings.newest().map_or(&[][..], |anchor| &anchor.voters);
         let absent = voters.iter().filter(|(name, _)| !members.contains(&name)).count();
         let unreplaced = self.holdings.unreplaced_voters(members).len();
-        format!("{absent} of {} voters are out of reach, and {unreplaced} have quit or lost their keys", voters.len())
+        let lacks_file =
+            |(name, id): &&(Name, u64)| self.holdings.peers.get(name).is_some_and(|it| it.vote_file != Some(*id));
+        let (voters, forgetful) = (voters.len(), voters.iter().filter(lacks_file).count());
+        format!(
+            "of {voters} voters {absent} are out of reach, {forgetful} have lost their votes, {unreplaced} have quit or have new keys"
+        )
     }
 
     /// Counts those who are not compared with the largest running circle on their side, for want of an address.

@@ -20,7 +20,7 @@ pub enum Excuse {
     CannotMark,
     /// Nobody could have told a peer where the others are.
     NoAddress,
-    /// Peers train and save nothing, since too many voters were killed, are asleep or are cut off.
+    /// Peers train and save nothing, since too many voters were killed, are asleep or cut off, or were wiped.
     VotersAway,
     /// A checkpoint was called saved within seconds of the loss of one of its three copies.
     CopyJustLost,

@@ -16,7 +16,7 @@ pub(super) struct Holding {
     pub at: Option<Digest>,
     stored: BTreeSet<Digest>,
     journaled: Option<Digest>,
-    vote_file: Option<u64>,
+    pub vote_file: Option<u64>,
     /// Whether its disk is full or hangs.
     pub is_full: bool,
     writes: Writes,

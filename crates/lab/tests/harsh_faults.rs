@@ -1,0 +1,62 @@
+//! The faults that only the simulator plays: disks over their quota, hung disks, failed reads and broken pairs.
+
+use std::ops::Range;
+use std::path::Path;
+
+use swarmstep_lab::record::{Entry, History, Line};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played};
+
+fn play(scenario: &str) -> impl Iterator<Item = Played> {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/faults/{scenario}.toml"));
+    (1..=3).map(move |seed| {
+        let played = sim::play(&Scenario::load(&file, &[format!("seed={seed}")]).unwrap(), &Options::default());
+        assert_eq!((&played.halt, &played.report.events_missed[..]), (&None, &[][..]), "seed {seed}");
+        played
+    })
+}
+
+fn lines<'a>(played: &'a Played, class: &'a str, during_s: Range<f64>) -> impl Iterator<Item = &'a Line> {
+    let is_theirs = move |line: &&Line| line.peer.as_ref().is_some_and(|peer| peer.starts_with(class));
+    played.lines.iter().filter(is_theirs).filter(move |line| during_s.contains(&line.t))
+}
+
+fn is_applied(line: &Line) -> bool {
+    matches!(line.entry, Entry::Applied { .. })
+}
+
+fn sealed(played: &Played, during_s: Range<f64>) -> usize {
+    let history = History::of(&played.lines);
+    history.last().iter().filter(|known| known.sealed.is_step() && during_s.contains(&known.t)).count()
+}
+
+#[test]
+fn disks_over_their_quota_store_nothing_new_and_hold_nobody_up() {
+    for played in play("disk-quota") {
+        assert!(played.report.passed(), "{}", played.report);
+        let history = History::of(&played.lines);
+        for line in lines(&played, "cramped", 5.0..34.0) {
+            let Entry::Stored { epoch, state } = line.entry else { continue };
+            let seal = history.seal(history.checkpoint(epoch, state).unwrap()).unwrap();
+            assert!(seal.t < 4.0, "{line:?}");
+        }
+        assert!(sealed(&played, 5.0..34.0) >= 3 && lines(&played, "cramped", 34.0..65.0).any(is_applied));
+    }
+}
+
+#[test]
+fn a_peer_whose_disk_hangs_tells_no_epoch_until_it_works_again() {
+    for played in play("disk-hung") {
+        assert!(played.report.passed(), "{}", played.report);
+        assert_eq!(lines(&played, "hung", 5.0..34.0).find(|line| is_applied(line)), None);
+        assert!(lines(&played, "hung", 34.0..65.0).any(is_applied));
+    }
+}
+
+/// With no broken pair, these two minutes have some 64 epochs.
+#[test]
+#[should_panic(expected = "known issue LATE 3")]
+fn pairs_that_cannot_connect_cost_a_swarm_less_than_half_of_its_epochs() {
+    let fewest = play("broken-pairs").map(|played| sealed(&played, 5.0..125.0)).min().unwrap();
+    assert!(fewest >= 32, "known issue LATE 3: {fewest} epochs in two minutes");
+}
