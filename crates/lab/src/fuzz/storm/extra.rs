@@ -18,7 +18,7 @@ use crate::scenario::{Deed, Event, Pick, Scenario};
 pub enum Extra {
     /// Peers come back with an empty folder, and so with a new key.
     EmptyFolders,
-    /// Peers come back with old disks, often while the others are away.
+    /// Peers come back with old disks, as snapshots or copied back, often while the others are away.
     OldDisks,
     /// Disks have no room for new files, while the mark can still be overwritten.
     FullDisks,
@@ -56,8 +56,8 @@ impl Case {
                 Extra::EmptyFolders | Extra::OldDisks | Extra::FullDisks if !may_forget => {}
                 Extra::EmptyFolders => events.extend(lost_disks(rng, Event::new(at_s, Deed::Empty))),
                 Extra::OldDisks => {
-                    let age_s = Some(spread(rng, 2.0..at_s + 5.0));
-                    events.extend(lost_disks(rng, Event { age_s, ..Event::new(at_s, Deed::Restore) }));
+                    let (age_s, by_copy) = (Some(spread(rng, 2.0..at_s + 5.0)), Some(rng.random_bool(0.3)));
+                    events.extend(lost_disks(rng, Event { age_s, by_copy, ..Event::new(at_s, Deed::Restore) }));
                 }
                 Extra::FullDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Quota), 0.3)),
                 Extra::HungDisks => events.extend(burdened_disks(rng, Event::new(at_s, Deed::Stall), 0.3)),

@@ -1,0 +1,40 @@
+# CHECK 2: runs passed that had lost saved checkpoints, shut newcomers out or never saved again
+
+**Narrowed.** The checker counts every excuse with its evidence, but still lets a run pass whose only excuse is one of the open bugs.
+
+## How it showed
+
+In 2.2% of passing storms a saved checkpoint was not in the final history. In seed 13007664 a sound disk deleted the last copy of
+one, and the lab said "Passed". So it did of thirteen live peers that closed 250 epochs and saved none.
+
+## Cause
+
+Any order or fork released the holders from a saved checkpoint, and any saved checkpoint with as many updates counted as newer.
+The other excuses were silent, so nobody saw how often they were used.
+
+## Fix
+
+- A sound disk may delete a saved checkpoint only once another is saved that descends from it by the record's parent hashes, or a
+  rollback has undone it. A recovery or a fork is no reason.
+- Every excuse has a name. `report.json`, the summary and `lab fuzz` say how often each was used, with the evidence of one use.
+  [The formats](../../docs/lab-formats.md#what-the-checker-excuses) list them. Those that only an open bug needs are printed with its id.
+
+## Tests
+
+`crates/lab/src/check/tests/excuses.rs`, and `a_sound_disk_deletes_a_saved_checkpoint_only_for_a_saved_descendant_or_after_a_rollback`.
+With the protocol of b89677d the new rule finds the deletions in seeds 13007664 and 14048097.
+
+## Cost
+
+`report.json` has one more key.
+
+## What is left
+
+A run still passes, with a line that says "known issue", if
+
+- a newcomer stays out because the peers that its invitation names are gone (LATE 1);
+- nothing is saved because voters that quit or came back with new keys were not replaced (HANG 4);
+- an empty or old disk answers before it has caught up (WRONG 6);
+- a blackout loses more than one epoch that only absent or harmed disks had.
+
+Read the "Excused" lines of a run before you trust its "Passed". The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.
