@@ -70,6 +70,8 @@ def main() -> int:
     if unknown := set(options.bugs) - {name for it in rows for name in (it[0], it[0].split("-")[0])}:
         parser.error(f"no reproduction is listed for {', '.join(sorted(unknown))}")
     rows = [it for it in rows if not options.bugs or {it[0], it[0].split("-")[0]} & set(options.bugs)]
+    # A shell's background job ignores Ctrl-C, and so would the scripts that send it to themselves.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     options.out.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda row: passes(row, options.out.resolve()), rows))

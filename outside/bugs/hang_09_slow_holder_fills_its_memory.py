@@ -21,13 +21,15 @@ with Run(peers, values=1_000_000, codec="rot2-4", every=2) as run:
     run.trainer(peers - 1, pause=0.05)
     until(lambda: run.number(0, "saved") >= 20, 180, "a saved checkpoint")
     rss = lambda peer: psutil.Process(run.running[peer].pid).memory_info().rss // 10**6
-    run.faults(0, "write disk-0/ rate 2000000 0 -1")
-    before = rss(0)
+    # Only five of the peers are holders, and any other would pass.
+    slow = max(run.peers[:-1], key=lambda it: max(run.states(it), default=-1))
+    run.faults(slow, f"write disk-{slow}/ rate 2000000 0 -1")
+    before = rss(slow)
     for _ in range(seconds // 20):
         time.sleep(20)
         say(
-            f"saved {run.number(1, 'saved')}; the slow holder has {rss(0)} MB, another {rss(1)} MB;",
-            f"its newest file is of epoch {max(run.states(0), default=None)}, "
-            f"and its warnings are {run.status(0).get('warnings')}",
+            f"saved {run.number(peers - 1, 'saved')}; the slow holder has {rss(slow)} MB, another {rss(peers - 1)} MB;",
+            f"its newest file is of epoch {max(run.states(slow), default=None)}, "
+            f"and its warnings are {run.status(slow).get('warnings')}",
         )
-    verdict(rss(0) - before < 30 * STATE_MB, f"{(rss(0) - before) // STATE_MB} states are waiting in its memory")
+    verdict(rss(slow) - before < 30 * STATE_MB, f"{(rss(slow) - before) // STATE_MB} states are waiting in its memory")

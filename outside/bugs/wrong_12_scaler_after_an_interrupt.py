@@ -1,7 +1,7 @@
 """WRONG 12. Ctrl-C is caught while GradScaler.step waits, the loop skips a batch, and goes on.
 
 python.md: "the loop may catch it and go on"; of GradScaler, "Both work as they are". Every gradient here is
-    -1, and the rule is SGD at rate 1, so each update must add exactly 1.
+-1, and the rule is SGD at rate 1, so each update must add exactly 1.
 """
 
 import os
