@@ -159,3 +159,27 @@ neither tests them nor lists them as left out. Some were looked for once in thes
 | A peer that is cut off goes on alone. So do one of fewer than four voters and any with `go_on_alone`, a minute after a start | No rule for the first, and no case for the others | |
 | A waiting peer names the right cause | Any line with "wait" in it passes | |
 | No mark is believed more than 65,536 epochs ahead | It tries only 4 billion, and allows 100 million | The highest epoch was 407 |
+
+## With the hard cases and the strict rules, at b89677d
+
+On 2027-01-05, on a release build, by somebody who wrote none of the code. The cases were those of `make outside CASE=after-fixes SEED=4101 JOBS=5`, and `storm` with
+seed 4102 too. Each was played once. The load average was 12 to 64 on 32 cores, with a median of 34. **12 runs held and 18 failed, all on known bugs.**
+The checker judged 107,974 answers and 589 saved checkpoints, and recomputed all 6,227 updates, through 593 kills, 671 pauses, 51 blackouts and 35 old or empty disks.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| `recovered-too-soon`, `two-old-disks-of-four` | LOST 2, after LOST 3 and LOST 7 | Four saved checkpoints, and three, are on no disk | B7, B17 to B19, D1, D11, D12, D16, D17, D23, D27, D32 |
+| `first-peer-restored-late`, `most-disks-old` | LOST 7 | Two saved histories. Epoch 0 is told as backed after 300. `export` writes the fork | B7, B13, B17 to B19, D1, D7, D11, D12, D16, D17, D26, D57 |
+| `sleeper-and-last-update` | LOST 13 | A blackout loses 8 backed epochs | D13, D16 |
+| `deciders-cut-off` | WRONG 5 | Two backed epochs are lost with no blackout | B17, D10, D16 |
+| `old-disk-behind-a-cut`, `storm` 4102 | WRONG 6 | Epoch 21 after 70, and 78 after 86, both not backed | B7, B18 |
+| `export-behind-a-cut` | WRONG 8 | It writes 20 after 30 was saved, with no caveat | B17, D26, D51 |
+| `blinks`, `home-storm` | WRONG 9 | Backed and below what is saved, after pauses of about a second | B17, D11 |
+| `one-empty-disk-of-three`, `early-quitter`, `half-leave` | HANG 4 | Nothing is saved again | B2, B18, D19 |
+| `first-peer-wiped`, `named-peer-gone` | HANG 6, LATE 1 | Two peers never get in | B1, B13, B16, D25, D53 |
+| `fork-holds-up-the-quorum` | HANG 7, after LOST 7 | Seven sound voters tell nothing | B13, D7, D18 |
+| `one-bad-pair` | LATE 3 | Peers are not backed a minute into a calm | B13, D7 |
+
+These held: `storm` 4101, `small-storm`, `exports-in-a-storm`, `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.
+No record broke B8 to B11, B14, B15, D3 to D5, D8, D21, D28, D9's counts or D35's 8 s. The other rows were not checked by these cases.
+
