@@ -183,3 +183,6 @@ The checker judged 107,974 answers and 589 saved checkpoints, and recomputed all
 These held: `storm` 4101, `small-storm`, `exports-in-a-storm`, `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.
 No record broke B8 to B11, B14, B15, D3 to D5, D8, D21, D28, D9's counts or D35's 8 s. The other rows were not checked by these cases.
 
+Of the 49 scripts of `make bugs`, 46 were run to their end, and each showed its bug. Those of HANG 2 and HANG 8 were not run, and `lost_10_beyond_the_limit.py` was stopped after seven minutes.
+Three took a second run, for faults of their own. That of HANG 9 passed at first, since it slowed a peer that was no holder, and now picks a holder. One of WRONG 12 hung, since
+a background job ignores the interrupt that it sends itself. One of LOST 10 lacked a package.
