@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use crate::address_book::MAX_TOLD;
 use crate::anchor::{AnchorId, Tier};
 use crate::bounded;
 use crate::branch::Rank;
@@ -85,6 +86,7 @@ pub struct Papers {
     /// so that a dead round cannot be kept alive by hearsay.
     pub round: Option<(Convened, Millis)>,
     /// For a peer that asked: where others have listened, who may not be in this round.
+    #[serde(deserialize_with = "bounded::list::<MAX_TOLD, _, _, _>")]
     pub addresses: Vec<SocketAddr>,
     /// Those to whom the receiver should pass these papers on.
     #[serde(deserialize_with = "bounded::list::<MAX_ROSTER, _, _, _>")]

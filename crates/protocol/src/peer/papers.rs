@@ -93,21 +93,19 @@ impl Peer {
         self.cx.send(from.into(), papers);
     }
 
-    pub(super) fn on_papers(&mut self, from: PeerId, mut papers: Papers) {
+    pub(super) fn on_papers(&mut self, from: PeerId, papers: Papers) {
         let before = self.replica.tip().rank();
         let asked = self.desk.asked.take_if(|(_, whom)| *whom == from).is_some();
         if asked {
             self.lobby.inherit(&papers.addresses);
         }
-        let mut pass_to = std::mem::take(&mut papers.pass_to);
-        pass_to.retain(|&receiver| receiver != self.cx.me.id);
         let lively = papers.round.as_ref().is_some_and(|(_, age)| age.get() < LIVELY_FOR);
-        let moved = match self.learn(papers.seals.clone(), papers.tip, lively) {
+        let moved = match self.learn(papers.seals, papers.tip, lively) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
         };
         let tip = self.replica.tip().clone();
-        let plan = match papers.round.clone().filter(|_| papers.tip == tip.hash() && self.may_go_on()) {
+        let plan = match papers.round.filter(|_| papers.tip == tip.hash() && self.may_go_on()) {
             Some((Convened::Inherited, age)) if tip.epoch.0 > 0 => Some((tip.plan().clone(), age.get())),
             Some((Convened::Mustered { plan: Some(plan), .. }, age)) => Some((plan, age.get())),
             Some((Convened::Mustered { term, roster, .. }, age)) if term > 0 && roster.is_well_formed() => {
@@ -126,9 +124,10 @@ impl Peer {
         let plan = plan.filter(welcome);
         if moved || plan.is_some() {
             self.move_on(from, before, plan);
-        }
-        if !pass_to.is_empty() && papers.tip == self.replica.tip().hash() {
-            self.hand_out(papers, pass_to);
+            // Only news is passed on, and from this peer's own chain, so none of it is unchecked.
+            if !papers.pass_to.is_empty() {
+                self.relay(self.papers(before), papers.pass_to);
+            }
         }
         if moved && asked {
             self.lobby.spread_news(&mut self.cx, tip.plan());

@@ -3,6 +3,7 @@
 //! Nothing rests on it. A peer whose relay fails speaks in the old round, is hailed, and asks for the papers itself.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Peer;
@@ -21,20 +22,36 @@ const LEAST_COPIES: usize = 3;
 impl Peer {
     /// Sees to it that each of `receivers` gets these papers.
     pub(super) fn hand_out(&mut self, papers: Papers, receivers: Vec<PeerId>) {
+        self.send_copies(papers, receivers, usize::MAX);
+    }
+
+    /// The same for receivers that another peer has named. Whatever it names, this takes a few seconds of the uplink at most.
+    pub(super) fn relay(&mut self, papers: Papers, mut receivers: Vec<PeerId>) {
+        let mut named = BTreeSet::from([self.cx.me.id]);
+        receivers.retain(|&receiver| named.insert(receiver));
+        let most = self.copies_in(HOP, &papers) + self.copies_in(DETOUR, &papers);
+        self.send_copies(papers, receivers, most);
+    }
+
+    fn copies_in(&self, time: Duration, papers: &Papers) -> usize {
+        let bytes = self.uplink.speed().bytes_in(time).max(LEAST_BYTES);
+        (bytes as usize / encoded_len(papers)).max(LEAST_COPIES)
+    }
+
+    fn send_copies(&mut self, papers: Papers, receivers: Vec<PeerId>, most: usize) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
         let listed = |receiver| match plan.seat_of(receiver).map(|seat| plan.card(seat)) {
             Some(card) => (card.contact, card.uplink),
             None => (receiver.into(), BytesPerSecond(0)),
         };
-        let (speed, bytes) = (self.uplink.speed(), encoded_len(&papers) as u64);
-        let copies_in = |time| ((speed.bytes_in(time).max(LEAST_BYTES) / bytes) as usize).max(LEAST_COPIES);
+        let [in_a_hop, in_a_detour] = [HOP, DETOUR].map(|time| self.copies_in(time, &papers));
         let mut relayed: Vec<_> = receivers.into_iter().map(listed).collect();
         let undialable = relayed.iter().filter(|(contact, _)| contact.address.is_none()).count();
-        let (all_direct, undialable_direct) = (relayed.len() <= copies_in(HOP), undialable <= copies_in(DETOUR));
+        let (all_direct, undialable_direct) = (relayed.len() <= in_a_hop, undialable <= in_a_detour);
         let direct =
             relayed.extract_if(.., |(contact, _)| all_direct || undialable_direct && contact.address.is_none());
         let direct: Vec<_> = direct.map(|(contact, _)| (contact, Vec::new())).collect();
-        for (receiver, pass_to) in branches(relayed, copies_in(HOP)).into_iter().chain(direct) {
+        for (receiver, pass_to) in branches(relayed, in_a_hop).into_iter().chain(direct).take(most) {
             self.cx.send(receiver, Message::Papers(Papers { pass_to, ..papers.clone() }));
         }
     }
