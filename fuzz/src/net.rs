@@ -14,7 +14,7 @@ use crate::swarm::{CHUNK_LEN, charter};
 /// Reads a hello and whatever frames follow.
 pub fn frames(bytes: &[u8]) {
     let mut reader = Reader { stream: bytes, max_chunk_values: CHUNK_LEN, on_progress: || () };
-    while let Ok(frame) = block_on(reader.next()) {
+    while let Ok(frame) = block_on(reader.header()).and_then(|header| block_on(reader.rest(header))) {
         assert!(frame.weight_bytes() <= (size_of::<Frame>() + bytes.len()) as u64);
     }
 }

@@ -11,8 +11,12 @@ pub const IDLE_SECONDS: u32 = 90;
 pub const GREETING_SECONDS: u32 = 10;
 /// While a long message comes in, the protocol is told this often that its sender is alive.
 pub const HEARD_EVERY: Duration = Duration::from_millis(200);
-/// A connection's queue may hold this much on top of two whole states.
+/// The queues to one invitation's machines may hold this much besides their chunks.
 pub const QUEUE_SLACK_BYTES: u64 = 64 << 20;
+/// They may hold the chunks of two whole states, but no more than this. A link of 10 Gbit/s has half as much under way.
+pub const MAX_QUEUED_CHUNK_BYTES: u64 = 1 << 30;
+/// How many connections a peer keeps with the machines of one invitation.
+pub const MAX_LINKS_PER_INVITATION: usize = 128;
 /// How many old acquaintances a peer that has moved dials, to be called back by one.
 pub const WITNESSES: usize = 3;
 

@@ -192,6 +192,11 @@ impl Admission {
         present.keys().filter_map(|(peer, volunteer)| Some((*peer, gate.revocation_of(volunteer)?))).collect()
     }
 
+    /// The invitation by which a peer that is connected was let in.
+    pub(crate) fn present_with(&self, peer: &PeerKey) -> Option<VolunteerKey> {
+        self.state().present.keys().find(|(present, _)| present == peer).map(|(_, volunteer)| *volunteer)
+    }
+
     /// Whose peer that is. If it is unknown, other peers will be asked.
     pub(crate) fn volunteer_of(&self, peer: &PeerKey) -> Option<Volunteer> {
         let mut state = self.state();

@@ -30,7 +30,7 @@ use crate::clock::Clock;
 use crate::disk::{self, Dossier, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
-use crate::tuning::{OPENING_SECONDS, QUEUE_SLACK_BYTES};
+use crate::tuning::{MAX_QUEUED_CHUNK_BYTES, OPENING_SECONDS, QUEUE_SLACK_BYTES};
 use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, places};
 
 /// Timers do not run while the machine is suspended, so the clock is looked at this often.
@@ -116,7 +116,7 @@ impl Driver {
             routing_wait_seconds: rand::random_range(1..=OPENING_SECONDS),
             upnp,
             max_chunk_values: charter.model.longest_chunk_len(),
-            max_queued_bytes: 2 * charter.model.state_values() * size_of::<f32>() as u64 + QUEUE_SLACK_BYTES,
+            max_queued_bytes: (2 * charter.state_bytes()).min(MAX_QUEUED_CHUNK_BYTES) + QUEUE_SLACK_BYTES,
             counters: counters.clone(),
             clock,
         };

@@ -115,11 +115,15 @@ impl Frame {
             Self::Signal(Signal::WhoIs(peers)) => size_of_val(&peers[..]),
             Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
             Self::Signal(_) => 0,
-            Self::Message { body, chunk } => {
-                body.len() + chunk.as_ref().map_or(0, |chunk| chunk.format().bytes(chunk.value_count()))
-            }
+            Self::Message { body, .. } => body.len(),
         };
-        (size_of::<Self>() + contents) as u64
+        (size_of::<Self>() + contents) as u64 + self.chunk_bytes()
+    }
+
+    /// The part of that which is its chunk.
+    pub(super) fn chunk_bytes(&self) -> u64 {
+        let Self::Message { chunk: Some(chunk), .. } = self else { return 0 };
+        chunk.format().bytes(chunk.value_count()) as u64
     }
 
     /// Writes the frame without flushing, and gives its length in bytes.
@@ -147,6 +151,14 @@ impl Frame {
     }
 }
 
+/// How a frame begins. Its lengths are within their limits.
+pub(super) struct Header {
+    kind: u8,
+    format: Option<Format>,
+    pub body_bytes: usize,
+    chunk_values: usize,
+}
+
 /// Reads frames from a stream that may say anything.
 pub(super) struct Reader<S, F> {
     pub stream: S,
@@ -156,7 +168,7 @@ pub(super) struct Reader<S, F> {
 }
 
 impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
-    pub(super) async fn next(&mut self) -> Result<Frame, FrameError> {
+    pub(super) async fn header(&mut self) -> Result<Header, FrameError> {
         let mut header = [0; HEADER_BYTES];
         self.stream.read_exact(&mut header).await?;
         let [kind, lengths @ ..] = header;
@@ -171,7 +183,12 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         if body_bytes > max_body_bytes || chunk_values > max_chunk_values {
             return Err(FrameError::TooLong { body_bytes, chunk_values });
         }
+        Ok(Header { kind, format: format.copied(), body_bytes, chunk_values })
+    }
 
+    /// The frame that begins with `header`.
+    pub(super) async fn rest(&mut self, header: Header) -> Result<Frame, FrameError> {
+        let Header { kind, format, body_bytes, chunk_values } = header;
         let mut body = Vec::new();
         while body.len() < body_bytes {
             let start = body.len();
@@ -181,7 +198,7 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         match format {
             None if kind == SIGNAL => postcard::from_bytes(&body).map(Frame::Signal).map_err(|_| FrameError::Signal),
             None => Ok(Frame::Message { body, chunk: None }),
-            Some(&format) => {
+            Some(format) => {
                 let mut buffer = CodedBuffer::new(format, chunk_values);
                 self.fill(buffer.bytes_mut()).await?;
                 Ok(Frame::Message { body, chunk: Some(buffer.finish()) })
@@ -226,7 +243,7 @@ mod tests {
         let mut reader = Reader { stream: bytes, max_chunk_values: MAX_VALUES, on_progress: || () };
         let mut frames = Vec::new();
         loop {
-            match block_on(reader.next()) {
+            match block_on(reader.header()).and_then(|header| block_on(reader.rest(header))) {
                 Ok(frame) => frames.push(frame),
                 Err(error) => return (frames, error),
             }

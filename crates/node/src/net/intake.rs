@@ -57,7 +57,13 @@ impl Network {
         let (revocations, incarnation) = (self.admission.gate(Gate::summary), self.incarnation);
         let untested_port = self.reach.is_untested().then(|| self.outside_port());
         let hello = Hello { revocations, incarnation, address: self.address_for(seen), untested_port, seen };
-        self.sessions.links.insert(connection, Link::start(opened, key, hello, &self.shared));
+        match Link::start(opened, key, hello, &self.shared) {
+            Some(link) => _ = self.sessions.links.insert(connection, link),
+            None => {
+                debug!(link = %connection, peer = ?key, "its invitation has all the connections that it may");
+                self.end_dial(connection, None);
+            }
+        }
     }
 
     pub(super) fn on_report(&mut self, id: ConnectionId, report: Report) {
@@ -93,12 +99,12 @@ impl Network {
                 self.sessions.heard(from);
                 self.sessions.events.push_back(NetEvent::Heard(from));
             }
-            (Report::Frame(Frame::Message { body, chunk }), Some(from)) => {
+            (Report::Frame(Frame::Message { body, chunk }, _room), Some(from)) => {
                 self.sessions.receive_on(from, id);
                 self.sessions.events.push_back(NetEvent::Received { from, body, chunk });
             }
-            (Report::Frame(Frame::Signal(signal)), Some(from)) => self.on_signal(id, from, signal),
-            (Report::Heard | Report::Frame(_), None) => {}
+            (Report::Frame(Frame::Signal(signal), _), Some(from)) => self.on_signal(id, from, signal),
+            (Report::Heard | Report::Frame(..), None) => {}
         }
     }
 

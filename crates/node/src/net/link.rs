@@ -3,8 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::AsyncWriteExt;
@@ -16,6 +15,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::allowance::{Allowance, Allowances, Share};
 use super::frame::{Frame, FrameError, Hello, Reader, Signal};
 use super::streams::{Lease, Opened};
 use crate::Counters;
@@ -31,14 +31,14 @@ pub(super) struct Shared {
     pub reports: mpsc::Sender<(ConnectionId, Report)>,
     pub counters: Arc<Counters>,
     pub max_chunk_values: usize,
-    pub max_queued_bytes: u64,
+    pub allowances: Arc<Allowances>,
 }
 
 /// What a link's task tells the network. `Hello` comes before all but `Ended`.
 #[derive(Debug)]
 pub(super) enum Report {
     Hello(Hello),
-    Frame(Frame),
+    Frame(Frame, Option<Share>),
     Heard,
     Ended(LinkError),
 }
@@ -49,6 +49,8 @@ pub(super) enum LinkError {
     NoHello,
     #[error("its hello did not come in time")]
     Timeout,
+    #[error("its invitation has all the connections that it may")]
+    NoRoom,
     #[error(transparent)]
     Frame(FrameError),
     #[error("the connection closed: {0}")]
@@ -67,14 +69,21 @@ impl From<FrameError> for LinkError {
 impl LinkError {
     /// Whether the other end said something unacceptable, as opposed to going away.
     pub(super) fn is_refusal(&self) -> bool {
-        !matches!(self, Self::Timeout | Self::Closed(_))
+        !matches!(self, Self::Timeout | Self::NoRoom | Self::Closed(_))
     }
 }
 
 /// A frame to send, and what its bytes count as.
 pub(super) type Parcel = (Frame, Traffic);
 
-/// The other end has fallen too far behind.
+/// The allowance of the other end's invitation, and the link's place in it. A peer that was dialled shows its invitation
+/// only with its first bytes.
+type Claim = Arc<OnceLock<(Allowance, Share)>>;
+
+/// A parcel in an outbox, with the room that it takes there.
+type Queued = (Parcel, [Share; 2]);
+
+/// The other end, or another machine of its invitation, has fallen too far behind.
 pub(super) struct Overflow;
 
 /// Dropping a link closes its connection at once.
@@ -88,27 +97,24 @@ pub(super) struct Link {
     pub hello: Option<Hello>,
     pub age_seconds: u32,
     pub lease: Lease,
-    outbox: Option<mpsc::UnboundedSender<Parcel>>,
-    /// The weight of the outbox, which is what bounds it.
-    queued_bytes: Arc<AtomicU64>,
-    max_queued_bytes: u64,
+    outbox: Option<mpsc::UnboundedSender<Queued>>,
+    /// What bounds the outbox.
+    claim: Claim,
     task: AbortHandle,
 }
 
 impl Link {
-    /// Starts the link's task, which says `hello` first.
-    pub(super) fn start(opened: Opened, key: PeerKey, hello: Hello, shared: &Shared) -> Self {
+    /// Starts the link's task, which says `hello` first. `None` if a caller's invitation has no room for another link.
+    pub(super) fn start(opened: Opened, key: PeerKey, hello: Hello, shared: &Shared) -> Option<Self> {
+        let claim: Claim = match opened.listener {
+            Some(_) => Arc::new(shared.allowances.claim(&key)?.into()),
+            None => Arc::default(),
+        };
         let Opened { connection, peer, listener, inbound, outbound, lease, released, .. } = opened;
         let (outbox, parcels) = mpsc::unbounded_channel();
-        let queued_bytes = Arc::<AtomicU64>::default();
-        let task = Task {
-            connection,
-            hello,
-            dialled: listener.is_none(),
-            shared: shared.clone(),
-            queued_bytes: queued_bytes.clone(),
-        };
-        Self {
+        let task =
+            Task { connection, hello, dialled: listener.is_none(), shared: shared.clone(), key, claim: claim.clone() };
+        Some(Self {
             key,
             libp2p_peer: peer,
             remote: hello.seen,
@@ -117,10 +123,9 @@ impl Link {
             age_seconds: 0,
             lease,
             outbox: Some(outbox),
-            queued_bytes,
-            max_queued_bytes: shared.max_queued_bytes,
+            claim,
             task: tokio::spawn(task.run(inbound, outbound, released, parcels)).abort_handle(),
-        }
+        })
     }
 
     /// Who is at the other end, once it has said.
@@ -134,13 +139,11 @@ impl Link {
     }
 
     pub(super) fn send(&self, parcel: Parcel) -> Result<(), Overflow> {
-        let weight_bytes = parcel.0.weight_bytes();
-        if self.queued_bytes.load(Relaxed) + weight_bytes > self.max_queued_bytes {
-            return Err(Overflow);
-        }
-        self.queued_bytes.fetch_add(weight_bytes, Relaxed);
+        let room = self.claim.get().and_then(|(allowance, _)| allowance.unsent(&parcel.0)).ok_or(Overflow)?;
         // If the writer has stopped, the report that says so is on its way.
-        let _ = self.outbox.as_ref().map(|outbox| outbox.send(parcel));
+        if let Some(outbox) = &self.outbox {
+            let _ = outbox.send((parcel, room));
+        }
         Ok(())
     }
 
@@ -161,7 +164,8 @@ struct Task {
     hello: Hello,
     dialled: bool,
     shared: Shared,
-    queued_bytes: Arc<AtomicU64>,
+    key: PeerKey,
+    claim: Claim,
 }
 
 type Opening = oneshot::Receiver<Stream>;
@@ -172,7 +176,7 @@ impl Task {
         inbound: Opening,
         outbound: Opening,
         released: oneshot::Receiver<Infallible>,
-        parcels: mpsc::UnboundedReceiver<Parcel>,
+        parcels: mpsc::UnboundedReceiver<Queued>,
     ) {
         let greeted = Notify::new();
         let reading = async {
@@ -209,8 +213,11 @@ impl Task {
         };
         let opening = async {
             let stream = inbound.await.map_err(aborted)?;
+            if self.claim.get().is_none() {
+                let _ = self.claim.set(self.shared.allowances.claim(&self.key).ok_or(LinkError::NoRoom)?);
+            }
             let mut reader = Reader { stream, max_chunk_values: self.shared.max_chunk_values, on_progress };
-            match reader.next().await? {
+            match self.next_frame(&mut reader).await?.0 {
                 Frame::Signal(Signal::Hello(hello)) => Ok((reader, hello)),
                 _ => Err(LinkError::NoHello),
             }
@@ -219,21 +226,30 @@ impl Task {
         greeted.notify_one();
         self.report(Report::Hello(hello)).await;
         loop {
-            let frame = reader.next().await?;
-            self.report(Report::Frame(frame)).await;
+            let (frame, room) = self.next_frame(&mut reader).await?;
+            self.report(Report::Frame(frame, room)).await;
         }
     }
 
-    async fn write(&self, outbound: Opening, mut parcels: mpsc::UnboundedReceiver<Parcel>) -> io::Result<()> {
+    async fn next_frame(
+        &self,
+        reader: &mut Reader<Stream, impl FnMut()>,
+    ) -> Result<(Frame, Option<Share>), FrameError> {
+        let header = reader.header().await?;
+        let (allowance, _) = self.claim.get().expect("it is made before the first frame");
+        let room = allowance.received(header.body_bytes).await;
+        Ok((reader.rest(header).await?, room))
+    }
+
+    async fn write(&self, outbound: Opening, mut parcels: mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
         let mut stream = outbound.await.map_err(aborted)?;
         let bytes = Frame::Signal(Signal::Hello(self.hello)).write(&mut stream).await?;
         self.shared.counters.count_sent(Traffic::Control, bytes);
         loop {
             stream.flush().await?;
-            let Some((frame, traffic)) = parcels.recv().await else { return stream.close().await };
+            let Some(((frame, traffic), _room)) = parcels.recv().await else { return stream.close().await };
             let bytes = frame.write(&mut stream).await?;
             self.shared.counters.count_sent(traffic, bytes);
-            self.queued_bytes.fetch_sub(frame.weight_bytes(), Relaxed);
         }
     }
 

@@ -1,5 +1,6 @@
 //! The network: ordered messages to the peers of one run, over libp2p.
 
+mod allowance;
 mod dials;
 mod event;
 mod frame;
@@ -35,6 +36,7 @@ use swarmstep_tensor::{Coded, Hash};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
 
+use self::allowance::Allowances;
 use self::dials::Dial;
 pub(crate) use self::event::NetEvent;
 use self::frame::Frame;
@@ -71,7 +73,7 @@ pub(crate) struct Settings {
     /// How long after the start it first uses Kademlia, unless it needs it sooner.
     pub routing_wait_seconds: u32,
     pub max_chunk_values: usize,
-    /// A peer that falls this far behind on what is sent to it is lost.
+    /// When one invitation's machines fall this far behind on what is sent to them, the next that is sent more is lost.
     pub max_queued_bytes: u64,
     pub counters: Arc<Counters>,
     pub clock: Clock,
@@ -105,6 +107,7 @@ impl Network {
         let (sender, reports) = mpsc::channel(MAX_REPORTS);
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let allowances = Arc::new(Allowances::new(admission.clone(), max_queued_bytes));
         let mut network = Self {
             swarm: stack::swarm(raw, &identity, &admission),
             admission,
@@ -119,7 +122,7 @@ impl Network {
             upnp: None,
             shortcuts: Shortcuts::default(),
             announced: None,
-            shared: link::Shared { reports: sender, counters: settings.counters, max_chunk_values, max_queued_bytes },
+            shared: link::Shared { reports: sender, counters: settings.counters, max_chunk_values, allowances },
             reports,
             seconds,
             clock: settings.clock,

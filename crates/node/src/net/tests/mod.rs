@@ -1,6 +1,7 @@
 //! The network's promises, on loopback.
 
 mod admission;
+mod allowance;
 mod costs;
 mod rig;
 
