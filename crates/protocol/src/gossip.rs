@@ -90,8 +90,9 @@ impl Gossip {
         }
         self.follow(cx, book, plan);
         self.announce(cx, book, plan);
+        // A write may have failed, on a full disk say, so it is repeated even if nothing has changed.
         let has_news =
-            self.written.is_none_or(|(edition, at)| edition != book.edition() && (has_few(plan) || is_stale(cx, at)));
+            self.written.is_none_or(|(edition, at)| is_stale(cx, at) || edition != book.edition() && has_few(plan));
         if !has_news && !self.has_new_neighbour {
             return;
         }
