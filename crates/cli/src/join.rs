@@ -83,7 +83,8 @@ impl Command {
         // Until this returns, Ctrl-C simply ends the process.
         let node = Node::start(config, None::<NoTrainer>, ())?;
         let interrupted = catch_interrupts()?;
-        caps.keep_in(&folder)?;
+        caps.keep_in(&folder)
+            .unwrap_or_else(|error| say(format!("Give these limits again at the next start: {error}")));
         let page = swarmstep_watch::publish(node.handle(), &folder, self.dashboard_port.unwrap_or(0));
         let page = page.map_err(DashboardError)?;
         let port = node.listen_address().port();

@@ -15,11 +15,13 @@ mod revoke;
 mod status;
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 pub use join::{Limits, print_warnings};
+use swarmstep_watch::AboveBar;
 
 /// Trains one model on a swarm of volunteers' machines, with no central server.
 #[derive(Parser)]
@@ -96,7 +98,7 @@ pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsSt
         Command::Lab(command) => command.execute(program),
     };
     result.unwrap_or_else(|failure| {
-        eprintln!("swarmstep: {failure}");
+        let _ = AboveBar.write_all(format!("swarmstep: {failure}\n").as_bytes());
         ExitCode::from(NOT_CARRIED_OUT)
     })
 }

@@ -86,6 +86,11 @@ pub enum StopError {
     Unreadable(io::ErrorKind),
     #[error(transparent)]
     MonthlyCap(#[from] MonthlyCap),
+    #[error(
+        "this peer cannot write down how much it has moved, so its monthly cap would not hold: free some space on its \
+         folder's disk, or check it, and start it again"
+    )]
+    Uncounted,
     #[error(transparent)]
     LinkTooSlow(#[from] SlowLink),
 }

@@ -1,5 +1,6 @@
 //! How another process gets at a peer's status: the peer serves it on loopback, and leaves the port in its folder.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -7,6 +8,7 @@ use std::{fs, io};
 use swarmstep_node::{Handle, Status};
 
 use crate::server::Server;
+use crate::stderr::AboveBar;
 
 /// Holds the port and the peer's key. A killed peer leaves it behind, and the port may by now be another peer's.
 const PORT_FILE: &str = "status.port";
@@ -22,7 +24,10 @@ pub struct Published {
 pub fn publish(peer: Handle, folder: &Path, port: u16) -> io::Result<Published> {
     let (key, file) = (peer.status().peer, folder.join(PORT_FILE));
     let server = Server::start(port, move || Some(peer.status()))?;
-    fs::write(&file, format!("{} {key}\n", server.address().port()))?;
+    if let Err(error) = fs::write(&file, format!("{} {key}\n", server.address().port())) {
+        let warning = format!("`swarmstep status` will not find this peer: cannot write {}: {error}\n", file.display());
+        let _ = AboveBar.write_all(warning.as_bytes());
+    }
     Ok(Published { server, file })
 }
 

@@ -7,11 +7,13 @@ mod folder;
 mod metrics;
 mod narrator;
 mod server;
+mod stderr;
 mod summary;
 mod terminal;
 mod words;
 
 pub use folder::{NoPeer, Published, find, publish};
 pub use server::Server;
+pub use stderr::AboveBar;
 pub use summary::Summary;
-pub use terminal::{AboveBar, Style, Terminal};
+pub use terminal::{Style, Terminal};

@@ -1,15 +1,16 @@
 //! Shows a running peer on standard error: with a bar if that is a terminal, and in plain lines if not.
 
 use std::io::{self, Write};
-use std::sync::LazyLock;
+use std::sync::Mutex;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use indicatif::{MultiProgress, ProgressBar, ProgressStyle};
+use indicatif::{ProgressBar, ProgressStyle};
 use swarmstep_node::{Handle, Status};
 
 use crate::narrator::{Narrator, headline};
+use crate::stderr::{AboveBar, PATIENCE, SCREEN};
 
 const REFRESH: Duration = Duration::from_millis(200);
 const DOWNLOAD: &str = "{prefix:>18.bold} [{bar:20.cyan/blue}] {decimal_bytes} of {decimal_total_bytes}, {eta} left";
@@ -19,9 +20,6 @@ const EPOCH_STEPS: u64 = 1000;
 /// Beside a training loop, a peer says where it stands soon after it starts, then ever less often, and as it leaves.
 const FIRST_BRIEF_GAP: Duration = Duration::from_secs(5);
 const BRIEF_GAP: Duration = Duration::from_secs(60);
-
-/// There is one standard error, however many peers a process runs.
-static SCREEN: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 /// How much of the screen the peer may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,14 +33,16 @@ pub enum Style {
 /// Shows a peer from a thread of its own, until this is dropped.
 pub struct Terminal {
     stop: mpsc::Sender<()>,
-    thread: Option<JoinHandle<()>>,
+    /// Hangs up when the thread ends.
+    ended: Mutex<mpsc::Receiver<()>>,
 }
 
 impl Terminal {
     /// Starts showing `peer`.
     pub fn start(peer: Handle, style: Style) -> io::Result<Self> {
-        let (stop, stopped) = mpsc::channel();
+        let ((stop, stopped), (running, ended)) = (mpsc::channel(), mpsc::channel());
         let show = move || {
+            let _running = running;
             let (began, plain) = (Instant::now(), SCREEN.is_hidden());
             let (mut narrator, mut bar) = (Narrator::new(plain, plain && style == Style::Full), None);
             let (mut summed_up_at, mut gap) = (began, FIRST_BRIEF_GAP);
@@ -63,14 +63,16 @@ impl Terminal {
                 }
             }
         };
-        Ok(Self { stop, thread: Some(thread::Builder::new().name("terminal".into()).spawn(show)?) })
+        thread::Builder::new().name("terminal".into()).spawn(show)?;
+        Ok(Self { stop, ended: ended.into() })
     }
 }
 
 impl Drop for Terminal {
     fn drop(&mut self) {
         let _ = self.stop.send(());
-        self.thread.take().map(JoinHandle::join);
+        // Drawing a bar blocks while the terminal is paused.
+        let _ = self.ended.get_mut().map(|ended| ended.recv_timeout(PATIENCE));
     }
 }
 
@@ -92,17 +94,4 @@ fn draw(bar: &mut Option<(&'static str, ProgressBar)>, status: &Status, style: S
     bar.set_length(length);
     bar.set_position(position);
     bar.tick();
-}
-
-/// Standard error, for whole lines that must not tear a bar.
-pub struct AboveBar;
-
-impl Write for AboveBar {
-    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
-        SCREEN.suspend(|| io::stderr().write_all(lines)).map(|()| lines.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }

@@ -2,7 +2,9 @@
 #![cfg(target_os = "linux")]
 
 mod dashboard;
+mod disks;
 mod join;
 mod links;
 mod program;
 mod swarm;
+mod unread;

@@ -1,6 +1,7 @@
 //! A program that runs beside a test, and what it prints.
 
 use std::io::{BufRead, BufReader};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::mpsc;
@@ -49,6 +50,13 @@ impl Program {
             BufReader::new(reader).lines().map_while(Result::ok).try_for_each(|line| tell.send(line))
         });
         Self { child, lines, said: Vec::new() }
+    }
+
+    /// One whose standard error goes to `sink`, and so is not heard here.
+    #[allow(dead_code)] // The organiser's tests share this file.
+    pub fn start_unheard(mut command: Command, sink: OwnedFd) -> Self {
+        let child = command.stdin(Stdio::null()).stderr(sink).spawn().unwrap();
+        Self { child, lines: mpsc::channel().1, said: Vec::new() }
     }
 
     /// Waits for a line with `words` in it, and gives what follows them.

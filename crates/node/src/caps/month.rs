@@ -12,7 +12,7 @@ use jiff::tz::TimeZone;
 use serde::{Deserialize, Serialize};
 
 use super::meter::Meter;
-use crate::disk::Jotting;
+use crate::disk::TrafficFile;
 
 /// The count on the disk is ahead by this share of the cap at most, and is written again when half of that is used.
 const LEASES_PER_CAP: u64 = 200;
@@ -35,18 +35,41 @@ pub(crate) struct Usage {
     /// Its first day.
     month: Date,
     pub bytes: u64,
+    /// How many of those it had when the clock last turned to this month.
+    bytes_at_turn: u64,
+    /// The counts of the last few other months that the clock has shown, the latest first. It may come back to them.
+    others: [Option<(Date, u64)>; 3],
 }
 
 impl Usage {
-    pub(crate) fn file(folder: &Path) -> Jotting<Self> {
-        Jotting::new(folder, "traffic")
+    fn new(month: Date, bytes: u64) -> Self {
+        Self { month, bytes, bytes_at_turn: 0, others: [None; 3] }
     }
 
-    /// What `folder` has on record for the month of `today`. A clock that was set back begins no new month.
+    /// What `folder` has on record for the month of `today`.
     pub(crate) fn of(folder: &Path, today: Date) -> Self {
-        let month = today.first_of_month();
-        Self::file(folder).read().filter(|usage| usage.month >= month).unwrap_or(Self { month, bytes: 0 })
+        TrafficFile::of(folder).read().map_or(Self::new(today.first_of_month(), 0), |usage| usage.on(today))
     }
+
+    /// The count once the clock shows `today`. A clock that goes back was wrong, or is now, so it begins no new count.
+    fn on(self, today: Date) -> Self {
+        let month = today.first_of_month();
+        let known = self.others.iter().flatten().find(|(other, _)| *other == month).map(|&(_, bytes)| bytes);
+        let bytes = match known {
+            _ if month == self.month => return self,
+            _ if month > self.month => known.unwrap_or(0),
+            Some(bytes) => bytes + self.bytes.saturating_sub(self.bytes_at_turn),
+            None if next_month(month) == self.month => return self,
+            None => self.bytes,
+        };
+        let others = self.others.into_iter().flatten().filter(|(other, _)| *other != month);
+        let mut others = std::iter::once((self.month, self.bytes)).chain(others);
+        Self { month, bytes, bytes_at_turn: bytes, others: std::array::from_fn(|_| others.next()) }
+    }
+}
+
+fn next_month(month: Date) -> Date {
+    month.saturating_add(jiff::Span::new().months(1))
 }
 
 pub(crate) struct Account {
@@ -73,15 +96,15 @@ impl Account {
         Usage { bytes: self.opening.bytes + self.meter.moved_bytes() - self.moved_before, ..self.opening }
     }
 
-    /// Turns to a new month if one has begun, and tells the meter what is left.
+    /// Turns to the month that the clock shows, and tells the meter what is left.
     pub(crate) fn review(&mut self, today: Date) -> Result<(), MonthlyCap> {
-        if today.first_of_month() > self.opening.month {
-            self.opening = Usage { month: today.first_of_month(), bytes: 0 };
-            self.moved_before = self.meter.moved_bytes();
+        let usage = self.usage().on(today);
+        if usage.month != self.opening.month {
+            (self.opening, self.moved_before) = (usage, self.meter.moved_bytes());
         }
         let Some(cap_bytes) = self.cap_bytes else { return Ok(()) };
         self.meter.allow(self.moved_before.saturating_add(cap_bytes.saturating_sub(self.opening.bytes)));
-        let renews = self.opening.month.saturating_add(jiff::Span::new().months(1));
+        let renews = next_month(self.opening.month);
         if self.usage().bytes < cap_bytes { Ok(()) } else { Err(MonthlyCap { cap_bytes, renews }) }
     }
 
@@ -115,7 +138,7 @@ mod tests {
     #[test]
     fn a_spent_month_stays_spent_until_the_next_begins() {
         let folder = tempfile::tempdir().unwrap();
-        Usage::file(folder.path()).write(&Usage { month: date(2026, 12, 1), bytes: 2000 });
+        TrafficFile::of(folder.path()).write(&Usage::new(date(2026, 12, 1), 2000)).unwrap();
         let spent = Some(MonthlyCap { cap_bytes: 2000, renews: date(2027, 1, 1) });
         assert_eq!(open(folder.path(), date(2026, 12, 31)).err(), spent);
         assert_eq!(open(folder.path(), date(2026, 11, 30)).err(), spent, "the clock was set back");
@@ -124,11 +147,36 @@ mod tests {
 
     #[test]
     fn the_disk_is_ahead_of_the_count_and_follows_it_into_a_new_month() {
-        let december = Usage { month: date(2026, 12, 1), bytes: 500 };
+        let december = Usage::new(date(2026, 12, 1), 500);
         let mut account = Account::open(december, Some(2000), Meter::new(None)).unwrap();
         assert_eq!(account.entry(false), Some(Usage { bytes: 510, ..december }));
         assert_eq!(account.entry(true), None);
         account.review(date(2027, 1, 2)).unwrap();
-        assert_eq!(account.entry(false), Some(Usage { month: date(2027, 1, 1), bytes: 10 }));
+        assert_eq!(account.entry(false).map(|usage| (usage.month, usage.bytes)), Some((date(2027, 1, 1), 10)));
+    }
+
+    /// A peer under a cap that has moved 500 bytes in January, and has then seen the clock show each of `days`.
+    fn after_seeing(days: &[Date]) -> Account {
+        let mut account = Account::open(Usage::new(date(2027, 1, 1), 500), Some(2000), Meter::new(None)).unwrap();
+        days.iter().for_each(|&day| account.review(day).unwrap());
+        account
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_for_a_moment_changes_neither_the_count_nor_its_month() {
+        let today = date(2027, 1, 5);
+        for wrong in [date(2027, 2, 1), date(2037, 1, 5), date(2026, 12, 31), date(1970, 1, 1)] {
+            let usage = after_seeing(&[wrong, today, wrong, today]).usage();
+            assert_eq!((usage.month, usage.bytes), (date(2027, 1, 1), 500), "after {wrong}");
+            assert_eq!(after_seeing(&[wrong, today, date(2027, 2, 1)]).usage().bytes, 0, "after {wrong}");
+        }
+    }
+
+    #[test]
+    fn a_count_from_a_clock_that_was_years_ahead_is_carried_into_the_present_month() {
+        let folder = tempfile::tempdir().unwrap();
+        TrafficFile::of(folder.path()).write(&Usage::new(date(2037, 1, 1), 2000)).unwrap();
+        let spent = Some(MonthlyCap { cap_bytes: 2000, renews: date(2027, 2, 1) });
+        assert_eq!(open(folder.path(), date(2027, 1, 5)).err(), spent);
     }
 }

@@ -34,6 +34,16 @@ pub(crate) fn write(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     replace(path, |file| file.write_all(bytes)).map_err(FolderError::at(path))
 }
 
+/// As [`write`], for a file that always has the same length. That takes no new room, but a crash may tear it.
+pub(super) fn overwrite(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
+    let in_place = OpenOptions::new().write(true).open(path).and_then(|mut file| {
+        file.write_all(bytes)?;
+        file.set_len(bytes.len() as u64)?;
+        file.sync_data()
+    });
+    in_place.or_else(|_| write(path, bytes))
+}
+
 /// Replaces a file durably, and makes it readable by its owner alone. On Windows a file takes its folder's access rights instead.
 pub fn write_secret(path: &Path, bytes: &[u8]) -> Result<(), FolderError> {
     #[cfg_attr(not(unix), allow(unused_mut))]

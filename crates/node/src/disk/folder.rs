@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use swarmstep_protocol::{Anchor, Charter, Epoch, PeerKey, StoredState, UncheckedSeal, VoteFile};
 use swarmstep_trust::{CharterError, Invitation, Run, SignedCharter};
+use tracing::warn;
 
 use super::addresses::Addresses;
 use super::error::FolderError;
@@ -26,8 +27,8 @@ pub const INVITATION_FILE: &str = "invitation";
 const CHARTER_FILE: &str = "charter";
 const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
-const CHECKSUMMED_FILES: [&str; 8] =
-    ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic"];
+const CHECKSUMMED_FILES: [&str; 9] =
+    ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
 const OTHER_FILES: [&str; 7] =
     ["seals.log", "older-seals.log", "handovers.log", "addresses", "port", "status.port", "caps.json"];
 
@@ -97,7 +98,8 @@ pub(crate) struct Folder {
     pub lock: Lock,
     pub path: PathBuf,
     pub mark: Mark,
-    pub seals: SealLog,
+    /// `None` if it cannot be opened. Only audits read it.
+    pub seals: Option<SealLog>,
     pub addresses: Addresses,
     pub states: States,
     pub updates: Updates,
@@ -164,9 +166,10 @@ impl Survey {
         first_weights::clear_fragment(folder);
         let mark = Mark::of(folder);
         let marked = mark.read()?;
-        mark.repair(marked)?;
+        // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
+        mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
         let (states, stored) = States::open(folder)?;
-        let seals = SealLog::open(folder)?;
+        let seals = SealLog::open(folder).inspect_err(|error| warn!("no seals are logged for audits: {error}")).ok();
         let (updates, journal) = Updates::open(folder)?;
         let (votes, vote_file, handovers) = Votes::open(folder)?;
         let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers };

@@ -1,10 +1,8 @@
 //! The high-water mark, in two copies.
 //!
-//! They are overwritten in place, one after the other. So a crash tears one at most, a mark costs two syncs and not
-//! four, and a full disk still takes it.
+//! They are overwritten in place, one after the other. So a crash tears one at most, and a mark costs two syncs and
+//! not four.
 
-use std::fs::OpenOptions;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use swarmstep_protocol::Epoch;
@@ -22,13 +20,16 @@ impl Mark {
         Self(MARK_FILES.map(|name| folder.join(name)))
     }
 
-    /// The higher of the intact copies; 0 only if there never was a mark.
+    /// The higher of the intact copies; 0 only if there never was a mark. Either will do, since no epoch is told
+    /// before both have it.
     pub(super) fn read(&self) -> Result<Epoch, FolderError> {
-        let copies = [file::read(&self.0[0])?, file::read(&self.0[1])?];
-        match copies.iter().flatten().filter_map(|bytes| file::verified(bytes)).map(u64::from_le_bytes).max() {
-            Some(epoch) => Ok(Epoch(epoch)),
-            None if copies == [None, None] => Ok(Epoch(0)),
-            None => Err(FolderError::MarkLost(self.0[0].with_file_name(""))),
+        let copies = self.0.each_ref().map(|path| file::read(path));
+        let intact = copies.iter().flatten().flatten().filter_map(|bytes| file::verified(bytes));
+        match (intact.map(u64::from_le_bytes).max(), copies) {
+            (Some(epoch), _) => Ok(Epoch(epoch)),
+            (None, [Err(error), _] | [_, Err(error)]) => Err(error),
+            (None, [Ok(None), Ok(None)]) => Ok(Epoch(0)),
+            (None, _) => Err(FolderError::MarkLost(self.0[0].with_file_name(""))),
         }
     }
 
@@ -36,7 +37,7 @@ impl Mark {
     pub(super) fn repair(&self, epoch: Epoch) -> Result<(), FolderError> {
         let bytes = encode(epoch);
         for path in &self.0 {
-            if file::read(path)?.as_ref() != Some(&bytes) {
+            if file::read(path).ok().flatten().as_ref() != Some(&bytes) {
                 file::write(path, &bytes)?;
             }
         }
@@ -44,15 +45,7 @@ impl Mark {
     }
 
     pub(crate) fn write(&self, epoch: Epoch) -> Result<(), FolderError> {
-        let bytes = encode(epoch);
-        for path in &self.0 {
-            let overwrite = OpenOptions::new().write(true).open(path).and_then(|mut copy| {
-                copy.write_all(&bytes)?;
-                copy.sync_data()
-            });
-            overwrite.or_else(|_| file::write(path, &bytes))?;
-        }
-        Ok(())
+        self.0.iter().try_for_each(|path| file::overwrite(path, &encode(epoch)))
     }
 }
 

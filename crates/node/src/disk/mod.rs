@@ -13,7 +13,7 @@
 //! | `addresses`, `port` | where the swarm was last seen, and where this peer last listened |
 //! | `last-epoch` | the epoch at which it left, until it starts again |
 //! | `history` | the epochs that the peer has seen, and who contributed to them |
-//! | `traffic` | the bytes that it has moved this month |
+//! | `traffic`, `traffic.1` | two copies of the count of bytes that it has moved this month |
 //! | `first-weights.safetensors` | the weights at epoch 0, if the peer was there then |
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
@@ -32,10 +32,12 @@ pub(crate) mod last_epoch;
 mod mark;
 mod page;
 mod place;
+mod room;
 mod seal_log;
 mod states;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod updates;
 mod votes;
 
@@ -51,8 +53,10 @@ pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
 pub(crate) use page::{Page, Shelf, WeakPage};
+pub(crate) use room::Room;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};
 pub use states::state_files;
 pub(crate) use states::{read_state, stored_seals};
+pub(crate) use traffic::TrafficFile;
 pub use updates::{UPDATES_FOLDER, update_files};
 pub use votes::{VOTES_FILE, make_founder, make_portable_founder, read_votes};

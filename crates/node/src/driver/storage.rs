@@ -10,7 +10,7 @@ use swarmstep_tensor::{Chunk, Hash};
 use tracing::warn;
 
 use super::worker::{Reports, Worker, measured};
-use crate::disk::{self, Folder, Lock, Page};
+use crate::disk::{self, Folder, Lock, Page, Room};
 use crate::status::Paperwork;
 
 pub(super) enum Task {
@@ -40,8 +40,11 @@ pub(super) struct Storage {
 impl Storage {
     pub(super) fn spawn(folder: Folder, charter: Arc<Charter>, reports: &Reports) -> io::Result<Self> {
         let Folder { lock, path, mark, mut seals, addresses, mut states, updates, mut votes, .. } = folder;
+        let room = Arc::new(Room::new(&path, charter.state_bytes()));
+        let (room_for_mark, room_for_updates) = (room.clone(), room.clone());
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
-            reports.finish(job, format_args!("mark epoch {epoch}"), mark.write(epoch).map(|()| Vec::new()));
+            let marked = room_for_mark.check().and_then(|()| mark.write(epoch));
+            reports.finish(job, format_args!("mark epoch {epoch}"), marked.map(|()| Vec::new()));
         })?;
         let votes = Worker::spawn("votes", reports, move |(job, file, handovers): (_, Box<_>, Vec<_>), reports| {
             reports.finish(job, "write the vote file", votes.write(&file, &handovers).map(|()| Vec::new()));
@@ -50,6 +53,7 @@ impl Storage {
         let updates = Worker::spawn("updates", reports, move |task, reports| match task {
             UpdateTask::Store(job, seal, update) => {
                 let stored = updates.store(&seal, update).map(|()| Vec::new());
+                let stored = stored.inspect_err(|_| room_for_updates.doubt());
                 reports.finish(job, format_args!("store the update of epoch {}", seal.epoch), stored);
             }
             UpdateTask::Load(job, seal) => {
@@ -63,6 +67,7 @@ impl Storage {
         let files = Worker::spawn("disk", reports, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
                 let stored = states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
+                let stored = stored.inspect_err(|_| room.doubt());
                 reports.finish(job, format_args!("store the state of epoch {}", seal.epoch), stored);
             }
             Task::Load(job, seal) => {
@@ -74,7 +79,10 @@ impl Storage {
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
-            Task::Log(seal) => seals.append(&seal.unchecked()).unwrap_or_else(|error| warn!("{error}")),
+            Task::Log(seal) => seals
+                .iter_mut()
+                .try_for_each(|log| log.append(&seal.unchecked()))
+                .unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),
             Task::Remember(known) => addresses.write(&known).unwrap_or_else(|error| warn!("{error}")),
         })?;

@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use boot_time::Instant;
@@ -19,7 +20,7 @@ use super::stalls::{self, Stalls};
 use super::waits::{Wait, Waits};
 use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
-use crate::disk::last_epoch;
+use crate::disk::{TrafficFile, last_epoch};
 use crate::{Config, MonthlyCap, StopError};
 
 /// The ledger is written at most this often, so a kill loses the epochs of this long.
@@ -52,12 +53,16 @@ pub(crate) struct Paperwork {
     folder: PathBuf,
     ledger: Option<Arc<Ledger>>,
     usage: Option<Usage>,
+    usage_failed: Arc<AtomicBool>,
     last_epoch: Option<u64>,
 }
 
 impl Paperwork {
     pub(crate) fn write(self) {
-        self.usage.inspect(|usage| Usage::file(&self.folder).write(usage));
+        if let Some(Err(error)) = self.usage.map(|usage| TrafficFile::of(&self.folder).write(&usage)) {
+            warn!("{error}");
+            self.usage_failed.store(true, Relaxed);
+        }
         self.ledger.inspect(|ledger| Ledger::file(&self.folder).write(ledger));
         self.last_epoch.inspect(|&epoch| last_epoch::write(&self.folder, epoch));
     }
@@ -79,6 +84,8 @@ pub(crate) struct Watcher {
     unwritten: bool,
     ledger_due: Time,
     usage_due: Time,
+    /// Raised by the disk's thread.
+    usage_failed: Arc<AtomicBool>,
     account: Account,
     rhythm: Rhythm,
     stalls: Stalls,
@@ -118,6 +125,7 @@ impl Watcher {
             unwritten: true,
             ledger_due: Time::default(),
             usage_due: Time::default(),
+            usage_failed: Arc::default(),
             rhythm: Rhythm::default(),
             stalls: Stalls::new(charter.checkpoint_every),
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.bytes(Stage::Update))),
@@ -176,6 +184,9 @@ impl Watcher {
         }
         self.post();
         self.account.review(Account::today())?;
+        if self.settings.max_monthly_bytes.is_some() && self.usage_failed.load(Relaxed) {
+            return Err(StopError::Uncounted);
+        }
         let look = Look {
             now,
             received_bytes: self.meter.received_bytes(),
@@ -307,6 +318,7 @@ impl Watcher {
             folder: self.folder.clone(),
             ledger,
             usage,
+            usage_failed: self.usage_failed.clone(),
             last_epoch: None,
         })
     }
@@ -319,6 +331,7 @@ impl Watcher {
             folder: self.folder.clone(),
             ledger: keeps_status.then(|| self.ledger.clone()),
             usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
+            usage_failed: self.usage_failed.clone(),
             last_epoch: self.board.backing().announced().map(|seal| seal.epoch.0),
         }
     }

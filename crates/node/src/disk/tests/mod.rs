@@ -118,7 +118,7 @@ fn a_mark_survives_damage_to_either_copy_and_never_falls_to_zero() {
 fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
     let home = tempdir().unwrap();
     let path = home.path().join("seals.log");
-    let mut log = open(home.path()).unwrap().seals;
+    let mut log = open(home.path()).unwrap().seals.unwrap();
     (1..=2).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
     let whole = fs::read(&path).unwrap();
     for kept in whole.len() / 2..whole.len() {
@@ -127,7 +127,7 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
             assert_eq!(logged(home.path()), [Some(1)]);
         }
     }
-    open(home.path()).unwrap().seals.append(&seal_in(3)).unwrap();
+    open(home.path()).unwrap().seals.unwrap().append(&seal_in(3)).unwrap();
     assert_eq!(logged(home.path()), [Some(1), Some(3)]);
     edit(&path, |bytes| bytes[50] ^= 1);
     assert_eq!(logged(home.path()), [None, Some(3)]);
@@ -137,7 +137,7 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
 fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
     for (keeps_all, first) in [(false, 5), (true, 1)] {
         let home = tempdir().unwrap();
-        let mut log = open(home.path()).unwrap().seals;
+        let mut log = open(home.path()).unwrap().seals.unwrap();
         if keeps_all {
             keep_all_seals(home.path()).unwrap();
         }
@@ -151,13 +151,13 @@ fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
 #[test]
 fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
     let home = tempdir().unwrap();
-    let mut log = open(home.path()).unwrap().seals;
+    let mut log = open(home.path()).unwrap().seals.unwrap();
     (1..=3).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
     edit(&home.path().join(SEALS_FILE), |bytes| {
         let second = bytes.len() / 3;
         bytes[second] ^= 1;
     });
-    open(home.path()).unwrap().seals.append(&seal_in(4)).unwrap();
+    open(home.path()).unwrap().seals.unwrap().append(&seal_in(4)).unwrap();
     assert_eq!(logged(home.path()), [Some(1), None, Some(3), Some(4)]);
 }
 
@@ -252,7 +252,7 @@ proptest::proptest! {
         let home = tempdir().unwrap();
         let mut folder = open(home.path()).unwrap();
         folder.mark.write(Epoch(300)).unwrap();
-        (1..=3).for_each(|ballot| folder.seals.append(&seal_in(ballot)).unwrap());
+        (1..=3).for_each(|ballot| folder.seals.as_mut().unwrap().append(&seal_in(ballot)).unwrap());
         drop(folder);
         let mangle = |name: &str| {
             edit(&home.path().join(name), |bytes| blows.iter().for_each(|(place, byte)| *place.get_mut(bytes) = *byte));

@@ -1,0 +1,57 @@
+//! Standard error, written by a thread of its own. So a peer goes on even if nobody reads what it says.
+
+use std::io::{self, Write};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{self, Sender, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use indicatif::MultiProgress;
+
+/// A write that takes longer than this is not being read: the pipe is full, or the terminal is paused.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// So many writes wait for a reader. Later ones are dropped.
+const MAX_WAITING: usize = 1024;
+
+/// There is one standard error, however many peers a process runs.
+pub(crate) static SCREEN: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
+/// Whether a write has outlasted its [`PATIENCE`], and none has ended since.
+static IS_STUCK: AtomicBool = AtomicBool::new(false);
+
+/// Some lines, and whom to tell when they are out.
+type Job = (Vec<u8>, Sender<()>);
+
+static WRITER: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
+    let (sender, jobs) = mpsc::sync_channel::<Job>(MAX_WAITING);
+    let write = move || {
+        for (lines, done) in jobs {
+            let _ = SCREEN.suspend(|| io::stderr().write_all(&lines));
+            IS_STUCK.store(false, Relaxed);
+            let _ = done.send(());
+        }
+    };
+    // Without a thread nothing is said.
+    let _ = thread::Builder::new().name("stderr".into()).spawn(write);
+    sender
+});
+
+/// Standard error, for whole lines that must not tear a bar. It waits for them to be written only while somebody reads.
+pub struct AboveBar;
+
+impl Write for AboveBar {
+    fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
+        let (done, is_done) = mpsc::channel();
+        if WRITER.try_send((lines.into(), done)).is_ok()
+            && !IS_STUCK.load(Relaxed)
+            && is_done.recv_timeout(PATIENCE).is_err()
+        {
+            IS_STUCK.store(true, Relaxed);
+        }
+        Ok(lines.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

@@ -1,0 +1,25 @@
+# HANG 19: a peer does not start on a full disk, or with an unreadable file that it could do without
+
+**Fixed.** It starts, warns, and serves what it holds.
+
+## How it showed
+
+On a full disk `join` ended with "cannot serve the dashboard". An error in reading one copy of the mark, or `seals.log`, refused every start.
+
+## Cause
+
+Each failure to write `status.port` or the limits, or to read those two files, was fatal.
+
+## Fix
+
+Those are warnings. One intact copy of the mark is enough, since no epoch is told before both have it. Without its log a peer logs no
+seals until its next start. The log is left as it is.
+
+## Tests
+
+`a_helper_starts_on_a_full_disk` and `a_helper_starts_although_a_file_that_it_can_do_without_is_unreadable`
+(`crates/cli/tests/volunteer/disks.rs`). Both failed before.
+
+## Cost
+
+`swarmstep status` does not find a peer that started on a full disk, and shows what its folder last had. The peer says so.

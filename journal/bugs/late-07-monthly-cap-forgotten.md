@@ -1,0 +1,28 @@
+# LATE 7: the monthly cap is forgotten on a full disk, or after a jump of the clock
+
+**Fixed.** The count is overwritten in place, a capped peer that cannot write it leaves, and the clock can come back to a month.
+
+## How it showed
+
+A peer left at its cap of 100 MB with 10 MB on record, and started again. A clock that was in the next month for a second wiped the
+count. One that was once ten years ahead made the cap renew in ten years.
+
+## Cause
+
+The count needed a new file for each write, and a failure was only logged. It knew one month, which only moved forward.
+
+## Fix
+
+Two copies of one length, as for the mark (`crates/node/src/disk/traffic.rs`). If a write still fails, a capped peer leaves and says
+why. `Usage` remembers the last three other months that the clock has shown. When the clock goes back, what was moved meanwhile is
+added to that month's count, and a month that is not remembered takes over the whole count.
+
+## Tests
+
+`the_months_count_outlives_a_full_disk` and `a_capped_peer_leaves_if_it_cannot_write_its_count_down`
+(`crates/cli/tests/volunteer/disks.rs`), and the last two in `crates/node/src/caps/month.rs`. All failed before.
+
+## Cost
+
+What is moved while the clock is wrongly in the next month counts in both. A clock that stays in a wrong month is believed, and has
+that month's cap. The file `traffic` has a new format.
