@@ -36,14 +36,18 @@ pub fn keep_all_seals(folder: &Path) -> Result<(), FolderError> {
 }
 
 /// The seals that the peer in `folder` has logged, in order, and the length in bytes of a torn last record, which is
-/// left out. A damaged one before it is an error. After a restart or a change of branch epochs repeat, and where the
-/// peer caught up there are gaps.
+/// left out. Any other damage is an error. After a restart or a change of branch epochs repeat, and where the peer
+/// caught up there are gaps.
 pub fn read_seals(
     folder: &Path,
 ) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>> + use<>, u64), FolderError> {
-    let older = Some(folder.join(OLDER_SEALS_FILE)).filter(|path| path.exists()).map(read_log).transpose()?;
+    let older_path = folder.join(OLDER_SEALS_FILE);
+    let older = older_path.exists().then(|| read_log(older_path.clone())).transpose()?;
     let (newer, torn_bytes) = read_log(folder.join(SEALS_FILE))?;
-    Ok((older.into_iter().flat_map(|(seals, _)| seals).chain(newer), torn_bytes))
+    // A log is put aside only after a whole record.
+    let damage =
+        older.as_ref().filter(|(_, torn_bytes)| *torn_bytes > 0).map(|_| Err(FolderError::Damaged(older_path)));
+    Ok((older.into_iter().flat_map(|(seals, _)| seals).chain(damage).chain(newer), torn_bytes))
 }
 
 fn read_log(path: PathBuf) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>>, u64), FolderError> {
@@ -102,7 +106,7 @@ impl SealLog {
     }
 }
 
-/// Where the records' bodies lie, and how many bytes follow the last. Only the last is read, as only it can be torn,
+/// Where the records' bodies lie, and the length of a torn last one. Only the last is read, as only it can be torn,
 /// so a long log opens quickly. A stretch without a sound header is given as a record, which will not verify.
 fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
     let file_bytes = file.metadata()?.len();
@@ -113,13 +117,37 @@ fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
         end = record.end;
         records.push(record);
     }
-    if let Some(last) = records.last()
-        && read_record(file, last)?.is_none()
-    {
-        records.pop();
+    let unsound = match records.last() {
+        Some(last) if read_record(file, last)?.is_none() => records.pop(),
+        _ => None,
+    };
+    let tail = records.last().map_or(0, |record| record.end)..file_bytes;
+    let last_bytes = records.last().map_or(0, |record| HEADER_BYTES + record.end - record.start);
+    // Each record is synced before the next is begun, so a write tears one at most.
+    let is_torn = match (unsound, promised_end(file, &tail)?) {
+        (Some(record), _) => record.end == file_bytes,
+        (None, Some(end)) => end >= file_bytes,
+        // Its length is lost, but a seal is about as long as the one before it.
+        (None, None) => tail.end - tail.start <= HEADER_BYTES.max(last_bytes + last_bytes / 2),
+    };
+    if is_torn {
+        return Ok((records, tail.end - tail.start));
     }
-    let torn_bytes = file_bytes - records.last().map_or(0, |record| record.end);
-    Ok((records, torn_bytes))
+    records.push(tail);
+    Ok((records, 0))
+}
+
+/// Where the record ends that begins `within` these bytes, if its header is sound.
+fn promised_end(file: &mut File, within: &Range<u64>) -> io::Result<Option<u64>> {
+    if within.end - within.start < HEADER_BYTES {
+        return Ok(None);
+    }
+    let mut header = [0; HEADER_BYTES as usize];
+    file.seek(SeekFrom::Start(within.start))?;
+    file.read_exact(&mut header)?;
+    let header = u64::from_le_bytes(header);
+    let (len, complement) = (header as u32, (header >> 32) as u32);
+    Ok((len == !complement).then(|| within.start + HEADER_BYTES + u64::from(len)))
 }
 
 /// The body of the first record `within` these bytes. Past a damaged header, only one that verifies will do.

@@ -162,6 +162,26 @@ fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
 }
 
 #[test]
+fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cut_off() {
+    let home = tempdir().unwrap();
+    let mut log = open(home.path()).unwrap().seals;
+    (1..=4).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    let (path, older) = (home.path().join(SEALS_FILE), home.path().join("older-seals.log"));
+    let whole = fs::read(&path).unwrap();
+    let record = whole.len() / 4;
+    for kept in [0, 2 * record, 2 * record + 20, 3 * record - 1] {
+        fs::write(&path, [&whole[..kept], &vec![0xAA; whole.len() - kept]].concat()).unwrap();
+        assert_eq!(logged(home.path()).last(), Some(&None), "{kept}");
+        open(home.path()).unwrap().seals.append(&seal_in(5)).unwrap();
+        assert!(logged(home.path()).ends_with(&[None, Some(5)]), "{kept}");
+    }
+    // A log is put aside only after a whole record.
+    fs::write(&path, &whole[..record]).unwrap();
+    fs::write(&older, &whole[..2 * record - 1]).unwrap();
+    assert_eq!(logged(home.path()), [Some(1), None, Some(1)]);
+}
+
+#[test]
 fn a_stored_state_is_listed_loaded_and_deleted() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let seal = Seal::genesis(&charter);
