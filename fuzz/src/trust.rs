@@ -65,7 +65,7 @@ pub fn door(bytes: &[u8]) {
         }
         Ok(Progress::Whole(_, Knock::Deliver(it))) => assert!(gate.revoke(it).is_err() || it.volunteer == ada.key),
         Ok(Progress::Needs(count)) => assert!((1..=512).contains(&count)),
-        Err(_) => {}
+        Ok(Progress::Whole(_, Knock::Ask(_))) | Err(_) => {}
     }
     assert!(
         SignedCharter::decode(bytes).ok().is_none_or(|read| read.run().organiser != run.organiser || read.run() == run)
@@ -75,7 +75,7 @@ pub fn door(bytes: &[u8]) {
 pub fn seeds() -> Seeds {
     let (invitation, pass) = (real_invitation(), real_invitation().pass(PEER, &Unsigned));
     let revocation = organiser().revoke(pass.volunteer.key);
-    let notice = Notice { run: invitation.run(), revocation, peers: invitation.peers().into() };
+    let notice = Notice { run: invitation.run(), revocation, earlier: Vec::new(), peers: invitation.peers().into() };
     let texts = [invitation.to_string(), notice.to_string()].into_iter().flat_map(|text| {
         let mut inside = bs58::decode(text.rsplit('_').next().unwrap()).into_vec().unwrap();
         inside.truncate(inside.len() - 4);

@@ -7,13 +7,13 @@ use std::process::ExitCode;
 use clap::Args;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place};
-use swarmstep_node::{deliver, text_or_file};
+use swarmstep_node::{deliver, is_delivered, text_or_file};
 
 use crate::Failure;
 
 #[derive(Args)]
 pub struct Command {
-    /// The volunteer, whose newest invitation is revoked
+    /// The volunteer, all of whose invitations so far are revoked
     #[arg(required_unless_present = "deliver")]
     name: Option<Name>,
     /// The folder with the organiser's key
@@ -31,16 +31,26 @@ pub struct Command {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "no peer has taken the revocation, so it is not in force yet: run this again, with --peer HOST:PORT naming any \
-     peer that is online"
-)]
-struct Undelivered;
+enum Problem {
+    #[error(
+        "no peer has taken the revocation, so it is not in force yet: run this again, with --peer HOST:PORT naming any \
+         peer that is online"
+    )]
+    Undelivered,
+    #[error(
+        "the swarm had this revocation already. If you have not delivered this very line before, the organiser's folder \
+         is out of date, and a later invitation may still get in: sign and deliver again, until this says Revoked"
+    )]
+    Old,
+    #[error("a peer has taken the revocation, but none said whether it knows of later invitations: run this again")]
+    Unasked,
+}
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let notice = match (&self.name, &self.deliver) {
-            (Some(name), _) => Office::open(&self.dir)?.revoke(name, &self.peers)?,
+        let sign = |name| Office::open(&self.dir)?.revoke(name, &self.peers);
+        let mut notice = match (&self.name, &self.deliver) {
+            (Some(name), _) => sign(name)?,
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,
         };
         if self.offline {
@@ -48,13 +58,23 @@ impl Command {
             eprintln!("Not in force yet. On any machine that is online, run: swarmstep revoke --deliver <that line>");
             return Ok(ExitCode::SUCCESS);
         }
-        let notice = if self.peers.is_empty() { notice } else { Notice { peers: self.peers, ..notice } };
+        if !self.peers.is_empty() {
+            notice.peers = self.peers.clone();
+        }
+        // If the swarm has what was signed just now, the folder is an old one, and the name may have been invited since.
+        let mut is_old = is_delivered(&notice)?;
+        while let (Some(true), Some(name)) = (is_old, &self.name) {
+            notice = sign(name)?;
+            is_old = is_delivered(&notice)?;
+        }
         let outcomes = deliver(&notice)?;
         for (place, outcome) in &outcomes {
             outcome.as_ref().err().inspect(|error| eprintln!("{place}: {error}"));
         }
         match outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count() {
-            0 => return Err(Undelivered.into()),
+            0 => return Err(Problem::Undelivered.into()),
+            _ if is_old.is_none() => return Err(Problem::Unasked.into()),
+            _ if is_old == Some(true) => return Err(Problem::Old.into()),
             taken => println!("Revoked. {taken} of {} peers have it on disk, and are passing it on.", outcomes.len()),
         }
         Ok(ExitCode::SUCCESS)

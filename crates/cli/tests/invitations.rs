@@ -92,6 +92,54 @@ fn a_revocation_is_carried_from_an_offline_machine_to_one_without_the_key() {
 }
 
 #[test]
+fn a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered() {
+    let (home, _peer) = run();
+    let leaked = printed(swarmstep(home.path(), &["invite", "ben"]));
+    complaint(swarmstep(home.path(), &["revoke", "ben", "--peer", "127.0.0.1:1"]));
+    let second = printed(swarmstep(home.path(), &["invite", "ben"]));
+    printed(swarmstep(home.path(), &["revoke", "ben"]));
+    assert!(!is_welcome(&leaked) && !is_welcome(&second));
+}
+
+/// Invites `name`, revokes that with these options and invites them again, twice over, and then puts back the list of
+/// volunteers as it was after the first invitation. Gives the last.
+fn forget_invitation(home: &Path, name: &str, options: &[&str]) -> String {
+    let mut invitation = printed(swarmstep(home, &["invite", name]));
+    let backup = fs::read(home.join("volunteers")).unwrap();
+    for _ in 0..2 {
+        printed(swarmstep(home, &[&["revoke", name], options].concat()));
+        invitation = printed(swarmstep(home, &["invite", name]));
+    }
+    fs::write(home.join("volunteers"), backup).unwrap();
+    invitation
+}
+
+#[test]
+fn a_folder_from_a_backup_revokes_the_invitations_that_were_given_since() {
+    let (home, _peer) = run();
+    let cat = forget_invitation(home.path(), "cat", &[]);
+    printed(swarmstep(home.path(), &["revoke", "cat"]));
+    assert!(!is_welcome(&cat) && is_welcome(&printed(swarmstep(home.path(), &["invite", "cat"]))));
+
+    let dan = forget_invitation(home.path(), "dan", &[]);
+    let is_reported = || {
+        let line = printed(swarmstep(home.path(), &["revoke", "dan", "--offline"]));
+        swarmstep(home.path(), &["revoke", "--deliver", line.trim()]).status.success()
+    };
+    assert_eq!([(); 3].map(|()| is_reported()), [false, false, true]);
+    assert!(!is_welcome(&dan));
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 6")]
+fn an_invitation_of_which_neither_the_folder_nor_the_swarm_has_any_trace_is_revoked_too() {
+    let (home, _peer) = run();
+    let cat = forget_invitation(home.path(), "cat", &["--offline"]);
+    printed(swarmstep(home.path(), &["revoke", "cat"]));
+    assert!(!is_welcome(&cat), "known issue HOLE 6: the forgotten invitation still gets in");
+}
+
+#[test]
 fn an_invitation_can_be_kept_in_a_private_file_and_no_error_repeats_it() {
     let (home, _peer) = run();
     assert_eq!(printed(swarmstep(home.path(), &["invite", "ada", "--out", "ada.txt"])), "");

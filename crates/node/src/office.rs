@@ -177,17 +177,17 @@ impl Office {
         Ok(self.standing(name)?.revocations > 0)
     }
 
-    /// Signs the revocation of `name`'s newest invitation. Asking again gives the same one.
+    /// Signs the revocation of every invitation that `name` has had, and of the next if none is open: this folder may
+    /// be a backup from before that was given. So asking again covers one more.
     pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
         let (peers, Standing { revocations, invited }) = (self.or_usual(peers)?, self.standing(name)?);
-        let serial = if invited.is_some() { Some(revocations) } else { revocations.checked_sub(1) };
-        let list = self.folder.join(VOLUNTEERS_FILE);
-        let serial = serial.ok_or_else(|| OfficeError::Unknown { name: name.clone(), list })?;
-        if invited.is_some() {
-            self.note(Deed::Revoked, name)?;
+        if revocations == 0 && invited.is_none() {
+            return Err(OfficeError::Unknown { name: name.clone(), list: self.folder.join(VOLUNTEERS_FILE) });
         }
-        let revocation = self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
-        Ok(Notice { run: self.charter().run(), revocation, peers })
+        self.note(Deed::Revoked, name)?;
+        let sign = |serial| self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
+        let earlier = (0..revocations).map(sign).collect();
+        Ok(Notice { run: self.charter().run(), revocation: sign(revocations), earlier, peers })
     }
 
     /// Makes `peer_folder` that of a peer in `name`'s name, which can start from the folder alone although there is no

@@ -24,6 +24,8 @@ pub enum Knock {
     Charter(Pass),
     /// That the listener keep and spread a revocation. Its signature is all the right that the dialler needs.
     Deliver(Revocation),
+    /// To know whether this invitation is revoked. The answer is the proof, or else a welcome, and ends the connection.
+    Ask(VolunteerKey),
 }
 
 /// What the listener says to it.
@@ -33,7 +35,7 @@ pub enum Answer {
     Welcome(Pass),
     /// The dialler's pass, or its revocation, is not of the listener's run.
     NotInvited,
-    /// The dialler has been expelled.
+    /// The dialler has been expelled, or the one whom it asks about.
     Revoked(Revocation),
 }
 

@@ -42,10 +42,19 @@ impl Revocation {
 pub struct Notice {
     /// The run.
     pub run: Run,
-    /// What to deliver.
+    /// That of a name's newest invitation.
     pub revocation: Revocation,
+    /// Those of its earlier ones, which may never have been delivered.
+    pub earlier: Vec<Revocation>,
     /// Where to.
     pub peers: Vec<Place>,
+}
+
+impl Notice {
+    /// All that it delivers, oldest first.
+    pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        self.earlier.iter().copied().chain([self.revocation])
+    }
 }
 
 impl FromStr for Notice {
@@ -53,7 +62,7 @@ impl FromStr for Notice {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         let notice: Self = text::read(KIND, text)?;
-        let good = notice.peers.len() <= MAX_PLACES && notice.revocation.holds_in(&notice.run);
+        let good = notice.peers.len() <= MAX_PLACES && notice.revocations().all(|it| it.holds_in(&notice.run));
         good.then_some(notice).ok_or(TextError::Forged(KIND))
     }
 }

@@ -97,7 +97,12 @@ fn nothing_that_is_signed_for_another_run_counts() {
         let pass = pass(&invite(&other, "ada"), 1);
         assert_eq!(gate().judge(&pass.peer, &pass), Err(Denial::NotInvited));
         assert_eq!(gate().revoke(other.revoke(ada)), Err(Forged));
-        let notice = Notice { run: ours().charter().run(), revocation: other.revoke(ada), peers: Vec::new() };
+        let notice = Notice {
+            run: ours().charter().run(),
+            revocation: other.revoke(ada),
+            earlier: Vec::new(),
+            peers: Vec::new(),
+        };
         assert_eq!(notice.to_string().parse::<Notice>(), Err(TextError::Forged("revocation")));
     }
 }

@@ -89,6 +89,7 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
     let judged = match &knock {
         Knock::Enter(pass) | Knock::Charter(pass) => admission.judge(&peer, pass),
         Knock::Deliver(revocation) => admission.revoke(*revocation).map_err(|_| Denial::NotInvited),
+        Knock::Ask(key) => admission.gate(|gate| gate.revocation_of(key)).map_or(Ok(()), |it| Err(Denial::Revoked(it))),
     };
     let welcome = Answer::Welcome(admission.pass.clone());
     match (judged, knock) {
@@ -100,6 +101,7 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
             debug!(?peer, "refused: it speaks version {version} of the protocol");
             last_word(stream, admission.version, welcome).await?;
         }
+        (Ok(()), Knock::Ask(_)) => last_word(stream, admission.version, welcome).await?,
         (Ok(()), Knock::Enter(pass)) => {
             let presence = admission.enter(pass);
             wire::write(&mut stream, admission.version, &welcome).await?;

@@ -12,7 +12,7 @@ use libp2p::{Transport, noise};
 use multistream_select::{Version, dialer_select_proto};
 use swarmstep_protocol::PeerKey;
 use swarmstep_trust::door::{Answer, Knock, Rebuff};
-use swarmstep_trust::{Gate, Invitation, Notice, SignedCharter};
+use swarmstep_trust::{Gate, Invitation, Notice, Revocation, SignedCharter};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
@@ -94,14 +94,32 @@ pub(crate) async fn fetch_charter(
     Ok(Some(charter).filter(|charter| charter.run() == invitation.run()).ok_or(Rebuff::Stranger)?)
 }
 
-/// Succeeds once a member, other than the one expelled, says that the revocation is on its disk.
-pub(crate) async fn deliver(dialling: Dialling, version: u32, notice: &Notice) -> Result<(), ErrandError> {
-    let wish = Knock::Deliver(notice.revocation);
-    let (listener, _, answer, _) = knock(dialling, &Identity::generate(), version, wish).await?;
+/// Succeeds once a member, other than the one expelled, says that one revocation of a notice is on its disk.
+pub(crate) async fn deliver(
+    dialling: Dialling,
+    version: u32,
+    notice: &Notice,
+    revocation: Revocation,
+) -> Result<(), ErrandError> {
+    let (listener, _, answer, _) = knock(dialling, &Identity::generate(), version, Knock::Deliver(revocation)).await?;
+    from_member(notice, &listener, answer)
+}
+
+/// Whether a member proves that it has a notice's newest revocation already.
+pub(crate) async fn has_revocation(dialling: Dialling, version: u32, notice: &Notice) -> Result<bool, ErrandError> {
+    let question = Knock::Ask(notice.revocation.volunteer);
+    match knock(dialling, &Identity::generate(), version, question).await? {
+        (_, _, Answer::Revoked(proof), _) if proof == notice.revocation => Ok(true),
+        (listener, _, answer, _) => from_member(notice, &listener, answer).map(|()| false),
+    }
+}
+
+/// Succeeds for a welcome from a member whom the notice does not expel.
+fn from_member(notice: &Notice, listener: &PeerKey, answer: Answer) -> Result<(), ErrandError> {
     let mut gate = Gate::new(notice.run);
-    gate.revoke(notice.revocation).map_err(io::Error::other)?;
+    notice.revocations().try_for_each(|revocation| gate.revoke(revocation).map(drop)).map_err(io::Error::other)?;
     match answer {
-        Answer::Welcome(pass) if gate.judge(&listener, &pass).is_ok() => Ok(()),
+        Answer::Welcome(pass) if gate.judge(listener, &pass).is_ok() => Ok(()),
         _ => Err(Rebuff::Stranger.into()),
     }
 }

@@ -37,7 +37,7 @@ fn train_together(peer: &mut Volunteer, other: &Volunteer) {
 fn revoke(name: &str, at: SocketAddr) -> bool {
     let organiser = organiser("toy");
     let revocation = organiser.revoke(invitation("toy", name).volunteer().key);
-    let notice = Notice { run: organiser.charter().run(), revocation, peers: vec![at.into()] };
+    let notice = Notice { run: organiser.charter().run(), revocation, earlier: Vec::new(), peers: vec![at.into()] };
     deliver(&notice).unwrap()[0].1.is_ok()
 }
 

@@ -1,0 +1,35 @@
+# HOLE 6: `revoke` says "Revoked", and the invitation still gets in
+
+**Narrowed.** A reported revocation ends every invitation of that name of which the organiser's folder or the peers asked have any trace.
+
+## How it showed
+
+`revoke ben` reached no peer, Ben was invited anew, and `revoke ben` then ended only the new invitation: nothing could end the leaked one.
+And with the organiser's folder restored from a backup, `revoke` ended an old invitation, while the name's present one still worked.
+
+## Cause
+
+A name's invitations are numbered, and `revoke` signed only the highest number that the folder knew.
+
+## Fix
+
+It signs every number up to the folder's, and one more if no invitation is open, so what it signs last is always new to the folder.
+It asks the swarm first. If a peer proves that it has that revocation, the folder is old, and `revoke` goes on to the next number until one is news.
+`revoke --deliver` has no key: it delivers, and then fails with the advice to sign again.
+
+## Tests
+
+In `crates/cli/tests/invitations.rs`: `a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered` and
+`a_folder_from_a_backup_revokes_the_invitations_that_were_given_since`.
+
+## Cost
+
+One more kind of knock, and a new form of the line that `--offline` prints. Each `revoke` uses up a number, and adds about 100 bytes to
+every peer's list and to that line, which holds about 50. Delivering one line twice now ends with an error.
+
+## What is left
+
+If a revocation never reached the peers that are asked, the name was invited again, and the folder is then restored from a backup older than
+both, nothing shows that the later invitation exists. Run `revoke` once more for each time that may have happened. To close this, an invitation
+would have to carry its date, which would void all that have been given out. The expected failure is
+`an_invitation_of_which_neither_the_folder_nor_the_swarm_has_any_trace_is_revoked_too`.
