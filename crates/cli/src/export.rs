@@ -34,7 +34,7 @@ pub struct Command {
     /// Take the newest verified state, although it may be unconfirmed
     #[arg(long)]
     newest: bool,
-    /// Ask nobody, and take the newest verified state that is stored in DIR
+    /// Ask nobody, and take the best verified state that is stored whole in DIR
     #[arg(long, requires = "dir", conflicts_with_all = ["invitation", "peers", "newest"])]
     offline: bool,
     /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those
@@ -99,23 +99,32 @@ impl Command {
     fn describe(
         &self,
         wish: Wish,
-        Fetched { charter, seal, is_saved, is_current, has_conflict, run_epoch, .. }: Fetched,
+        Fetched { charter, seal, is_saved, is_newest, is_current, has_conflict, run_epoch, .. }: Fetched,
     ) {
         let standing = match (wish, is_saved) {
+            (_, true) if self.offline && !is_newest => "a saved checkpoint",
+            (_, false) if self.offline && !is_newest => "a stored state, which is unconfirmed",
             (_, true) if self.offline => "the newest state on this disk, and a saved checkpoint",
             (_, false) if self.offline => "the newest state on this disk, which is unconfirmed",
             (_, true) if has_conflict => "a saved checkpoint of one of the run's two histories",
             (_, false) if has_conflict => "an unconfirmed state of one of the run's two histories",
-            (Wish::Saved, true) if is_current => "the newest saved checkpoint",
+            (Wish::Saved, true) if is_newest => "the newest saved checkpoint",
             (Wish::Saved | Wish::Epoch(_), true) => "a saved checkpoint",
             (Wish::Saved | Wish::Epoch(_), false) => {
                 "an anchored checkpoint, unconfirmed until three holders sign for it"
             }
+            (_, true) if !is_newest => "a saved checkpoint",
+            (_, false) if !is_newest => "a recent state, which is unconfirmed",
             (_, true) => "the newest state in reach, and a saved checkpoint",
             (_, false) => "the newest state in reach, which is unconfirmed",
         };
         let (file, epoch, name) = (self.file.display(), seal.epoch, &charter.name);
         println!("Wrote {file}: epoch {epoch} of {name:?}, {standing}, verified against seal {:.8}.", seal.hash());
+        if self.offline && !is_newest {
+            println!(
+                "This disk has files of later epochs. To use its journal, start its peer and export with --newest."
+            );
+        }
         if self.offline {
             return println!("The swarm was not asked, so the run may have gone further.");
         }
@@ -124,7 +133,7 @@ impl Command {
             return;
         }
         if !is_current {
-            println!("No quorum of the voters is at work in reach, so a newer checkpoint may exist.");
+            println!("No quorum of the voters was seen at work, so a newer checkpoint may exist.");
         }
         match run_epoch.0 - epoch.0 {
             0 if is_current => println!("The run is at epoch {run_epoch} too."),

@@ -1,16 +1,19 @@
 //! `swarmstep recover`, `rollback` and `sign`: the organiser's orders, from the survey of the swarm to their effect.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
-use swarmstep_node::office::Office;
+use swarmstep_node::office::{Office, OfficeError};
 use swarmstep_node::text_or_file;
-use swarmstep_node::trust::{Approval, Place, Request};
+use swarmstep_node::trust::{Approval, Name, Place, Request};
 use swarmstep_node::visit::{FetchError, Visit};
-use swarmstep_protocol::{Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, Quorum, VisitError, Voter, Wish};
+use swarmstep_protocol::{
+    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, VisitError, Voter, Wish,
+};
 
 use crate::Failure;
 use crate::meter::Meter;
@@ -19,11 +22,14 @@ use crate::meter::Meter;
 const PATIENCE: Duration = Duration::from_secs(90);
 const SLOW_LINK: BytesPerSecond = BytesPerSecond(3_000_000);
 
+const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS ARE GIVEN UP that came after it: no peer in reach has \
+    heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer.";
+
+/// Whose each invitation is, as far as the organiser's folder says.
+type Invited = BTreeMap<InvitationId, Name>;
+
 #[derive(Args)]
 pub struct Recover {
-    /// Replace the voters even if they could go on by themselves
-    #[arg(long)]
-    force: bool,
     #[command(flatten)]
     options: Options,
 }
@@ -48,6 +54,9 @@ struct Options {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
+    /// Go ahead even if that gives up saved checkpoints or an earlier order, or the voters need no recovery
+    #[arg(long)]
+    force: bool,
     /// The key is on another machine: print a request for `swarmstep sign`, and read its answer from standard input
     #[arg(long, conflicts_with = "yes")]
     offline: bool,
@@ -63,6 +72,9 @@ pub struct Sign {
     /// Do not ask first
     #[arg(long)]
     yes: bool,
+    /// Sign even if that undoes an earlier order
+    #[arg(long)]
+    force: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,6 +87,8 @@ enum Problem {
     InReach,
     #[error("no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT")]
     NoVoters,
+    #[error("that would give up saved work, so nothing was signed: if it cannot be helped, give --force")]
+    Loss,
     #[error("nothing was signed")]
     Declined,
     #[error("that is not the organiser's approval of this request, so nothing was ordered")]
@@ -98,8 +112,8 @@ impl Recover {
         visit.verify(Wish::Best);
         match visit.quorum()? {
             Quorum::Unknown => Err(Problem::NoAnswer.into()),
-            Quorum::Working if !self.force => Err(Problem::Working.into()),
-            Quorum::InReach if !self.force => Err(Problem::InReach.into()),
+            Quorum::Working if !self.options.force => Err(Problem::Working.into()),
+            Quorum::InReach if !self.options.force => Err(Problem::InReach.into()),
             _ => self.options.order(visit),
         }
     }
@@ -116,12 +130,22 @@ impl Rollback {
 impl Sign {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let request: Request = text_or_file(&self.request)?;
-        let name = Office::open(&self.dir)?.charter().charter().name.clone();
-        eprintln!("{}", summary(&name, &request.0));
+        let office = Office::open(&self.dir)?;
+        if request.0.handover != office.charter().charter().id() {
+            return Err(OfficeError::AnotherRun.into());
+        }
+        let undoes_order = office.has_later_order(&request)?;
+        eprintln!("{}", summary(&office.charter().charter().name, &request.0));
+        drop(office);
+        eprintln!("  Saved checkpoints may be lost by it: the command that made the request has said what is known.");
+        if undoes_order {
+            eprintln!("{UNDOES_ORDER}");
+            self.force.then_some(()).ok_or(Problem::Loss)?;
+        }
         if !self.yes {
             confirm()?;
         }
-        writeln!(io::stdout(), "{}", Office::open(&self.dir)?.approve(&request)?)?;
+        writeln!(io::stdout(), "{}", approve(&self.dir, &request, undoes_order)?)?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
         Ok(ExitCode::SUCCESS)
     }
@@ -141,11 +165,15 @@ impl Options {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
-        explain(&visit, &draft);
-        let order = self.sign(&mut visit, &draft)?;
-        if !visit.still_holds(&draft) {
-            return Err(Problem::Stale.into());
+        let request = Request(draft.order.clone());
+        let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
+        let undoes_order = office.as_ref().map(|office| office.has_later_order(&request)).transpose()?;
+        let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
+        explain(&visit, &invited, &draft, undoes_order);
+        if (draft.stakes.is_loss() || undoes_order == Some(true)) && !self.force {
+            return Err(Problem::Loss.into());
         }
+        let order = self.sign(&mut visit, &draft, undoes_order == Some(true))?;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes());
         match visit.deliver(order, patience)? {
@@ -157,7 +185,7 @@ impl Options {
             Delivery::Outranked => Err(Problem::Outranked.into()),
             Delivery::Pending { taken: 0, .. } => Err(Problem::Untaken.into()),
             Delivery::Pending { taken, needed, missing } => {
-                let missing = match names(&visit, &missing) {
+                let missing = match names(&visit, &invited, &missing) {
                     none if none.is_empty() => ", who may be unable to reach each other".into(),
                     names => format!(", and these are out of reach or have no state to go on from: {names}"),
                 };
@@ -166,20 +194,32 @@ impl Options {
         }
     }
 
-    fn sign(&self, visit: &mut Visit, draft: &Draft) -> Result<Anchor, Failure> {
+    /// Has the order signed, if it still does what was said once the organiser has answered.
+    fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: bool) -> Result<Anchor, Failure> {
         let request = Request(draft.order.clone());
-        let approval: Approval = if self.offline {
+        let mut approval: Option<Approval> = None;
+        if self.offline {
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
-            text_or_file(visit.meanwhile(read_line)??.trim())?
-        } else {
-            if !self.yes {
-                visit.meanwhile(confirm)??;
-            }
-            Office::open(&self.dir)?.approve(&request)?
-        };
+            approval = Some(text_or_file(visit.meanwhile(read_line)??.trim())?);
+        } else if !self.yes {
+            visit.meanwhile(confirm)??;
+        }
+        if !visit.still_holds(draft)? {
+            return Err(Problem::Stale.into());
+        }
+        let approval = approval.map_or_else(|| approve(&self.dir, &request, undoes_order), Ok)?;
         Ok(request.approved(&visit.charter().run(), approval).ok_or(Problem::Forged)?)
     }
+}
+
+/// Signs, unless another order has been signed since the organiser was told that this one undoes none.
+fn approve(dir: &Path, request: &Request, undoes_order: bool) -> Result<Approval, Failure> {
+    let office = Office::open(dir)?;
+    if !undoes_order && office.has_later_order(request)? {
+        return Err(Problem::Stale.into());
+    }
+    Ok(office.approve(request)?)
 }
 
 /// What an order says, for somebody who has nothing else to go by.
@@ -192,35 +232,59 @@ fn summary(run: &str, order: &AnchorBody) -> String {
     )
 }
 
-/// Says what an order will do, and what will be lost.
-fn explain(visit: &Visit, Draft { order, overruled, run_epoch, voters, voters_in_reach, .. }: &Draft) {
+/// Says what an order will do, and what will be lost. Whether it undoes an earlier one is known only where the key is.
+fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option<bool>) {
+    let Draft { order, overruled, run_epoch, voters, stakes, .. } = draft;
     println!("{}", summary(&visit.charter().charter().name, order));
     let (epoch, floor, reached) = (order.head.epoch, overruled.floor.rank.epoch, order.reached.max(*run_epoch));
     if order.is_rollback() {
-        println!("  ALL TRAINING AFTER EPOCH {epoch} IS UNDONE, saved or not. The run has reached epoch {reached}.");
-    } else if order.floor != overruled.floor {
         println!(
-            "  SAVED EPOCHS ARE GIVEN UP: no peer in reach has the checkpoint of epoch {floor}, or anything later. If a \
-             holder of it may come back, wait for that, or name it with --peer."
+            "  ALL TRAINING AFTER EPOCH {epoch} IS UNDONE, saved or not. The run has reached epoch {reached} at least."
         );
-    } else if floor > Epoch(0) {
+    }
+    if let Some(saved) = stakes.given_up {
         println!(
-            "  Nothing that is known to be saved is lost: that state descends from the checkpoint of epoch {floor}."
+            "  SAVED EPOCHS ARE GIVEN UP: the checkpoint of epoch {saved} was saved, and that state does not descend from \
+             it. If a holder of it may come back, wait for that, or name it with --peer."
         );
+    }
+    if stakes.has_conflict {
+        println!(
+            "  SAVED EPOCHS ARE GIVEN UP: the run has a second history, which this ends with all that it has saved."
+        );
+    }
+    if undoes_order == Some(true) {
+        println!("{UNDOES_ORDER}");
+    }
+    if !stakes.is_complete && !draft.is_at_work {
+        println!(
+            "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: those who answered know of none after epoch \
+             {floor}, but cannot rule it out. If the other voters are only switched off or cut off, wait for them."
+        );
+    } else if !order.is_rollback() && !stakes.is_loss() && undoes_order != Some(true) && floor > Epoch(0) {
+        match undoes_order {
+            Some(_) if stakes.is_complete => println!(
+                "  Nothing that is known to be saved is lost: that state descends from the checkpoint of epoch {floor}."
+            ),
+            _ => println!("  That state descends from the checkpoint of epoch {floor}. A later one may be given up."),
+        }
     }
     if !order.is_rollback() && reached > epoch {
         println!("  The run had reached epoch {reached}. What was trained after epoch {epoch} is lost.");
     }
-    if !order.is_rollback() && voters_in_reach < voters {
-        println!("  If the other voters are still at work out of reach, what they have saved since may be lost too.");
-    }
     println!("  Epoch numbers never fall, so the next to close will be above {reached}.");
-    let next = order.voters.as_ref().map_or(&[][..], |voters| voters.list());
-    println!("  {voters_in_reach} of the {voters} voters answered. The new voters: {}.", names(visit, next));
+    let next = names(visit, invited, order.voters.as_ref().map_or(&[][..], |voters| voters.list()));
+    println!("  {} of the {voters} voters answered. The new voters: {next}.", voters - stakes.silent.len());
+    if !stakes.silent.is_empty() {
+        println!("  These did not answer, or have lost their votes: {}.", names(visit, invited, &stakes.silent));
+    }
 }
 
-fn names(visit: &Visit, voters: &[Voter]) -> String {
-    let name = |voter: &Voter| visit.name_of(&voter.peer).map_or("somebody".into(), |name| name.to_string());
+fn names(visit: &Visit, invited: &Invited, voters: &[Voter]) -> String {
+    let name = |voter: &Voter| {
+        let name = visit.name_of(&voter.peer).or_else(|| invited.get(&voter.invitation).cloned());
+        name.map_or_else(|| format!("peer {:.8}", voter.peer), |name| name.to_string())
+    };
     let mut names = Vec::from_iter(voters.iter().map(name));
     names.sort();
     names.join(", ")

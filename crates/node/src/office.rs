@@ -9,14 +9,16 @@
 //! | `orders` | the era of each recovery and rollback that has been signed, one to a line |
 //! | `office.lock` | nothing; locked while a command works here |
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use swarmstep_protocol::Charter;
+use swarmstep_protocol::{Charter, InvitationId};
 use swarmstep_trust::{Approval, Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Request, SignedCharter};
 
+use crate::admission::invitation_id;
 use crate::disk::{self, FolderError, file};
 
 /// The file that holds the organiser's secret key.
@@ -172,6 +174,25 @@ impl Office {
         Ok(self.organiser.approve(request, era))
     }
 
+    /// Whether an order has been signed here that the peers who were surveyed for `request` had not heard of.
+    pub fn has_later_order(&self, request: &Request) -> Result<bool, OfficeError> {
+        let eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
+        Ok(eras.into_iter().any(|era| era >= request.0.id.era))
+    }
+
+    /// Whose each invitation is that has been given here.
+    pub fn names(&self) -> Result<BTreeMap<InvitationId, Name>, OfficeError> {
+        let (mut names, mut revocations) = (BTreeMap::new(), BTreeMap::<String, u32>::new());
+        for (deed, name) in self.deeds()? {
+            let serial = revocations.entry(name.to_string()).or_default();
+            match deed {
+                Deed::Revoked => *serial += 1,
+                _ => _ = names.insert(invitation_id(self.organiser.invite(&name, *serial).volunteer().key), name),
+            }
+        }
+        Ok(names)
+    }
+
     /// Whether an invitation in this name has ever been revoked.
     pub fn has_revoked(&self, name: &Name) -> Result<bool, OfficeError> {
         Ok(self.standing(name)?.revocations > 0)
@@ -208,12 +229,15 @@ impl Office {
         bounded(if peers.is_empty() { self.lines(PEERS_FILE, |line| line.parse().ok())? } else { peers.into() })
     }
 
-    fn standing(&self, name: &Name) -> Result<Standing, OfficeError> {
-        let deeds = self.lines(VOLUNTEERS_FILE, |line| {
+    fn deeds(&self) -> Result<Vec<(Deed, Name)>, OfficeError> {
+        self.lines(VOLUNTEERS_FILE, |line| {
             let (word, whom) = line.split_once(' ')?;
-            Some((Deed::ALL.into_iter().find(|deed| deed.word() == word)?, whom.parse::<Name>().ok()?))
-        })?;
-        Ok(deeds.into_iter().filter(|(_, whom)| whom == name).fold(Standing::default(), |so_far, (deed, _)| {
+            Some((Deed::ALL.into_iter().find(|deed| deed.word() == word)?, whom.parse().ok()?))
+        })
+    }
+
+    fn standing(&self, name: &Name) -> Result<Standing, OfficeError> {
+        Ok(self.deeds()?.into_iter().filter(|(_, whom)| whom == name).fold(Standing::default(), |so_far, (deed, _)| {
             let invited = Some(deed).filter(|&deed| deed != Deed::Revoked);
             Standing { revocations: so_far.revocations + u32::from(invited.is_none()), invited }
         }))

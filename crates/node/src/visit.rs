@@ -70,6 +70,8 @@ pub struct Fetched {
     pub state: Vec<Chunk>,
     /// See [`StateCopy::is_saved`].
     pub is_saved: bool,
+    /// See [`StateCopy::is_newest`]. For [`read_stored`], whether the disk has nothing of a later epoch.
+    pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
     /// See [`StateCopy::has_conflict`].
@@ -158,7 +160,8 @@ impl Visit {
         self.total_bytes = Some(values * size_of::<f32>() as u64);
         self.visitor.fetch(wish, wanted);
         loop {
-            let StateCopy { seal, chunks, is_saved, is_current, has_conflict, run_epoch } = self.outcome()?;
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, run_epoch } =
+                self.outcome()?;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -169,7 +172,7 @@ impl Visit {
             };
             if let Some(state) = state {
                 self.finish_progress();
-                return Ok(Fetched { charter, seal, state, is_saved, is_current, has_conflict, run_epoch });
+                return Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, run_epoch });
             }
         }
     }
@@ -199,9 +202,11 @@ impl Visit {
         self.until(|_| result.try_recv().ok())
     }
 
-    /// See [`Visitor::still_holds`].
-    pub fn still_holds(&self, draft: &Draft) -> bool {
-        self.visitor.still_holds(draft)
+    /// Asks the swarm once more. See [`Visitor::still_holds`].
+    pub fn still_holds(&mut self, draft: &Draft) -> Result<bool, FetchError> {
+        self.visitor.tick(self.clock.now());
+        self.visitor.look_again();
+        self.until(|visitor| visitor.still_holds(draft))
     }
 
     /// Hands over a signed order, and waits so long at most for it to take effect.
@@ -331,5 +336,7 @@ pub fn read_stored(folder: &Path) -> Result<Fetched, FetchError> {
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| (seal, state));
     let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
-    Ok(Fetched { charter, seal, state, is_saved, is_current: false, has_conflict: false, run_epoch })
+    // The journal may be further on, and so may a state that could not be read.
+    let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
+    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current: false, has_conflict: false, run_epoch })
 }

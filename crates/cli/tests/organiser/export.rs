@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use nix::sys::signal::Signal;
-use swarmstep_node::disk::{identity, read_votes, state_files};
+use swarmstep_node::disk::{identity, read_votes, state_files, update_files};
 use swarmstep_protocol::Seal;
 
 use crate::program::{Program, eventually};
@@ -201,4 +201,15 @@ fn a_file_that_is_not_an_export_is_kept_and_the_organisers_folder_is_told_from_a
 fn a_file_that_cannot_be_written_is_refused_before_the_swarm_is_asked() {
     let run = Run::describe("");
     run.attempt("export nowhere/model.safetensors --dir first").assert_refused("cannot write nowhere/model");
+}
+
+#[test]
+fn a_stored_state_that_the_journal_is_ahead_of_is_not_called_the_newest() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let epoch = trainer.until(|seal| seal.closed == steps + 1);
+    let is_it = |path: &std::path::PathBuf| path.to_string_lossy().contains(&format!("{epoch:012}-"));
+    eventually("the update", || update_files(&run.path("ada")).ok()?.into_iter().find(is_it));
+    drop(helpers);
+    let said = run.succeed("export model.safetensors --dir ada --offline");
+    assert!(run.exported_steps() == steps && !said.contains("the newest") && said.contains("journal"), "{said}");
 }

@@ -50,7 +50,9 @@ fn a_run_whose_quorum_is_gone_is_recovered_with_its_saved_checkpoint_and_saves_a
     run.attempt("recover --dir office").assert_refused("nothing was signed");
     assert!(run.anchor("ada").id.era == 0 && !run.path("office/orders").exists());
     let said = run.succeed("recover --dir office --yes");
-    assert!(said.contains("Nothing that is known to be saved is lost") && said.contains("In effect"), "{said}");
+    assert!(said.contains("LATER CHECKPOINTS MAY HAVE BEEN SAVED") && said.contains("In effect"), "{said}");
+    assert!(!said.contains("Nothing that") && !said.contains("ARE GIVEN UP"), "{said}");
+    assert!(said.contains("lost their votes: ben, organiser, trainer."), "{said}");
     assert!(said.contains("1 of the 4 voters answered. The new voters: ada, cleo."), "{said}");
     assert_eq!(run.anchor("ada").floor.rank.closed, steps);
 
@@ -68,7 +70,10 @@ fn a_recovery_without_any_holder_says_that_it_gives_up_saved_epochs_and_no_epoch
     drop((helpers, trainer));
     state_files(&run.path("first")).unwrap().into_iter().for_each(|file| fs::remove_file(file).unwrap());
     let first = run.start("first", "");
-    let said = run.succeed(&format!("recover --dir office --yes --peer {}", first.place));
+    let recover = format!("recover --dir office --yes --peer {}", first.place);
+    run.attempt(&recover).assert_refused("give up saved work");
+    assert!(!run.path("office/orders").exists());
+    let said = run.succeed(&format!("{recover} --force"));
     assert!(said.contains("SAVED EPOCHS ARE GIVEN UP") && said.contains("goes on from epoch 0"), "{said}");
 
     fs::remove_dir_all(run.path("trainer")).unwrap();
@@ -162,7 +167,8 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
             save_beyond(&run, &trainer, trainer.seals().last().unwrap().closed, &["ada"]);
         }
         save_beyond(&run, &trainer, trainer.seals().last().unwrap().closed, &["ada"]);
-        sign(request)
+        run.attempt(&format!("sign {request} --dir office --yes")).assert_refused("AN EARLIER ORDER IS UNDONE");
+        sign(&format!("{request} --force"))
     }));
     trainer.until(|seal| seal.rollback == 5_000_000_001);
     assert!(trainer.seals().last().unwrap().closed <= target.closed + 1);
@@ -195,4 +201,20 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     assert_eq!(visit.deliver(stale, patience).unwrap(), Delivery::Outranked);
     save_beyond(run, trainer, floor.rank.closed, &["first", "ada", "ben"]);
     assert!(trainer.seals().iter().all(|seal| seal.rollback == 0));
+}
+
+#[test]
+fn an_order_that_the_peers_in_reach_have_missed_is_undone_only_by_force() {
+    let (run, helpers, trainer, _) = swarm("");
+    drop((helpers, trainer));
+    let first = run.start("first", "");
+    name_in_office(&run, &first);
+    let floor = run.anchor("first").floor.rank.epoch;
+    fs::write(run.path("office/orders"), "1\n").unwrap();
+    for command in ["recover".into(), format!("rollback --to {floor}")] {
+        let outcome = run.attempt(&format!("{command} --dir office --yes"));
+        outcome.assert_refused("AN EARLIER ORDER IS UNDONE");
+        assert!(!outcome.said.contains("Nothing that"), "{}", outcome.said);
+    }
+    assert_eq!(fs::read(run.path("office/orders")).unwrap(), b"1\n");
 }

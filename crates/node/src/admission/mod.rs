@@ -62,6 +62,11 @@ impl Drop for Presence {
     }
 }
 
+/// How a list of voters names an invitation.
+pub(crate) fn invitation_id(key: VolunteerKey) -> InvitationId {
+    InvitationId(Hash(key.0).prefix())
+}
+
 impl Passes for Admission {
     fn own(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.pass).expect("plain data always encodes")
@@ -70,7 +75,7 @@ impl Passes for Admission {
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
         let pass: Pass = postcard::from_bytes(pass).ok()?;
         let is_good = pass.peer == *peer && pass.volunteer.may_vote && pass.is_genuine(&self.charter.run());
-        is_good.then(|| InvitationId(Hash(pass.volunteer.key.0).prefix()))
+        is_good.then(|| invitation_id(pass.volunteer.key))
     }
 }
 

@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use swarmstep_protocol::{Charter, Contents, Seal, StoredState};
+use swarmstep_protocol::{Charter, Contents, Epoch, Seal, StoredState};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::{Chunk, Hash, Model};
 use tracing::warn;
@@ -25,6 +25,13 @@ const SEAL_KEY: &str = "swarmstep.seal";
 /// The files in `folder` that hold states, oldest epoch first.
 pub fn state_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     files(&folder.join(FOLDER), EXTENSION)
+}
+
+/// The highest epoch that a state or an update in `folder` is named after, whether or not it can be read.
+pub(crate) fn last_stored_epoch(folder: &Path) -> io::Result<Epoch> {
+    let paths = [state_files(folder)?, super::update_files(folder)?].concat();
+    let epoch = |path: &PathBuf| path.file_name()?.to_str()?.split_once('-')?.0.parse().ok();
+    Ok(Epoch(paths.iter().filter(|path| file::is_of_a_seal(path)).filter_map(epoch).max().unwrap_or(0)))
 }
 
 /// The seals of the states in `folder`. Nothing is changed, so its peer may be running.

@@ -18,7 +18,7 @@ use crate::time::{Time, ms};
 /// The most anchors in one message.
 pub(crate) const MAX_ANCHORS_SENT: usize = 64;
 /// An anchor is made at least this often while there is a quorum.
-pub(super) const ANCHOR_EVERY: Duration = ms(8000);
+pub(crate) const ANCHOR_EVERY: Duration = ms(8000);
 /// A leader needs no longer than this to make an anchor, and nor does the anchor to reach everybody.
 pub(crate) const ANCHOR_DELAY: Duration = ms(4000);
 /// So one that is older than this no longer shows where a quorum is.

@@ -28,7 +28,7 @@ use self::file::FileWriter;
 pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
-pub(crate) use self::log::{ANCHOR_DELAY, MAX_ANCHORS_SENT};
+pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT};
 pub use self::log::{AnchorError, AnchorLog};
 pub(crate) use self::rounds::Rounds;
 pub use self::trail::Trail;
@@ -85,6 +85,12 @@ impl Anchoring {
     /// This peer as a voter, if its invitation may vote and its file is on the disk.
     pub fn voter(&self, cx: &Context) -> Option<Voter> {
         self.file.voter(cx)
+    }
+
+    /// Whether it is locked on a next anchor that moves the floor or changes the voters.
+    pub fn has_open_vote(&self, cx: &Context) -> bool {
+        let lock = self.file.votes().lock();
+        lock.is_some_and(|lock| lock.body.floor != cx.anchors.newest().floor || lock.body.voters.is_some())
     }
 
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.

@@ -11,6 +11,7 @@ use crate::branch::{Checkpoint, Rank};
 use crate::chain::MAX_SENT;
 use crate::ids::Epoch;
 use crate::seal::UncheckedSeal;
+use crate::time::Millis;
 
 /// See [`Message::Visit`](super::Message::Visit).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,6 +65,10 @@ pub struct Holdings {
     pub anchor: AnchorId,
     /// Whether that was made lately.
     pub is_fresh: bool,
+    /// If so, how long ago.
+    pub age: Option<Millis>,
+    /// Whether it may have voted for a next anchor that moves the floor or changes the voters. Others may have that anchor.
+    pub has_open_vote: bool,
     /// The newest checkpoint that it knows to be saved.
     pub saved: Option<Checkpoint>,
     /// The seal whose state it is at, and how that agrees with its anchor.

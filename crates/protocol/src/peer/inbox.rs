@@ -52,7 +52,8 @@ impl Peer {
             (Message::Visit(visit), None) => {
                 let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
                 let (replica, checkpoints, lobby) = (&self.replica, &self.checkpoints, &self.lobby);
-                let host = Host { replica, checkpoints, lobby, plan, voter: self.anchoring.voter(cx) };
+                let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
+                let host = Host { replica, checkpoints, lobby, plan, voter, has_open_vote };
                 self.lender.on_visit(cx, &host, from, *visit);
             }
             (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, &*cx.signer) {

@@ -70,6 +70,7 @@ pub(crate) struct Host<'a> {
     /// The running round's, or else the tip's.
     pub plan: &'a Plan,
     pub voter: Option<Voter>,
+    pub has_open_vote: bool,
 }
 
 impl Lender {
@@ -213,6 +214,8 @@ impl Host<'_> {
         Holdings {
             anchor: cx.anchors.id(),
             is_fresh: cx.anchors.age(cx.now).is_some(),
+            age: cx.anchors.age(cx.now).map(Into::into),
+            has_open_vote: self.has_open_vote,
             saved: cx.anchors.saved(),
             held: self.replica.position().map(|seal| cx.anchors.newest().merit(seal)),
             is_reading: self.checkpoints.is_reading(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::lender::{MAX_ADDRESSES, MAX_STORED};
 use super::wish::Arrival;
 use crate::action::Action;
-use crate::anchor::{AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
+use crate::anchor::{ANCHOR_DELAY, ANCHOR_EVERY, AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
 use crate::branch::Rank;
 use crate::ids::{Contact, Epoch, PeerId, PeerKey};
 use crate::keys::{Passes, Verifier};
@@ -22,6 +22,12 @@ const INQUIRE_EVERY: Duration = ms(500);
 pub(super) const SILENCE: Duration = ms(6000);
 /// After the first answer, the others are waited for this long. A wide search takes twice that.
 const SURVEY: Duration = ms(3000);
+/// The next part of a long log is waited for this long, while any peer says that there is more.
+const LOG_PATIENCE: Duration = ms(30_000);
+/// A quorum that is at work makes an anchor within this long that is surely newer than the visit.
+const CONFIRMATION: Duration = ANCHOR_EVERY.saturating_add(ANCHOR_DELAY.saturating_mul(2));
+/// No anchor is later, so an inquiry that names this one is sent none.
+const NO_ANCHORS: AnchorId = AnchorId { era: u64::MAX, number: u64::MAX };
 const MAX_ADDRESSES_KEPT: usize = 2048;
 const MAX_SOURCES: usize = 256;
 const GREETINGS_PER_TICK: usize = 16;
@@ -33,6 +39,23 @@ struct Source {
     /// Whether its newest anchor has been compared with the visitor's log, and until then what is being asked for.
     is_compared: bool,
     ask_after: Option<AnchorId>,
+    /// Since the survey began, or was renewed.
+    has_answered: bool,
+    /// When it was sent the inquiry that it has yet to answer.
+    asked_at: Option<Time>,
+    /// When it was last asked for anchors.
+    asked_for_anchors_at: Time,
+}
+
+/// A log that takes many messages. Each is large, so one peer is asked for them, and now and then another in case that
+/// is quicker.
+struct LongLog {
+    /// The peer that was first with the last part, unless it has no more.
+    sender: Option<PeerId>,
+    /// When that part came.
+    moved_at: Time,
+    /// When another peer is next asked too.
+    rival_at: Time,
 }
 
 pub(super) struct Survey {
@@ -48,6 +71,13 @@ pub(super) struct Survey {
     liars: BTreeSet<PeerKey>,
     /// Whether a peer has shown a genuine anchor that conflicts with the log. Neither is then known to be the newest.
     pub has_conflict: bool,
+    /// The newest checkpoint that each peer has called saved, and in which era. It stays when the peer goes.
+    claims: BTreeMap<PeerKey, (u64, Rank)>,
+    /// When it was first ticked. Checking a long log from the disk comes before that.
+    began: Option<Time>,
+    long_log: Option<LongLog>,
+    /// The newest anchor's era and floor at the moment when it was first sure that no later one was saved before it began.
+    pub confirmed: Option<(u64, Rank)>,
     inquire_at: Time,
     /// When the first answer came, or the last that left anchors to be fetched.
     answered_at: Option<Time>,
@@ -69,6 +99,10 @@ impl Survey {
             sources: BTreeMap::new(),
             liars: BTreeSet::new(),
             has_conflict: false,
+            claims: BTreeMap::new(),
+            began: None,
+            long_log: None,
+            confirmed: None,
             inquire_at: now,
             answered_at: None,
             wide_since: None,
@@ -104,11 +138,69 @@ impl Survey {
 
     /// Whether everyone has been heard who is likely to be.
     pub fn is_complete(&self) -> bool {
-        let answered = self.sources.values().filter(|source| source.holdings.is_some() && source.is_compared);
+        let answered = self.sources.values().filter(|source| source.has_answered && source.is_compared);
         let answered: BTreeSet<SocketAddr> = answered.filter_map(|source| source.address).collect();
         let is_all = || self.addresses.keys().all(|address| answered.contains(address));
-        let is_behind = self.holdings().any(|(_, holdings)| holdings.anchor > self.anchors.id());
-        self.answered_at.is_some_and(|at| self.now - at >= SURVEY || is_all() && !is_behind)
+        let has_waited = |at| self.now - at >= SURVEY && !self.is_fetching_log();
+        self.answered_at.is_some_and(|at| has_waited(at) || is_all() && !self.is_behind())
+    }
+
+    fn is_behind(&self) -> bool {
+        self.holdings().any(|(_, holdings)| holdings.anchor > self.anchors.id())
+    }
+
+    /// Whether it is in the middle of a long log. Its newest anchor may then be months old.
+    pub fn is_fetching_log(&self) -> bool {
+        self.long_log.as_ref().is_some_and(|log| self.now - log.moved_at < LOG_PATIENCE) && self.is_behind()
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.began.is_some()
+    }
+
+    /// The voters who have not answered with the vote file that the list of voters names.
+    pub fn silent_voters(&self) -> Vec<Voter> {
+        let answered =
+            Vec::from_iter(self.holdings().filter_map(|(peer, it)| Some((peer.key, it.voter.as_ref()?.0.file))));
+        self.anchors
+            .voters()
+            .list()
+            .iter()
+            .filter(|voter| !answered.contains(&(voter.peer, voter.file)))
+            .copied()
+            .collect()
+    }
+
+    /// Whether the newest anchor's floor is the last that these voters have made. So it is if every quorum has a member
+    /// who has answered, remembers its votes, and has cast none for another floor or for other voters.
+    pub fn knows_last_floor(&self) -> bool {
+        let (voters, ours) = (self.anchors.voters(), self.anchors.id());
+        let witnesses = self.holdings().filter(|(peer, holdings)| {
+            let file = holdings.voter.as_ref().map(|(voter, _)| voter.file);
+            let has_voted_on = holdings.anchor > ours || holdings.anchor == ours && holdings.has_open_vote;
+            !has_voted_on && voters.get(&peer.key).is_some_and(|voter| Some(voter.file) == file)
+        });
+        let witnesses = BTreeSet::from_iter(witnesses.map(|(peer, _)| peer.key));
+        !self.has_conflict && voters.list().len() - witnesses.len() < voters.quorum()
+    }
+
+    /// Whether it is [`confirmed`](Self::confirmed), or there is no use in waiting for that.
+    pub fn has_settled(&self) -> bool {
+        let has_waited = self.began.is_some_and(|began| self.now - began >= CONFIRMATION);
+        self.is_complete() && (self.confirmed.is_some() || !self.is_fresh() || self.has_conflict || has_waited)
+    }
+
+    /// The checkpoints that peers have called saved since the last order.
+    pub fn claims(&self) -> impl Iterator<Item = Rank> {
+        self.claims.values().filter(|(era, _)| *era >= self.anchors.id().era).map(|(_, saved)| *saved)
+    }
+
+    /// Has the survey count as incomplete until everybody has had the time to answer again.
+    pub fn renew(&mut self) {
+        self.answered_at = self.answered_at.map(|_| self.now);
+        self.sources.values_mut().for_each(|source| source.has_answered = false);
+        self.addresses.values_mut().for_each(|due| *due = self.now);
+        self.hurry();
     }
 
     /// Begins to ask for every address that the peers know, and not just those of the present holders.
@@ -144,6 +236,9 @@ impl Survey {
                 holdings: None,
                 is_compared: false,
                 ask_after: None,
+                has_answered: false,
+                asked_at: None,
+                asked_for_anchors_at: self.now,
             };
             self.sources.entry(contact.id).or_insert(source);
             self.inquire(contact.id);
@@ -172,14 +267,35 @@ impl Survey {
         if outcome == Err(AnchorError::Unsigned) {
             return Err(AnchorError::Unsigned.into());
         }
-        self.compare(from, holdings.anchor, last, outcome);
-        self.answered_at.get_or_insert(self.now);
-        if is_full && self.anchors.id() > before {
-            // One peer is enough to fetch a long log from.
-            (self.answered_at, self.inquire_at) = (Some(self.now), self.now + INQUIRE_EVERY);
-            self.inquire(from);
+        let asked_at = self.sources.get_mut(&from).and_then(|source| source.asked_at.take());
+        // A peer that is ahead and has sent no anchors was not asked for them.
+        if last.is_some() || holdings.anchor <= before {
+            self.compare(from, holdings.anchor, last, outcome);
         }
-        self.sources.entry(from).and_modify(|source| source.holdings = Some(holdings));
+        self.answered_at.get_or_insert(self.now);
+        if let Some(saved) = holdings.saved.filter(|_| self.claims.len() < MAX_ADDRESSES_KEPT) {
+            let claim = (holdings.anchor.era, saved.rank);
+            self.claims.entry(from.key).and_modify(|known| *known = claim.max(*known)).or_insert(claim);
+        }
+        // An anchor's age leaves out the time that it spent on its way.
+        let age = holdings.age.filter(|_| holdings.anchor == self.anchors.id()).map(|it| it.get() + ANCHOR_DELAY);
+        let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
+        let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
+        let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
+        (source.holdings, source.has_answered) = (Some(holdings), true);
+        if is_full && self.anchors.id() > before {
+            let rival_at = self.long_log.as_ref().map_or(self.now + SILENCE, |log| log.rival_at);
+            self.long_log = Some(LongLog { sender: Some(from), moved_at: self.now, rival_at });
+            self.answered_at = Some(self.now);
+            self.inquire(from);
+        } else if let Some(log) = &mut self.long_log {
+            log.sender.take_if(|sender| *sender == from);
+        }
+        if self.confirmed.is_none_or(|(era, _)| era < self.anchors.id().era)
+            && (is_newer_than_visit || self.knows_last_floor())
+        {
+            self.confirmed = Some((self.anchors.id().era, self.anchors.newest().floor.rank));
+        }
         Ok(())
     }
 
@@ -215,6 +331,7 @@ impl Survey {
     }
 
     pub fn advance(&mut self) {
+        self.began.get_or_insert(self.now);
         let silent = self.sources.iter().filter(|(_, source)| self.now - source.heard > SILENCE);
         Vec::from_iter(silent.map(|(&peer, _)| peer)).into_iter().for_each(|peer| self.hang_up(peer));
 
@@ -246,8 +363,40 @@ impl Survey {
         }
     }
 
+    /// Asks a peer what it has, unless it has yet to answer. On a thin link the answers would pile up.
     fn inquire(&mut self, peer: PeerId) {
-        let anchor = self.sources.get(&peer).and_then(|source| source.ask_after).unwrap_or(self.anchors.id());
+        let (now, ours) = (self.now, self.anchors.id());
+        // An answer is lost only with its connection, which may be mended unnoticed. A long one is heard as it comes.
+        let is_lost =
+            |source: &Source, at| now - at >= LOG_PATIENCE || now - source.heard >= SURVEY && now - at >= SURVEY;
+        let is_free = |source: &Source| source.asked_at.is_none_or(|at| is_lost(source, at));
+        if !self.sources.get(&peer).is_some_and(is_free) {
+            return;
+        }
+        let is_ahead = |source: &Source| source.holdings.as_ref().is_some_and(|it| it.anchor > ours);
+        let has_much = self.sources[&peer].holdings.as_ref().is_none_or(|it| it.anchor > ours);
+        let wants_anchors = match &mut self.long_log {
+            Some(LongLog { sender: Some(sender), rival_at, .. })
+                if *sender != peer && self.sources.contains_key(sender) && has_much =>
+            {
+                let rivals =
+                    self.sources.iter().filter(|(id, source)| *id != sender && is_free(source) && is_ahead(source));
+                let rival = rivals.min_by_key(|(_, source)| source.asked_for_anchors_at).map(|(&id, _)| id);
+                let is_due = now >= *rival_at && rival == Some(peer);
+                if is_due {
+                    *rival_at = now + SILENCE;
+                }
+                is_due
+            }
+            _ => true,
+        };
+        self.sources.entry(peer).and_modify(|source| {
+            source.asked_at = Some(now);
+            if wants_anchors {
+                source.asked_for_anchors_at = now;
+            }
+        });
+        let anchor = if wants_anchors { self.sources[&peer].ask_after.unwrap_or(ours) } else { NO_ANCHORS };
         self.say(peer, Visit::Inquire { anchor, widely: self.wide_since.is_some() });
     }
 

@@ -15,6 +15,8 @@ use crate::replica::Replica;
 use crate::transfer::Uplink;
 use crate::*;
 
+mod in_time;
+
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {
     Honest,
@@ -36,6 +38,7 @@ struct Script {
     stored: Vec<Seal>,
     anchors: Vec<Anchor>,
     is_fresh: bool,
+    has_open_vote: bool,
     conduct: Conduct,
 }
 
@@ -79,7 +82,7 @@ fn anchors(saved: &[usize]) -> Vec<Anchor> {
 fn script(tip: usize, stored: &[usize], conduct: Conduct) -> Script {
     let (seals, anchors) = (history(), anchors(&[1][..tip.min(1)]));
     let stored = stored.iter().map(|&epoch| seals[epoch].clone()).collect();
-    Script { seals: seals[..=tip].into(), stored, anchors, is_fresh: false, conduct }
+    Script { seals: seals[..=tip].into(), stored, anchors, is_fresh: false, has_open_vote: false, conduct }
 }
 
 fn honest(tip: usize, stored: &[usize]) -> Script {
@@ -120,6 +123,8 @@ impl Script {
                             .last()
                             .map(|seal| seal.checkpoint())
                             .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved),
+                        age: None,
+                        has_open_vote: self.has_open_vote,
                         held: Some(newest.merit(tip)),
                         stored: self.stored.iter().map(|seal| seal.rank()).collect(),
                         mark: tip.epoch,
@@ -397,7 +402,7 @@ impl Holder {
         let (checkpoints, lobby) = (&Checkpoints::default(), &Lobby::new(cx, &[]));
         lender.on_visit(
             cx,
-            &Host { replica, checkpoints, lobby, plan: replica.tip().plan(), voter: None },
+            &Host { replica, checkpoints, lobby, plan: replica.tip().plan(), voter: None, has_open_vote: false },
             peer(1),
             visit,
         );

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::orders::{Delivery, Draft, Quorum};
+pub use self::orders::{Delivery, Draft, Quorum, Stakes};
 use super::download::Download;
 use super::survey::{SILENCE, Survey};
 use super::wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};
@@ -23,7 +23,7 @@ use crate::payload::Payload;
 use crate::seal::{Seal, UncheckedSeal};
 use crate::time::{Time, ms};
 
-/// The visit fails after this long without a new chunk. That outlasts a fresh anchor, and gives a holder that cannot be
+/// The visit fails after this long without a new chunk, or a new part of a long log. That outlasts a fresh anchor, and gives a holder that cannot be
 /// dialled the time to copy its checkpoint to a peer that can.
 const PATIENCE: Duration = ms(45_000);
 /// It waits longer by the time that a holder needs to read a state at this speed.
@@ -124,6 +124,9 @@ impl Visitor {
     /// Lets time pass.
     pub fn tick(&mut self, now: Time) {
         self.survey.now = now;
+        if !self.survey.has_begun() || self.survey.is_fetching_log() {
+            self.progress_at = now;
+        }
         self.survey.advance();
         self.asked.retain(|&peer, _| self.survey.is_in_touch(peer));
         if let Some(download) = &mut self.download {
@@ -154,11 +157,11 @@ impl Visitor {
         let waited = self.survey.now - self.progress_at;
         let is_deserted = !self.survey.has_answer() && waited > DIAL_PATIENCE;
         let on_disk = self.disk.states.iter().position(|seal| Some(seal.rank()) == self.target());
-        if let Some(at) = on_disk.filter(|_| self.survey.is_complete() || is_deserted) {
+        if let Some(at) = on_disk.filter(|_| self.survey.has_settled() || is_deserted) {
             let seal = self.disk.states.remove(at);
             return Some(Ok(self.describe(seal, None)));
         }
-        let is_sure = if self.is_for_order() { self.survey.has_searched_widely() } else { self.survey.is_complete() };
+        let is_sure = if self.is_for_order() { self.survey.has_searched_widely() } else { self.survey.has_settled() };
         if let Some(download) = self.download.as_mut().filter(|download| download.is_done() && is_sure) {
             let (seal, chunks) = (download.seal.clone(), std::mem::take(&mut download.chunks));
             return Some(Ok(self.describe(seal, Some(chunks))));
@@ -170,9 +173,17 @@ impl Visitor {
 
     fn describe(&self, seal: Seal, chunks: Option<BTreeMap<u32, Payload>>) -> StateCopy {
         let is_anchored = seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some();
+        let era = self.survey.anchors.id().era;
+        let confirmed =
+            self.survey.confirmed.filter(|it| it.0 == era && self.survey.is_fresh() && !self.survey.has_conflict);
+        let is_newest = match self.wish {
+            Some(Wish::Newest) => self.newest_states().all(|(_, (_, theirs))| theirs.closed <= seal.closed),
+            _ => confirmed.is_some_and(|(_, floor)| seal.rank() >= floor),
+        };
         StateCopy {
+            is_newest,
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
-            is_current: self.survey.is_fresh(),
+            is_current: confirmed.is_some(),
             has_conflict: self.survey.has_conflict,
             run_epoch: self.survey.run_epoch().max(seal.epoch),
             seal,

@@ -62,7 +62,11 @@ pub struct StateCopy {
     pub chunks: Option<BTreeMap<u32, Payload>>,
     /// Whether it is the saved checkpoint, or one that this descends from.
     pub is_saved: bool,
-    /// Whether some peer has a fresh anchor. If not, a newer checkpoint may have been saved out of reach.
+    /// Whether it is sure that no later checkpoint was saved before the visit began. For [`Wish::Newest`], whether no peer
+    /// in reach is at a later state.
+    pub is_newest: bool,
+    /// Whether a quorum is at work, and its floor was confirmed during the visit. If not, a newer checkpoint may have been
+    /// saved out of reach.
     pub is_current: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
     pub has_conflict: bool,

@@ -19,7 +19,7 @@ const HEAD_START: Duration = ms(1500);
 
 impl Visitor {
     /// Whether the newest anchor names a state as its floor or as a past floor.
-    fn is_anchored(&self, state: &Rank) -> bool {
+    pub(super) fn is_anchored(&self, state: &Rank) -> bool {
         let anchor = self.survey.anchors.newest();
         let Rank { epoch, closed, seal, .. } = *state;
         *state == anchor.floor.rank || anchor.past.contains(&PastFloor { epoch, closed, seal })
@@ -76,7 +76,7 @@ impl Visitor {
         match self.wish {
             None => false,
             Some(Wish::Epoch(_)) => true,
-            Some(Wish::Saved | Wish::Newest) => self.survey.is_complete(),
+            Some(Wish::Saved | Wish::Newest) => self.survey.has_settled(),
             Some(Wish::Best) => self.survey.has_searched_widely(),
         }
     }
@@ -93,7 +93,7 @@ impl Visitor {
     }
 
     /// The states that the peers are at, if the wish is for one of them.
-    fn newest_states(&self) -> impl Iterator<Item = (PeerId, (Tier, Rank))> {
+    pub(super) fn newest_states(&self) -> impl Iterator<Item = (PeerId, (Tier, Rank))> {
         let (lowest, is_wished) = (self.lowest_tier(), matches!(self.wish, Some(Wish::Newest | Wish::Best)));
         let read = self.survey.holdings().filter(move |(_, holdings)| is_wished && !holdings.is_reading);
         read.filter_map(|(peer, holdings)| Some((peer, holdings.held?))).filter(move |(_, held)| held.0 >= lowest)
@@ -162,7 +162,7 @@ impl Visitor {
         match self.wish? {
             Wish::Saved => match self.download.as_ref().map(|download| download.seal.rank()).or(target) {
                 Some(rank) => is_up.then(|| no_lender(rank.epoch)),
-                None => self.survey.is_complete().then(|| self.nothing_saved()),
+                None => self.survey.has_settled().then(|| self.nothing_saved()),
             },
             Wish::Epoch(epoch) if self.download.is_some() || target.is_some() => is_up.then(|| no_lender(epoch)),
             Wish::Epoch(epoch) => self.survey.has_searched_widely().then(|| {

@@ -7,6 +7,7 @@ use crate::anchor::{Anchor, AnchorBody, AnchorId, Order, Tier, Voter, Voters};
 use crate::branch::Rank;
 use crate::ids::{Epoch, PeerId};
 use crate::message::Message;
+use crate::seal::Seal;
 use crate::time::ms;
 use crate::visit::survey::SILENCE;
 use crate::visit::wish::Wish;
@@ -40,8 +41,30 @@ pub struct Draft {
     pub run_epoch: Epoch,
     /// How many voters there are so far.
     pub voters: usize,
-    /// How many of them have answered.
-    pub voters_in_reach: usize,
+    /// Whether a quorum was at work.
+    pub is_at_work: bool,
+    /// What it does to saved checkpoints.
+    pub stakes: Stakes,
+}
+
+/// What is known of the saved checkpoints that an order may give up.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stakes {
+    /// The newest that it is known to give up. For a rollback, those of the anchored history do not count.
+    pub given_up: Option<Epoch>,
+    /// Whether some peer has another log of anchors, whose history it ends.
+    pub has_conflict: bool,
+    /// Whether so many voters have answered that they can have saved nothing which is unknown here.
+    pub is_complete: bool,
+    /// The voters who have not answered, or have lost their vote files.
+    pub silent: Vec<Voter>,
+}
+
+impl Stakes {
+    /// Whether something saved is known to be lost.
+    pub fn is_loss(&self) -> bool {
+        self.given_up.is_some() || self.has_conflict
+    }
 }
 
 /// How far an order has got.
@@ -100,24 +123,60 @@ impl Visitor {
         candidates.sort_by_key(|candidate| log.voters().get(&candidate.peer).is_none());
         let voters = Some(Voters::chosen(&candidates)).filter(|voters| !voters.list().is_empty())?;
         let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
-        let is_in_reach = |voter: &&Voter| candidates.iter().any(|it| (it.peer, it.file) == (voter.peer, voter.file));
-        Some(Draft {
+        let mut draft = Draft {
             order: newest.overruled(&self.charter, order),
             state: seal.rank(),
             overruled: newest.clone(),
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
-            voters_in_reach: log.voters().list().iter().filter(is_in_reach).count(),
-        })
+            is_at_work: self.survey.is_fresh(),
+            stakes: Stakes::default(),
+        };
+        draft.stakes = self.stakes(&draft, seal);
+        Some(draft)
     }
 
-    /// Whether the order of a draft would still do what was said of it. Its state must be on loan, so that it cannot be
-    /// deleted, and there must have been no other order, nor a new floor that it would give up.
-    pub fn still_holds(&self, draft: &Draft) -> bool {
+    /// What the order of a draft, whose state is that of `seal`, would give up by all that is known now.
+    fn stakes(&self, draft: &Draft, seal: &Seal) -> Stakes {
+        let (survey, order, newest) = (&self.survey, &draft.order, self.survey.anchors.newest());
+        // A quorum that has been at work all along is among the order's voters, and keeps what it saves on that branch.
+        let has_state = survey.holdings().any(|(_, it)| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead));
+        let goes_on = draft.is_at_work && survey.is_fresh() && has_state && newest.head.branch == order.head.branch;
+        let keeps_floor = newest.floor == order.floor || newest.tier(seal) > Tier::BelowFloor || goes_on;
+        let floor = Some(newest.floor.rank).filter(|_| !keeps_floor && !order.is_rollback());
+        // These are only the peers' word, but one may be all that is left of a later anchor, or of another log.
+        let is_lost = |saved: &Rank| match order.is_rollback() {
+            true => saved.closed > newest.floor.rank.closed,
+            false => !(seal.has_behind_it(*saved) || goes_on && saved.branch == order.head.branch),
+        };
+        let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
+        Stakes {
+            given_up: claimed.chain(floor).map(|saved| saved.epoch).max(),
+            has_conflict: survey.has_conflict,
+            is_complete: survey.knows_last_floor(),
+            silent: survey.silent_voters(),
+        }
+    }
+
+    /// Asks everybody anew, after a wait for the organiser. See [`Self::still_holds`].
+    pub fn look_again(&mut self) {
+        self.survey.renew();
+    }
+
+    /// Whether the order of a draft would still do what was said of it, once the survey is complete. Its state must be on
+    /// loan, so that it cannot be deleted, and there must have been no other order, nor news of a greater loss.
+    pub fn still_holds(&self, draft: &Draft) -> Option<bool> {
         let newest = self.survey.anchors.newest();
-        let keeps_floor = newest.floor == draft.overruled.floor || newest.head.branch == draft.order.head.branch;
-        let is_lent = self.download.as_ref().is_some_and(|it| it.seal.rank() == draft.state && it.lenders().len() > 0);
-        newest.id.era == draft.overruled.id.era && is_lent && (draft.order.is_rollback() || keeps_floor)
+        let lent = self.download.as_ref().filter(|it| it.seal.rank() == draft.state && it.lenders().len() > 0);
+        let (said, is_at_work) = (&draft.stakes, draft.is_at_work && self.survey.is_fresh());
+        let is_as_said = |now: Stakes| {
+            let is_as_sure = now.is_complete || !said.is_complete || is_at_work;
+            now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
+        };
+        // The organiser was told how far the run had come, and that it goes further only if a quorum was at work.
+        let undoes_more = draft.order.is_rollback() && !draft.is_at_work && newest.floor != draft.overruled.floor;
+        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more;
+        self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
 
     /// Begins to hand a signed order to every peer in reach, which checks it. The state's lenders get it first: once they

@@ -1,0 +1,205 @@
+//! Visits during which time matters: the links are thin, the log is long, or the swarm changes meanwhile.
+
+use super::*;
+use crate::time::ms;
+
+/// What a handover of 32 voters takes of a 10 Mbit/s uplink.
+const CABLE: Duration = Duration::from_micros(3200);
+/// Half a year's.
+const HANDOVERS: u64 = 17_500;
+
+/// A visitor that knows every peer's address, and peers whose answers queue on their uplinks.
+struct Scene {
+    visitor: Visitor,
+    peers: Vec<Script>,
+    now: Time,
+    /// When the peers' newest anchor was made.
+    anchored_at: Option<Time>,
+    time_per_anchor: Duration,
+    anchors_sent: u64,
+    in_flight: Vec<(Time, PeerId, Message, Option<Payload>)>,
+}
+
+impl Scene {
+    fn new(peers: Vec<Script>) -> Self {
+        let arrival = Arrival {
+            charter: CHARTER.clone(),
+            organiser: ORGANISER,
+            verifier: Arc::new(FakeSigner(peer(99).key)),
+            passes: Arc::new(FakePasses),
+            addresses: (0..peers.len() as u32).filter_map(|index| card(index, true, 0).contact.address).collect(),
+            disk: OwnDisk::default(),
+        };
+        let (visitor, now) = (Visitor::new(arrival, Time::default()), Time::default());
+        Self { anchored_at: None, visitor, peers, now, time_per_anchor: CABLE, anchors_sent: 0, in_flight: Vec::new() }
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + ms(100);
+        let now = self.now;
+        self.visitor.tick(now);
+        for (at, from, message, payload) in std::mem::take(&mut self.in_flight) {
+            self.visitor.handle(now, Event::Heard(from));
+            match at <= now {
+                true => self.visitor.handle(now, Event::Received { from, message, payload }),
+                false => self.in_flight.extend([(at, from, message, payload)]),
+            }
+        }
+        while let Some(action) = self.visitor.poll() {
+            match action {
+                Action::Greet(address) if self.peers[address.port() as usize].conduct != Conduct::Dead => {
+                    self.visitor.handle(now, Event::Met(card(address.port().into(), true, 0).contact));
+                }
+                Action::Send { to, message: Message::Visit(visit), .. } => self.answer(to.id, *visit),
+                _ => {}
+            }
+        }
+    }
+
+    fn answer(&mut self, peer: PeerId, visit: Visit) {
+        let index = peer.incarnation as u32;
+        for (mut message, payload) in self.peers[index as usize].answer(visit, index, &[]) {
+            let anchors = match &message {
+                Message::Visit(visit) if let Visit::Catalogue(catalogue) = &**visit => catalogue.anchors.len() as u32,
+                _ => 0,
+            };
+            self.anchors_sent += u64::from(anchors);
+            let free_at = self.in_flight.iter().filter(|it| it.1 == peer).map(|it| it.0).fold(self.now, Time::max);
+            if let Message::Visit(visit) = &mut message
+                && let Visit::Catalogue(catalogue) = &mut **visit
+            {
+                catalogue.holdings.age = self.anchored_at.map(|at| (self.now - at).into());
+            }
+            self.in_flight.push((free_at + self.time_per_anchor * anchors, peer, message, payload));
+        }
+    }
+
+    fn pass(&mut self, seconds: u64) {
+        (0..10 * seconds).for_each(|_| self.step());
+    }
+
+    fn until<T>(&mut self, mut answer: impl FnMut(&mut Visitor) -> Option<T>) -> T {
+        while self.now.0 < Duration::from_secs(3600) {
+            self.step();
+            if let Some(answer) = answer(&mut self.visitor) {
+                return answer;
+            }
+        }
+        panic!("the visit never ended");
+    }
+
+    fn export(&mut self) -> StateCopy {
+        self.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
+        self.until(Visitor::outcome).unwrap()
+    }
+
+    fn draft(&mut self, wish: Wish) -> Draft {
+        self.visitor.verify(wish);
+        self.until(Visitor::outcome).unwrap();
+        self.visitor.draft().unwrap()
+    }
+
+    fn still_holds(&mut self, draft: &Draft) -> bool {
+        self.visitor.look_again();
+        self.until(|visitor| visitor.still_holds(draft))
+    }
+}
+
+/// The three voters, who are away, and then this peer.
+fn bystander(peer: Script) -> Vec<Script> {
+    [vec![script(1, &[], Conduct::Dead); 3], vec![peer]].concat()
+}
+
+/// A holder whose voters saved epoch 1, handed over to themselves so many times, and then saved epoch 3.
+fn aged(handovers: u64) -> Script {
+    let mut log = anchors(&[1, 3]);
+    let (last, first) = (log.pop().unwrap().body, log.pop().unwrap().body);
+    let voters = log[0].body.voters.clone().unwrap();
+    for number in 2..=handovers + 2 {
+        let (id, handover) = (AnchorId { era: 0, number }, log[log.len() - 1].body.hash());
+        let like = AnchorBody::clone(if number == handovers + 2 { &last } else { &first });
+        let body = AnchorBody { id, handover, voters: Some(voters.clone()), ..like };
+        let hash = body.hash();
+        let cast = |it: &Voter| Cast::sign(&FakeSigner(it.peer), Phase::Precommit, Ballot(1), hash, false, true);
+        let votes = voters.list().iter().map(|voter| Some(cast(voter).vote)).collect();
+        log.push(Anchor { body: body.into(), proof: Proof::Votes(Certificate { ballot: Ballot(1), votes }) });
+    }
+    Script { anchors: log, ..honest(4, &[3, 1]) }
+}
+
+#[test]
+fn a_run_that_is_half_a_year_old_is_exported_recovered_and_rolled_back() {
+    let peers = vec![aged(HANDOVERS); 3];
+    assert_eq!(Scene::new(peers.clone()).export().seal.epoch, Epoch(3));
+    assert_eq!(Scene::new(peers.clone()).draft(Wish::Best).order.floor.rank.epoch, Epoch(3));
+    assert_eq!(Scene::new(peers).draft(Wish::Epoch(Epoch(1))).overruled.floor.rank.epoch, Epoch(3));
+}
+
+#[test]
+fn on_thin_links_a_long_log_is_fetched_to_its_end_and_not_from_everybody() {
+    let mut scene = Scene { time_per_anchor: 25 * CABLE, ..Scene::new(vec![aged(2000); 8]) };
+    assert_eq!(scene.export().seal.epoch, Epoch(3));
+    assert!(scene.anchors_sent < 3 * 2000, "{}", scene.anchors_sent);
+}
+
+#[test]
+fn a_long_log_is_fetched_to_its_end_when_its_sender_dies() {
+    let mut scene = Scene::new(vec![aged(2000); 2]);
+    scene.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
+    scene.pass(3);
+    scene.peers[0].conduct = Conduct::Dead;
+    assert_eq!(scene.until(Visitor::outcome).unwrap().seal.epoch, Epoch(3));
+}
+
+#[test]
+fn the_time_that_it_takes_to_check_a_folders_own_log_is_not_time_waited_for_an_answer() {
+    let mut scene = Scene { now: Time::default() + ms(60_000), ..Scene::new(vec![honest(4, &[1])]) };
+    assert_eq!(scene.export().seal.epoch, Epoch(1));
+}
+
+#[test]
+fn behind_a_cut_a_fresh_anchor_does_not_show_that_nothing_newer_is_saved() {
+    let holder = Script { is_fresh: true, ..honest(4, &[1]) };
+    assert!(!Scene::new(bystander(holder.clone())).export().is_current);
+    assert!(Scene::new(vec![holder; 3]).export().is_current);
+}
+
+#[test]
+fn a_draft_no_longer_holds_once_a_peer_turns_up_that_knows_of_a_later_floor() {
+    for wish in [Wish::Best, Wish::Epoch(Epoch(1))] {
+        let mut scene = Scene::new(vec![honest(2, &[1]), saving(&[1, 3], script(2, &[], Conduct::Dead))]);
+        let draft = scene.draft(wish);
+        assert!(scene.still_holds(&draft));
+        (scene.peers[0].anchors, scene.peers[1].conduct) = (anchors(&[1, 3]), Conduct::Honest);
+        scene.pass(3);
+        assert!(!scene.still_holds(&draft), "{wish:?}");
+    }
+}
+
+#[test]
+fn without_the_voters_word_it_takes_an_anchor_that_was_made_after_the_visit_began() {
+    for (made_at_s, is_newest) in [(1, false), (8, true)] {
+        let mut scene = Scene::new(bystander(Script { is_fresh: true, ..saving(&[1], honest(4, &[3, 1])) }));
+        scene.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
+        scene.pass(made_at_s);
+        (scene.peers[3].anchors, scene.anchored_at) = (anchors(&[1, 3]), Some(scene.now));
+        let copy = scene.until(Visitor::outcome).unwrap();
+        assert_eq!((copy.seal.epoch, copy.is_newest, copy.is_current), (Epoch(3), is_newest, is_newest));
+    }
+}
+
+#[test]
+fn a_draft_is_sure_of_what_is_saved_only_if_every_quorum_has_answered_with_no_vote_open() {
+    let stakes = |peers| Scene::new(peers).draft(Wish::Best).stakes;
+    let of_one_voter = stakes(vec![honest(2, &[1])]);
+    assert!(of_one_voter.is_complete && !of_one_voter.is_loss() && of_one_voter.silent.len() == 2);
+    assert!(!stakes(vec![Script { has_open_vote: true, ..honest(2, &[1]) }]).is_complete);
+    let of_no_voter = stakes(bystander(honest(2, &[1])));
+    assert!(!of_no_voter.is_complete && of_no_voter.silent.len() == 3);
+}
+
+#[test]
+fn a_draft_gives_up_a_checkpoint_that_a_peer_calls_saved_on_another_branch() {
+    let mut scene = Scene::new(vec![saving(&[1, 3], honest(4, &[3])), loner()]);
+    assert_eq!(scene.draft(Wish::Best).stakes.given_up, Some(Epoch(9)));
+}
