@@ -29,8 +29,8 @@ const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 9] =
     ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
-const OTHER_FILES: [&str; 7] =
-    ["seals.log", "older-seals.log", "handovers.log", "addresses", "port", "status.port", "caps.json"];
+const OTHER_FILES: [&str; 8] =
+    ["seals.log", "older-seals.log", "handovers.log", "addresses", "port", "status.port", "caps.json", "witness"];
 
 /// The public key of the peer that lives in `folder`. The folder and the key are made if they are missing.
 pub fn identity(folder: &Path) -> Result<PeerKey, FolderError> {
