@@ -164,7 +164,7 @@ fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
 #[test]
 fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cut_off() {
     let home = tempdir().unwrap();
-    let mut log = open(home.path()).unwrap().seals;
+    let mut log = open(home.path()).unwrap().seals.unwrap();
     (1..=4).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
     let (path, older) = (home.path().join(SEALS_FILE), home.path().join("older-seals.log"));
     let whole = fs::read(&path).unwrap();
@@ -172,7 +172,7 @@ fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cu
     for kept in [0, 2 * record, 2 * record + 20, 3 * record - 1] {
         fs::write(&path, [&whole[..kept], &vec![0xAA; whole.len() - kept]].concat()).unwrap();
         assert_eq!(logged(home.path()).last(), Some(&None), "{kept}");
-        open(home.path()).unwrap().seals.append(&seal_in(5)).unwrap();
+        open(home.path()).unwrap().seals.unwrap().append(&seal_in(5)).unwrap();
         assert!(logged(home.path()).ends_with(&[None, Some(5)]), "{kept}");
     }
     // A log is put aside only after a whole record.
