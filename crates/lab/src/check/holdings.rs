@@ -147,7 +147,9 @@ impl<'a> Holdings<'a> {
         let has_head =
             |anchor: &Anchored| self.states(peers).into_iter().any(|seal| self.history.descends(seal, anchor.head));
         let lack_head = self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor));
-        self.peers.iter().any(is_away)
+        // Nobody can tell a key that is gone from a peer that is away.
+        let is_key_gone = |anchor: &Anchored| anchor.voters.iter().any(|voter| !self.keys.is_alive(voter));
+        (self.peers.iter().any(is_away) || self.newest().is_some_and(is_key_gone))
             && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
     }
 
@@ -161,7 +163,7 @@ impl<'a> Holdings<'a> {
             peers.iter().filter(|name| has_forgotten(name)).filter_map(|name| self.peers[name].forgot_s.clone());
         let old = old_s.filter_map(|lost_s| Some(self.history.anchors(f64::MIN..=*lost_s.start()).last()?.1));
         let mut anchors = newest.chain(self.overruled).chain(old);
-        anchors.any(|anchor| anchor.voters.iter().any(|(voter, _)| !peers.contains(&voter)))
+        anchors.any(|anchor| anchor.voters.iter().any(|voter| !peers.contains(&&voter.0) || !self.keys.is_alive(voter)))
     }
 
     /// Whether these peers cannot make the next anchor. The newest may be known only to its leader, so its own voters

@@ -153,6 +153,23 @@ fn a_voter_whose_folder_was_emptied_is_gone_though_its_peer_is_back() {
 }
 
 #[test]
+fn a_blackouts_minute_is_owed_to_a_voter_whose_key_is_gone_and_not_to_one_that_is_back_wiped() {
+    for (how, wait) in
+        [Exit::Empty, Exit::Wipe].into_iter().flat_map(|how| [(how, Wait::Voters), (how, Wait::NewerState)])
+    {
+        let mut script = blackout(FIVE);
+        restart(&mut script, 52.5, "p", how);
+        script.add(53.6, "p", Entry::VoteFile { id: 2 });
+        script.all(54.0, FIVE, Entry::Waiting { wait: Some(wait) });
+        end(&mut script, 115.0);
+        match how {
+            Exit::Empty => assert_kept(&script),
+            _ => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
 fn epochs_that_a_rollback_has_undone_must_not_come_back() {
     let mut script = five();
     add_order(&mut script, 52.0, "a2", true);
