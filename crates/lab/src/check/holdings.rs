@@ -149,7 +149,8 @@ impl<'a> Holdings<'a> {
         let lack_head = self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor));
         // Nobody can tell a key that is gone from a peer that is away.
         let is_key_gone = |anchor: &Anchored| anchor.voters.iter().any(|voter| !self.keys.is_alive(voter));
-        (self.peers.iter().any(is_away) || self.newest().is_some_and(is_key_gone))
+        let mut anchors = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
+        (self.peers.iter().any(is_away) || anchors.any(is_key_gone))
             && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
     }
 
