@@ -72,7 +72,7 @@ pub fn update(bytes: &[u8]) {
     let (folder, charter) = (tempdir().unwrap(), swarm::charter());
     let (seal, path) = (Seal::genesis(&charter), store_update(folder.path()));
     fs::write(&path, bytes).unwrap();
-    let (updates, listed) = Updates::open(folder.path()).unwrap();
+    let (updates, listed) = Updates::open(folder.path(), &mut Vec::new()).unwrap();
     assert_eq!(listed.len(), usize::from(path.exists()));
     // As if it had been damaged since the peer started.
     fs::write(&path, bytes).unwrap();
@@ -92,7 +92,7 @@ fn first_anchor() -> Anchor {
 fn store_update(folder: &Path) -> PathBuf {
     let charter = swarm::charter();
     let update: Vec<Chunk> = charter.model.cut(&vec![1.0; charter.model.parameters() as usize]);
-    let (updates, _) = Updates::open(folder).unwrap();
+    let (updates, _) = Updates::open(folder, &mut Vec::new()).unwrap();
     updates.store(&Seal::genesis(&charter), update.into_iter().map(Page::new).collect()).unwrap();
     update_files(folder).unwrap().remove(0)
 }

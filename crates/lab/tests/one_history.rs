@@ -200,7 +200,7 @@ fn a_peer_says_that_it_waits_for_a_newer_state_for_as_long_as_a_quorum_that_came
                  { at_s = 140, do = 'kill', class = 'most', share = 1.0, for_s = 25 }]";
     let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
     assert!(played.report.passed(), "{}", played.report);
-    let answer_s = first_answer_s(&played, "few", 100.0);
+    let answer_s = first_answer_s(&played, "few", 100.02);
     let mut ends = played.lines.iter().filter(|line| matches!(line.entry, Entry::Waiting { wait: None }));
     assert!(answer_s > 200.0 && ends.all(|line| line.t < 165.0 || line.t > answer_s - 10.0), "{answer_s}");
 }

@@ -144,8 +144,11 @@ pub enum Work {
         /// Whether it is a checkpoint, and not just where this peer left off.
         checkpoint: bool,
     },
-    /// Gives a stored state as it is on the disk. The protocol verifies it.
+    /// Gives a stored state as it is on the disk, and the protocol verifies it. It gives no chunks if the file is gone,
+    /// and any wrong ones if it is damaged. It fails only if the file cannot be read, which says nothing against it.
     Load(Seal),
+    /// Gives the hash of each stored state's seal, as a [`Payload::hollow`] chunk. It waits in the states' queue.
+    List,
     /// Writes a seal with its update atomically, and syncs them. A skip has no chunks. Gives nothing.
     StoreUpdate {
         /// The seal that names the update.
@@ -153,7 +156,7 @@ pub enum Work {
         /// Its chunks, in the run's codec.
         update: Arc<[Payload]>,
     },
-    /// Gives a stored update as it is on the disk. The protocol verifies it.
+    /// Gives a stored update, in the same way as [`Load`](Self::Load) gives a state.
     LoadUpdate(Seal),
     /// Appends the handovers and syncs them, and only then replaces the vote file atomically and syncs that. A handover
     /// may come twice. Gives nothing.

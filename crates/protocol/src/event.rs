@@ -4,9 +4,11 @@ use std::net::SocketAddr;
 
 use crate::action::JobId;
 use crate::contribution::Computed;
-use crate::ids::{Contact, PeerId};
+use crate::ids::{Contact, Epoch, PeerId};
 use crate::message::Message;
 use crate::payload::Payload;
+use crate::seal::UncheckedSeal;
+use crate::start::StoredState;
 
 /// Something that happened outside the protocol.
 #[derive(Debug)]
@@ -41,6 +43,15 @@ pub enum Event {
         job: JobId,
         /// What [`Work`](crate::Work) says that it gives, or `None` if it failed. The driver tells the user why.
         output: Option<Vec<Payload>>,
+    },
+    /// Files that were [unreadable](crate::Start::unreadable) at the start have been read, or are gone.
+    Reread {
+        /// The states among them.
+        stored: Vec<StoredState>,
+        /// The seals of the updates among them.
+        updates: Vec<UncheckedSeal>,
+        /// The highest epoch among those that still cannot be read.
+        unreadable: Option<Epoch>,
     },
     /// The user wants to leave. The protocol stores its state and answers with [`Stop`](crate::Action::Stop).
     Leave,

@@ -78,6 +78,7 @@ pub fn context(id: PeerId) -> Context {
         mark: Epoch(0),
         stored: Vec::new(),
         updates: Vec::new(),
+        unreadable: None,
         votes: None,
         handovers: Vec::new(),
         history_bytes: 0,

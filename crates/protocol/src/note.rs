@@ -125,6 +125,11 @@ pub enum Wait {
         /// How many are away.
         away: u32,
     },
+    /// A file on its disk cannot be read, and leads further than any state in reach.
+    Disk {
+        /// How far.
+        epoch: Epoch,
+    },
     /// Its mark is too far beyond the run's epochs to be a true one, so nobody will skip to it.
     Mark {
         /// The mark.

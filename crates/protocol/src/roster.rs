@@ -13,8 +13,8 @@ use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId};
 pub const GROUP_SIZE: usize = 32;
 /// The most peers in a roster.
 pub const MAX_ROSTER: usize = 1 << 15;
-/// The most checkpoints on a card: the floor, and a newer one.
-pub const MAX_CARD_CHECKPOINTS: usize = 2;
+/// The most checkpoints on a card: the floor, a newer one, and the saved one while that is not the floor.
+pub const MAX_CARD_CHECKPOINTS: usize = 3;
 /// Groups are made larger rather than left with fewer dialable members than this.
 const DIALABLE_PER_GROUP: usize = 3;
 

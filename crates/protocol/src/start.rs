@@ -38,6 +38,9 @@ pub struct Start {
     pub stored: Vec<StoredState>,
     /// The seals of the [updates](crate::Work::StoreUpdate) on its disk.
     pub updates: Vec<UncheckedSeal>,
+    /// The highest epoch among the files of states and updates whose seals could not be read. They may be sound, so the
+    /// driver tries them again at each [`List`](crate::Work::List), and raises [`Reread`](crate::Event::Reread).
+    pub unreadable: Option<Epoch>,
     /// The last [vote file](crate::Work::Votes) on its disk, if that is intact.
     pub votes: Option<VoteFile>,
     /// The handovers on its disk, in the order in which they were written.

@@ -43,6 +43,9 @@ const WARNINGS = {
   cannot_mark: () =>
     "This peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients. " +
     "Free some space on that disk, or check it.",
+  went_back: ({ had, kept }) =>
+    `The run had ${count(had, "update")}, and has gone on from ${kept ? `update ${kept}` : "its first weights"}, ` +
+    "as no later state was left undamaged on a disk in reach. If you have a sound copy of a folder, stop the peers and start from that.",
   discarded: (warning) =>
     `The swarm was split, and this peer's branch lost, with ${count(warning.epochs, "epoch")} discarded. ` +
     "It goes on from the other branch's parameters.",

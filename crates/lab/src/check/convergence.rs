@@ -194,8 +194,8 @@ impl<'a> Swarm<'a> {
         // One that cannot write its mark is in no roster, and so has no round for others to join.
         let is_running = |name: &&Name| self.peers[name].running_at().is_some() && self.peers[name].can_mark(t);
         match wait {
-            // No lab event raises a mark above what was sealed.
-            Wait::Mark => false,
+            // No lab event raises a mark above what was sealed, or keeps a file from being read twice.
+            Wait::Mark | Wait::Disk => false,
             Wait::State => self.holdings.lack_state(members),
             _ if members.iter().any(is_running) => false,
             Wait::Quorum => self.holdings.lack_quorum(members),

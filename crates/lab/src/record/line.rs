@@ -158,6 +158,8 @@ pub enum Wait {
     NewerState,
     /// The voters who are away, for a minute.
     Voters,
+    /// A file of its own that it cannot read.
+    Disk,
     /// The run to reach its mark, which is too far ahead to be skipped to.
     Mark,
 }

@@ -113,6 +113,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::Quorum { .. } => Wait::Quorum,
         protocol::Wait::NewerState { .. } => Wait::NewerState,
         protocol::Wait::Voters { .. } => Wait::Voters,
+        protocol::Wait::Disk { .. } => Wait::Disk,
         protocol::Wait::Mark { .. } => Wait::Mark,
     }
 }

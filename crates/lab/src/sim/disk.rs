@@ -99,11 +99,11 @@ impl Disk {
     }
 
     pub fn load(&self, seal: Hash) -> Option<Vec<Payload>> {
-        self.files.get(&seal).map(|file| file.state.to_vec())
+        Some(self.files.get(&seal).map(|file| file.state.to_vec()).unwrap_or_default())
     }
 
     pub fn load_update(&self, seal: Hash) -> Option<Vec<Payload>> {
-        self.updates.get(&seal).map(|(_, update)| update.to_vec())
+        Some(self.updates.get(&seal).map(|(_, update)| update.to_vec()).unwrap_or_default())
     }
 
     pub fn listing(&self) -> Vec<StoredState> {

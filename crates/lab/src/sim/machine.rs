@@ -107,6 +107,7 @@ impl Machine {
             mark: self.disk.mark,
             stored: self.disk.listing(),
             updates: self.disk.updates.values().map(|(seal, _)| seal.unchecked()).collect(),
+            unreadable: None,
             votes: self.disk.votes.clone(),
             handovers: self.disk.handovers.clone(),
             history_bytes: HISTORY_STATES * invitation.charter.state_bytes(),

@@ -29,13 +29,14 @@ enum DiskWork {
     Write(Option<JobId>, Write),
     Load(JobId, Hash),
     LoadUpdate(JobId, Hash),
+    List(JobId),
 }
 
 impl DiskWork {
     /// Which of the disk's queues it waits in.
     fn queue(&self) -> usize {
         match self {
-            Self::Write(_, Write::Store(_) | Write::Delete(_)) | Self::Load(..) => 0,
+            Self::Write(_, Write::Store(_) | Write::Delete(_)) | Self::Load(..) | Self::List(_) => 0,
             Self::Write(_, Write::Mark(_)) => 1,
             Self::Write(_, Write::StoreUpdate(..) | Write::DeleteUpdate(_)) | Self::LoadUpdate(..) => 2,
             Self::Write(_, Write::Votes(..)) => 3,
@@ -198,6 +199,10 @@ impl Process {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Votes(file, handovers)));
                 return Ok(());
             }
+            Work::List => {
+                self.use_disk(now, 0.0, DiskWork::List(job));
+                return Ok(());
+            }
             Work::Load(seal) => {
                 self.use_disk(now, state_s, DiskWork::Load(job, seal.hash()));
                 return Ok(());
@@ -236,6 +241,7 @@ impl Process {
                 DiskWork::Write(job, write) => (job, disk.write(write).then(Vec::new)),
                 DiskWork::Load(job, _) | DiskWork::LoadUpdate(job, _) if disk.faults.fail_read() => (Some(job), None),
                 DiskWork::Load(job, seal) => (Some(job), disk.load(seal)),
+                DiskWork::List(job) => (Some(job), Some(disk.files.keys().copied().map(Payload::hollow).collect())),
                 DiskWork::LoadUpdate(job, seal) => (Some(job), disk.load_update(seal)),
             };
             if let Some(job) = job {

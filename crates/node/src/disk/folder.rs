@@ -16,6 +16,7 @@ use super::last_epoch;
 use super::mark::Mark;
 use super::seal_log::SealLog;
 use super::states::States;
+use super::unreadable::Unreadable;
 use super::updates::Updates;
 use super::votes::Votes;
 use crate::keys::Identity;
@@ -103,6 +104,7 @@ pub(crate) struct Folder {
     pub addresses: Addresses,
     pub states: States,
     pub updates: Updates,
+    pub unreadable: Unreadable,
     pub votes: Votes,
     pub found: Found,
 }
@@ -168,13 +170,14 @@ impl Survey {
         let marked = mark.read()?;
         // A peer that cannot write its mark tells no new epoch, and can still serve what it holds.
         mark.repair(marked).unwrap_or_else(|error| warn!("{error}"));
-        let (states, stored) = States::open(folder)?;
         let seals = SealLog::open(folder).inspect_err(|error| warn!("no seals are logged for audits: {error}")).ok();
-        let (updates, journal) = Updates::open(folder)?;
+        let mut unreadable = Unreadable::default();
+        let (states, stored) = States::open(folder, &mut unreadable.states)?;
+        let (updates, journal) = Updates::open(folder, &mut unreadable.updates)?;
         let (votes, vote_file, handovers) = Votes::open(folder)?;
         let found = Found { mark: marked, stored, updates: journal, votes: vote_file, handovers };
         let addresses = Addresses::of(folder);
-        Ok(Folder { lock, path: folder.clone(), mark, seals, addresses, states, updates, votes, found })
+        Ok(Folder { lock, path: folder.clone(), mark, seals, addresses, states, updates, unreadable, votes, found })
     }
 }
 

@@ -38,6 +38,7 @@ mod states;
 #[cfg(test)]
 mod tests;
 mod traffic;
+mod unreadable;
 mod updates;
 mod votes;
 

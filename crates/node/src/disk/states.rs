@@ -1,6 +1,5 @@
 //! States on the disk: safetensors files, each with its seal in its metadata.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -47,17 +46,16 @@ pub(crate) fn read_state(folder: &Path, charter: &Charter, seal: &Seal) -> Optio
 
 pub(crate) struct States {
     folder: PathBuf,
-    /// The seals of those whose last reading failed for a reason that may pass, such as a lack of file descriptors.
-    unread: HashSet<Hash>,
 }
 
 impl States {
     fn of(folder: &Path) -> Self {
-        Self { folder: folder.join(FOLDER), unread: HashSet::new() }
+        Self { folder: folder.join(FOLDER) }
     }
 
     /// Lists the stored states, and clears away files that were never finished or whose headers are damaged.
-    pub(super) fn open(folder: &Path) -> Result<(Self, Vec<StoredState>), FolderError> {
+    /// Files that cannot be read are added to `unreadable`.
+    pub(super) fn open(folder: &Path, unreadable: &mut Vec<PathBuf>) -> Result<(Self, Vec<StoredState>), FolderError> {
         let states = Self::of(folder);
         file::create_folder(&states.folder)?;
         let list = |extension| files(&states.folder, extension).map_err(FolderError::at(&states.folder));
@@ -68,7 +66,10 @@ impl States {
                 Ok(Some(state)) if is_of(&path, state.seal.proposal.hash()) => stored.push(state),
                 Ok(_) => warn!("{} was renamed, or written by another version, and is left alone", path.display()),
                 // The file itself may be sound, and may be somebody's third copy of a checkpoint.
-                Err(checkpoint::Error::Io(error)) => warn!("cannot read {}: {error}", path.display()),
+                Err(checkpoint::Error::Io(error)) => {
+                    warn!("cannot read {}: {error}", path.display());
+                    unreadable.push(path);
+                }
                 Err(_) => useless.push(path),
             }
         }
@@ -109,17 +110,9 @@ impl States {
     }
 
     /// Reads a state through, and gives pages that lie in its file.
-    pub(crate) fn open_state(&mut self, model: &Model, seal: &Seal) -> Result<Vec<Page>, checkpoint::Error> {
-        let pages = self.read_pages(model, seal);
-        match pages {
-            Err(checkpoint::Error::Io(_)) => self.unread.insert(seal.hash()),
-            _ => self.unread.remove(&seal.hash()),
-        };
-        pages
-    }
-
-    fn read_pages(&self, model: &Model, seal: &Seal) -> Result<Vec<Page>, checkpoint::Error> {
+    pub(crate) fn open_state(&self, model: &Model, seal: &Seal) -> Result<Vec<Page>, checkpoint::Error> {
         let reader = File::open(self.path(seal))?;
+        forget_cached(&reader);
         let header_bytes = reader.metadata()?.len().checked_sub(model.state_values() * size_of::<f32>() as u64);
         let mut offset = header_bytes.ok_or(checkpoint::Error::Torn)?;
         let (file, mut pages) = (Arc::new(Mutex::new(reader.try_clone()?)), Vec::new());
@@ -131,11 +124,13 @@ impl States {
         Ok(pages)
     }
 
-    /// The protocol has any state deleted that fails to load. One that was not found damaged is kept for the next life.
-    pub(crate) fn delete(&mut self, seal: Hash) -> io::Result<()> {
-        if self.unread.remove(&seal) {
-            return Ok(());
-        }
+    /// The hashes of the seals that the files are named after.
+    pub(crate) fn list(&self) -> io::Result<Vec<Hash>> {
+        let seal = |path: &PathBuf| hex::decode(path.file_stem()?.to_str()?.rsplit('-').next()?).ok()?.try_into().ok();
+        Ok(files(&self.folder, EXTENSION)?.iter().filter_map(seal).map(Hash).collect())
+    }
+
+    pub(crate) fn delete(&self, seal: Hash) -> io::Result<()> {
         files(&self.folder, EXTENSION)?
             .iter()
             .filter(|path| is_of(path, seal))
@@ -143,8 +138,19 @@ impl States {
     }
 }
 
+/// Has the next read come from the disk, where a file rots, and not from the system's cache.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn forget_cached(file: &File) {
+    // SAFETY: the descriptor is open, and the call touches none of this process's memory.
+    unsafe { libc::posix_fadvise(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::POSIX_FADV_DONTNEED) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn forget_cached(_: &File) {}
+
 /// `None` if the header is intact, but holds no seal that this version can decode.
-fn read_header(file: File) -> Result<Option<StoredState>, checkpoint::Error> {
+pub(super) fn read_header(file: File) -> Result<Option<StoredState>, checkpoint::Error> {
     let metadata = checkpoint::read_metadata(file)?;
     let bytes = metadata.get(SEAL_KEY).and_then(|text| hex::decode(text).ok());
     let bytes = bytes.filter(|bytes| file::intact(bytes).is_some()).ok_or(checkpoint::Error::Header)?;

@@ -25,7 +25,11 @@ pub(crate) struct Updates(PathBuf);
 
 impl Updates {
     /// Lists the stored updates' seals, and clears away files that were never finished or whose seals are damaged.
-    pub(super) fn open(folder: &Path) -> Result<(Self, Vec<UncheckedSeal>), FolderError> {
+    /// Files that cannot be read are added to `unreadable`.
+    pub(super) fn open(
+        folder: &Path,
+        unreadable: &mut Vec<PathBuf>,
+    ) -> Result<(Self, Vec<UncheckedSeal>), FolderError> {
         let folder = folder.join(UPDATES_FOLDER);
         file::create_folder(&folder)?;
         let list = |extension| files(&folder, extension).map_err(FolderError::at(&folder));
@@ -34,7 +38,10 @@ impl Updates {
             match File::open(&path).and_then(|mut file| read_seal(&mut file)) {
                 Ok(Some(seal)) if is_of(&path, seal.proposal.hash()) => seals.push(seal),
                 Ok(_) => useless.push(path),
-                Err(error) => warn!("cannot read {}: {error}", path.display()),
+                Err(error) => {
+                    warn!("cannot read {}: {error}", path.display());
+                    unreadable.push(path);
+                }
             }
         }
         for path in useless.into_iter().filter(|path| file::is_of_a_seal(path)) {
@@ -77,7 +84,7 @@ impl Updates {
 }
 
 /// `None` if the file is torn or damaged there.
-fn read_seal(file: &mut File) -> io::Result<Option<UncheckedSeal>> {
+pub(super) fn read_seal(file: &mut File) -> io::Result<Option<UncheckedSeal>> {
     let mut read = |bytes: u64| {
         let mut buffer = Vec::new();
         Read::by_ref(file).take(bytes).read_to_end(&mut buffer).map(|_| buffer)

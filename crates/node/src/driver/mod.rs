@@ -143,6 +143,7 @@ impl Driver {
             mark: found.mark,
             stored: found.stored,
             updates: found.updates,
+            unreadable: folder.unreadable.highest_epoch(),
             votes: found.votes,
             handovers: found.handovers,
             history_bytes,

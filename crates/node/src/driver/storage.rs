@@ -1,12 +1,13 @@
 //! The threads that write the folder: one each for the mark, the votes and the updates, which must not wait behind a
 //! state, and one for all the rest.
 
+use std::fmt::Display;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Anchor, Charter, Epoch, JobId, Payload, Seal, VoteFile};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_protocol::{Anchor, Charter, Epoch, Event, JobId, Payload, Seal, VoteFile};
+use swarmstep_tensor::{Chunk, Hash, checkpoint};
 use tracing::warn;
 
 use super::worker::{Reports, Worker, measured};
@@ -16,6 +17,7 @@ use crate::status::Paperwork;
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
+    List(JobId),
     KeepFirstWeights(Vec<Chunk>),
     Delete(Hash),
     Log(Seal),
@@ -39,7 +41,7 @@ pub(super) struct Storage {
 
 impl Storage {
     pub(super) fn spawn(folder: Folder, charter: Arc<Charter>, reports: &Reports) -> io::Result<Self> {
-        let Folder { lock, path, mark, mut seals, addresses, mut states, updates, mut votes, .. } = folder;
+        let Folder { lock, path, mark, mut seals, addresses, states, updates, mut unreadable, mut votes, .. } = folder;
         let room = Arc::new(Room::new(&path, charter.state_bytes()));
         let (room_for_mark, room_for_updates) = (room.clone(), room.clone());
         let marks = Worker::spawn("mark", reports, move |(job, epoch), reports| {
@@ -58,7 +60,8 @@ impl Storage {
             }
             UpdateTask::Load(job, seal) => {
                 let update = updates.load(&run, &seal).map(|chunks| chunks.into_iter().map(measured).collect());
-                reports.finish_with(job, format_args!("load the update of epoch {}", seal.epoch), update);
+                let update = update.map_err(checkpoint::Error::from);
+                finish_load(reports, job, format_args!("load the update of epoch {}", seal.epoch), update);
             }
             UpdateTask::Delete(seal) => {
                 updates.delete(seal).unwrap_or_else(|error| warn!("cannot delete an update: {error}"));
@@ -74,7 +77,15 @@ impl Storage {
                 // It is checked and served from its file, and comes into memory only if it is stepped or announced.
                 let pages = states.open_state(&charter.model, &seal);
                 let state = pages.map(|pages| pages.into_iter().map(Payload::new).collect());
-                reports.finish_with(job, format_args!("load the state of epoch {}", seal.epoch), state);
+                finish_load(reports, job, format_args!("load the state of epoch {}", seal.epoch), state);
+            }
+            Task::List(job) => {
+                if let Some((stored, updates)) = unreadable.reread() {
+                    reports.send(Ok(Event::Reread { stored, updates, unreadable: unreadable.highest_epoch() }));
+                }
+                // If this fails so do the reads, and those say why.
+                let output = states.list().ok().map(|seals| seals.into_iter().map(Payload::hollow).collect());
+                reports.send(Ok(Event::Finished { job, output }));
             }
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
@@ -95,5 +106,33 @@ impl Storage {
         self.votes.drain();
         self.updates.drain();
         self.files.drain();
+    }
+}
+
+/// Reports a read, and tells a file that is gone or damaged from one that could not be read.
+fn finish_load(reports: &Reports, job: JobId, what: impl Display, read: Result<Vec<Payload>, checkpoint::Error>) {
+    let output = loaded(read.inspect_err(|error| warn!("cannot {what}: {error}")));
+    reports.send(Ok(Event::Finished { job, output }));
+}
+
+/// See [`Work::Load`](swarmstep_protocol::Work::Load).
+fn loaded(read: Result<Vec<Payload>, checkpoint::Error>) -> Option<Vec<Payload>> {
+    match read {
+        Ok(chunks) => Some(chunks),
+        Err(checkpoint::Error::Io(error)) => (error.kind() == io::ErrorKind::NotFound).then(Vec::new),
+        Err(_) => Some(vec![Payload::hollow(Hash::default())]),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_told_from_one_that_is_gone_and_from_one_that_is_damaged() {
+        let chunks = |error: checkpoint::Error| loaded(Err(error)).map(|chunks| chunks.len());
+        let [failed, gone, torn] = [io::ErrorKind::Other, io::ErrorKind::NotFound, io::ErrorKind::UnexpectedEof]
+            .map(|kind| chunks(io::Error::from(kind).into()));
+        assert_eq!([failed, gone, torn, chunks(checkpoint::Error::Corrupt)], [None, Some(0), Some(1), Some(1)]);
     }
 }

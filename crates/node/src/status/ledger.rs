@@ -42,7 +42,7 @@ pub(crate) struct Ledger {
     retired: u64,
     totals: BTreeMap<PeerKey, u64>,
     names: BTreeMap<PeerKey, String>,
-    /// Each with its holders in the newest roster.
+    /// Each with its holders, as they were last counted.
     checkpoints: VecDeque<(Checkpoint, u32)>,
     /// Why the peer left, if it has, and was not asked to.
     pub(super) ending: Option<String>,
@@ -110,6 +110,15 @@ impl Ledger {
 
     pub(super) fn saved(&self) -> Option<Checkpoint> {
         self.checkpoints.back().map(|&(saved, _)| saved)
+    }
+
+    pub(super) fn holders(&self) -> Option<u32> {
+        self.checkpoints.back().map(|&(_, holders)| holders)
+    }
+
+    /// Takes a count of those who hold the saved checkpoint.
+    pub(super) fn count_holders(&mut self, count: u32) {
+        self.checkpoints.back_mut().into_iter().for_each(|(_, holders)| *holders = count);
     }
 
     /// Takes the newest saved checkpoint. Only the organiser's order makes that an older one, or none.

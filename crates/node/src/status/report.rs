@@ -236,6 +236,13 @@ pub enum Warning {
     Conflict,
     /// It cannot write its mark, so it announces no new epoch and offers no gradients.
     CannotMark,
+    /// After its start the run went on from an older state than it had reached, since no better one was left.
+    WentBack {
+        /// How many updates the run had.
+        had: u64,
+        /// How many it went on from.
+        kept: u64,
+    },
     /// Its branch lost to another a short while ago.
     Discarded {
         /// How many of its epochs were given up.
@@ -279,6 +286,12 @@ impl fmt::Display for Warning {
             Self::CannotMark => f.write_str(
                 "this peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients: \
                  free some space on that disk, or check it",
+            ),
+            Self::WentBack { had, kept } => write!(
+                f,
+                "the run had {had} updates, and has gone on from {}, as no later state was left undamaged on a disk in \
+                 reach: if you have a sound copy of a folder, stop the peers and start from that",
+                if kept == 0 { "its first weights".into() } else { format!("update {kept}") },
             ),
             Self::Discarded { epochs } => write!(
                 f,
@@ -339,7 +352,7 @@ pub struct SavedCheckpoint {
     pub epoch: u64,
     /// The root of its state, in hex.
     pub state: String,
-    /// How many peers held it when the newest roster was made, or have signed for it since.
+    /// How many of the peers online held it when they were last counted, which in a working round is seconds ago.
     pub holders: u32,
 }
 

@@ -59,6 +59,11 @@ pub enum Wait {
     },
     /// Enough voters are in reach, but have yet to say where the run goes on from.
     Votes,
+    /// A file in its folder cannot be read, and leads further than any state in reach.
+    Disk {
+        /// How far.
+        epoch: u64,
+    },
     /// Its mark is too far beyond the run's epochs to be a true one.
     Mark {
         /// The mark.
@@ -84,6 +89,7 @@ impl Wait {
             protocol::Wait::State { epoch } => Self::State { epoch: epoch.0 },
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
             protocol::Wait::Voters { away } => Self::Voters { away },
+            protocol::Wait::Disk { epoch } => Self::Disk { epoch: epoch.0 },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
         })
     }
@@ -150,6 +156,12 @@ impl fmt::Display for Wait {
                 f,
                 "waiting for the voters to confirm where the run goes on from: check that one peer can be dialled, and \
                  that their disks have room. If voters are gone for good, {RECOVER}"
+            ),
+            Self::Disk { epoch } => write!(
+                f,
+                "waiting for this peer's disk, as a file that leads to epoch {epoch} cannot be read and no peer in reach \
+                 has got as far: check the disk, or start a peer that has that epoch. To give the file up, move it out of \
+                 the folder's states or updates"
             ),
             Self::Mark { epoch } => write!(
                 f,

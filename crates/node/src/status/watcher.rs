@@ -95,6 +95,10 @@ pub(crate) struct Watcher {
     download_chunks: u64,
     /// The warning of the last branch that it gave up, and when that was.
     discard: Option<(Time, Warning)>,
+    /// The era and the head's updates in the anchor that it started with, until it has caught up. Then, if it has fewer
+    /// updates than that, the warning.
+    reached: Option<(u64, u64)>,
+    went_back: Option<Warning>,
     conflict_at: Option<Time>,
     /// The peer's count of epochs in which another peer had one of its batches, and when that last grew.
     shared: Option<(u64, Time)>,
@@ -131,6 +135,8 @@ impl Watcher {
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.bytes(Stage::Update))),
             download_chunks: 0,
             discard: None,
+            reached: None,
+            went_back: None,
             conflict_at: None,
             waits: Waits::default(),
             shared: None,
@@ -200,8 +206,15 @@ impl Watcher {
     /// Follows what is backed and saved, and what the peer waits for.
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
         self.board.backing().look(Instant::now(), snapshot.assurance);
+        self.look_back(peer, snapshot);
         if self.ledger.saved() != snapshot.assurance.saved {
             Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved);
+            self.unwritten = true;
+        }
+        if let Some(count) = snapshot.round.and_then(|round| round.saved_copies)
+            && self.ledger.holders() != Some(count)
+        {
+            Arc::make_mut(&mut self.ledger).count_holders(count);
             self.unwritten = true;
         }
         let wait = self.waits.look(now, Wait::of(peer, snapshot, &self.charter), snapshot.is_held_back);
@@ -209,6 +222,22 @@ impl Watcher {
         if let Some(wait) = wait.filter(|wait| before.is_none_or(|before| !before.is_like(wait))) {
             // Also for a user who shows no progress, and whose call would otherwise hang without a word.
             warn!("{wait}");
+        }
+    }
+
+    /// Warns if the peer goes on from less than its own disk showed the run to have reached, unless an order says so.
+    /// A blackout may cost one update.
+    fn look_back(&mut self, peer: &Peer, snapshot: &Snapshot) {
+        let anchor = peer.anchors().newest();
+        let has_announced = self.board.backing().announced().is_some();
+        let (era, had) = self.reached.get_or_insert((anchor.id.era, anchor.head.closed));
+        if has_announced {
+            let (had, kept) = (std::mem::take(had), snapshot.tip.closed);
+            if *era == anchor.id.era && kept + 1 < had {
+                // Also for a user who shows no progress and asks for no status.
+                warn!("{}", Warning::WentBack { had, kept });
+                self.went_back = Some(Warning::WentBack { had, kept });
+            }
         }
     }
 
@@ -264,11 +293,12 @@ impl Watcher {
                 .filter(|_| self.settings.trains && !peer.cannot_mark && rows.is_none()),
         };
         let mark = peer.cannot_mark.then_some(Warning::CannotMark);
-        let branch = self.discard.filter(|&(at, _)| now - at < EVENT_SHOWN).map(|(_, warning)| warning);
         if peer.has_conflict && self.conflict_at.is_none() {
             // Also for a user who shows no progress and asks for no status.
             warn!("{}", Warning::Conflict);
         }
+        let branch =
+            self.discard.filter(|&(at, _)| now - at < EVENT_SHOWN).map(|(_, warning)| warning).or(self.went_back);
         self.conflict_at = peer.has_conflict.then_some(now).or(self.conflict_at).filter(|&at| now - at < EVENT_SHOWN);
         let conflict = self.conflict_at.map(|_| Warning::Conflict);
         if peer.is_held_back {

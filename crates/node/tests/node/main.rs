@@ -3,6 +3,7 @@
 mod caps;
 mod codecs;
 mod joining;
+mod reads;
 mod refusals;
 mod status;
 #[cfg(target_os = "linux")]

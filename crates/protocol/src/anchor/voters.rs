@@ -170,7 +170,12 @@ impl Voters {
     pub(super) fn should_hand_over_to(&self, next: &Self) -> bool {
         let strangers = |a: &Self, b: &Self| a.0.iter().filter(|voter| b.get(&voter.peer).is_none()).count();
         let renewed = self.0.iter().any(|old| next.get(&old.peer).is_some_and(|new| new != old));
-        renewed || HANDOVER_SHARE * strangers(self, next).max(strangers(next, self)) >= self.0.len()
+        renewed || self.is_worth_a_handover(strangers(self, next).max(strangers(next, self)))
+    }
+
+    /// Whether a change of so many voters is.
+    pub(crate) fn is_worth_a_handover(&self, changes: usize) -> bool {
+        HANDOVER_SHARE * changes >= self.0.len()
     }
 
     /// The voters in a round and then a few other members, each the dialable first and the longest there.

@@ -37,9 +37,14 @@ pub(super) struct Journal {
 
 impl Journal {
     pub fn of(found: impl Iterator<Item = Seal>) -> Self {
-        Self {
-            updates: found.map(|seal| (seal.rank(), Entry { seal, writing: None, was_found: true })).collect(),
-            ..Self::default()
+        let mut journal = Self::default();
+        journal.add_found(found);
+        journal
+    }
+
+    pub fn add_found(&mut self, found: impl Iterator<Item = Seal>) {
+        for seal in found {
+            self.updates.entry(seal.rank()).or_insert(Entry { seal, writing: None, was_found: true });
         }
     }
 

@@ -2,12 +2,15 @@
 //!
 //! A voter signs that it holds a checkpoint only while that is synced and verified, and none is deleted before an anchor
 //! has three such receipts for another (promise 5). A holder also keeps a [`journal`] of the updates since, from which it
-//! can [`resume`], and [`copies`] its checkpoint to those who take the place of holders that have left.
+//! can [`resume`], and [`copies`] its checkpoint to those who take the place of holders that have left. It [`checks`]
+//! its files for as long as it runs.
 
+mod checks;
 mod copies;
 mod journal;
 mod resume;
 mod retention;
+mod stride;
 #[cfg(test)]
 mod tests;
 
@@ -17,9 +20,11 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use self::checks::Checks;
 use self::copies::Copies;
 use self::journal::Journal;
 use self::resume::Resume;
+use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
 use crate::action::{Action, JobId, Work};
 use crate::anchor::{AnchorId, Tier, Voters};
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
@@ -39,7 +44,7 @@ const DISK_DOUBTED_FOR: Duration = ms(60_000);
 
 #[derive(PartialEq)]
 enum Condition {
-    /// Found at the start, and not yet read.
+    /// Found at the start and not yet read, or in doubt since.
     Unread,
     Writing(JobId),
     Verified,
@@ -72,6 +77,8 @@ pub(crate) struct Checkpoints {
     last_found: Option<Seal>,
     resume: Resume,
     copies: Copies,
+    checks: Checks,
+    stride: Stride,
     /// The holders, and of which round and voters.
     holders: Option<((RoundId, Voters), Vec<Contact>)>,
     /// The last state for which this peer has done its duties as a holder, and the last anchor that it has tidied up for.
@@ -106,7 +113,11 @@ impl Checkpoints {
     }
 
     pub fn is_writing(&self) -> bool {
-        self.stored.values().any(|stored| matches!(stored.condition, Condition::Writing(_)))
+        self.writes() > 0
+    }
+
+    fn writes(&self) -> usize {
+        self.stored.values().filter(|stored| matches!(stored.condition, Condition::Writing(_))).count()
     }
 
     pub fn has_disk_failed(&self, cx: &Context) -> bool {
@@ -118,18 +129,27 @@ impl Checkpoints {
         self.stored.get(&checkpoint.rank).is_some_and(|it| it.is_held() && it.seal.state_root() == checkpoint.state)
     }
 
-    /// What goes on the card: the newest that is held beyond the floor on `tip`'s history, and the floor.
+    /// What goes on the card: the newest that is held beyond the floor on `tip`'s history, the floor, and the saved one.
     pub fn listed(&self, cx: &Context, tip: &Seal) -> Vec<Checkpoint> {
-        self.newest_and_floor(cx, tip, 1)
+        let mut listed = self.newest_and_floor(cx, tip, 1);
+        listed.extend(cx.anchors.saved().filter(|saved| self.holds(saved) && !listed.contains(saved)));
+        listed
     }
 
-    /// The same with so many of the newest, newest first.
+    /// Up to `count` beyond the floor, newest first, and the floor: the few newest, and the newest of each [`stride`].
     pub fn newest_and_floor(&self, cx: &Context, tip: &Seal, count: usize) -> Vec<Checkpoint> {
         let floor = cx.anchors.newest().floor;
         let is_next =
             |it: &&Stored| it.is_held() && it.seal.rank() > floor.rank && tip.may_be_saved(&it.seal.checkpoint());
-        let newest = self.stored.values().rev().filter(is_next).take(count).map(|stored| stored.seal.checkpoint());
-        newest.chain(self.holds(&floor).then_some(floor)).collect()
+        let next = || self.stored.values().rev().filter(is_next).map(|stored| stored.seal.checkpoint());
+        let of_stride = |stride| next().find(|it| is_on_stride(cx, it.rank, stride));
+        let mut newest: Vec<Checkpoint> = next().take(NEWEST.min(count)).collect();
+        if count > NEWEST {
+            newest.extend(STRIDES.into_iter().filter_map(of_stride));
+            newest.sort_unstable_by(|a, b| b.cmp(a));
+            newest.dedup();
+        }
+        newest.into_iter().take(count).chain(self.holds(&floor).then_some(floor)).collect()
     }
 
     /// The seal of a state that is on the disk. Whoever loads it must verify it.
@@ -142,12 +162,19 @@ impl Checkpoints {
         self.stored.keys().copied().filter(|&rank| self.seal_of(rank).is_some())
     }
 
-    /// Gives up a state that did not read back as its seal says.
-    pub fn discard_damaged(&mut self, cx: &mut Context, rank: Rank) {
-        if self.stored.remove(&rank).is_some() {
+    /// Gives up a state that did not read back as its seal says. A holder then stores anew what it has in memory.
+    fn discard_damaged(&mut self, cx: &mut Context, rank: Rank, has_file: bool) {
+        if let Some(lost) = self.stored.remove(&rank) {
+            if lost.checkpoint {
+                self.copies.miss(&lost.seal);
+            }
             self.journal.on_lost(rank);
+            self.attended = None;
             cx.refuse(None, Refusal::DamagedState);
-            cx.act(Action::Delete(rank.seal));
+            // A file that was not found may be on a disk that is about to be plugged in again.
+            if has_file {
+                cx.act(Action::Delete(rank.seal));
+            }
         }
     }
 
@@ -157,13 +184,23 @@ impl Checkpoints {
             let checkpoint = checkpoint || self.stored.get(&seal.rank()).is_some_and(|stored| stored.checkpoint);
             let job = cx.run(Work::Store { seal: seal.clone(), state: state.clone(), checkpoint });
             let condition = Condition::Writing(job);
-            self.stored.insert(seal.rank(), Stored { seal: seal.clone(), checkpoint, condition });
+            self.stride.on_begun(job);
+            if let Some(old) = self.stored.insert(seal.rank(), Stored { seal: seal.clone(), checkpoint, condition }) {
+                self.checks.rewritten.entry(seal.rank()).or_insert(old.checkpoint);
+            }
+            self.checks.clear(seal.rank());
         }
     }
 
-    /// Stores the state of a peer that is leaving, so that it has less to catch up if it is soon back.
+    /// Stores the state of a peer that is leaving, so that it has less to catch up if it is soon back. A file of
+    /// that very state is written anew, since it may have rotted and this is the last chance to make it good.
     pub fn store_parting(&mut self, cx: &mut Context, held: &Held) {
         if held.seal.epoch.0 > 0 && !self.is_reading() {
+            if let Some(stored) =
+                self.stored.get_mut(&held.seal.rank()).filter(|it| it.condition == Condition::Verified)
+            {
+                stored.condition = Condition::Unread;
+            }
             self.rebase(cx, held);
         }
     }
@@ -182,6 +219,9 @@ impl Checkpoints {
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
             let is_new = self.attended.replace(held.seal.hash()) != Some(held.seal.hash());
             if is_holder && (is_new || has_new_holders) {
+                if is_new && is_due(cx, &held.seal) {
+                    self.stride.on_due();
+                }
                 if replica.assurance.backed && is_due(cx, &held.seal) {
                     self.make_room(cx, &held.seal, pinned);
                 }
@@ -194,16 +234,21 @@ impl Checkpoints {
         if replica.assurance.backed && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
             self.delete_superseded(cx, replica.tip(), pinned, is_holder);
         }
+        self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);
         if self.loading.is_none() {
             let floor = cx.anchors.newest().floor.rank;
+            let floor = cx.anchors.saved().map_or(floor, |saved| saved.rank.min(floor));
+            let is_unread = |it: &Stored| it.is_savable() && it.condition == Condition::Unread;
             let unread =
-                self.stored.range(floor..).rfind(|(_, it)| it.is_savable() && it.condition == Condition::Unread);
+                self.stored.range(floor..).rfind(|(rank, it)| is_unread(it) && self.checks.retry_of(**rank).is_due(cx));
             let next = self.resume.wants().or(unread.map(|(&rank, _)| rank)).or(self.copies.wants());
+            let next = next.or(self.checks.wants(cx));
             let next = next.and_then(|rank| self.stored.get(&rank));
             self.loading = next.map(|stored| (cx.run(Work::Load(stored.seal.clone())), stored.seal.rank()));
         }
-        self.advance_copies(cx, exchange);
+        self.remind(cx, replica, plan);
+        self.advance_copies(cx, replica.tip(), exchange);
     }
 
     /// True if the round or the voters have changed.
@@ -220,7 +265,12 @@ impl Checkpoints {
     /// A holder's duties for each state: to sync it, and to store it if it is a checkpoint.
     fn keep(&mut self, cx: &mut Context, held: &Held, exchange: &Exchange) {
         let seal = &held.seal;
-        let is_checkpoint = is_due(cx, seal) && self.has_room(cx, seal);
+        let is_stored = self.stored.get(&seal.rank()).is_some_and(|stored| stored.checkpoint);
+        let has_time = is_stored || self.writes() < MAX_WRITING && is_on_stride(cx, seal.rank(), self.stride.get());
+        if is_due(cx, seal) && (self.stride.get() > 1 || self.stride.is_stuck()) {
+            self.disk_failed_at = Some(cx.now);
+        }
+        let is_checkpoint = is_due(cx, seal) && self.has_room(cx, seal) && has_time;
         if is_checkpoint {
             self.store(cx, seal, &held.state, true);
         }
@@ -229,6 +279,7 @@ impl Checkpoints {
 
     fn delete(&mut self, cx: &mut Context, which: impl Fn(&Context, &Stored) -> bool) {
         let spent = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_)) && which(cx, it));
+        let spent = spent.filter(|it| !self.checks.retry_of(it.seal.rank()).has_failed());
         for name in spent.map(|stored| stored.seal.checkpoint()).collect::<Vec<_>>() {
             let was_checkpoint = self.stored.remove(&name.rank).is_some_and(|stored| stored.checkpoint);
             // Two branches can seal the very same update. The checkpoint is held for as long as either file is.
@@ -255,15 +306,22 @@ impl Checkpoints {
         if let Some((_, rank)) = self.loading.take_if(|(ours, _)| *ours == job) {
             return self.on_loaded(cx, replica, exchange, rank, output);
         }
+        self.on_listed(job, output);
+        self.stride.on_finished(job);
         self.on_replayed(cx, replica, job, output);
         self.on_update_stored(cx, job, output.is_some());
         let Some((&rank, stored)) = self.stored.iter_mut().find(|(_, it)| it.condition == Condition::Writing(job))
         else {
             return;
         };
+        let old_file = self.checks.rewritten.remove(&rank);
         if output.is_none() {
-            self.stored.remove(&rank);
+            match old_file {
+                Some(checkpoint) => (stored.condition, stored.checkpoint) = (Condition::Unread, checkpoint),
+                None => _ = self.stored.remove(&rank),
+            }
             self.journal.on_lost(rank);
+            self.copies.unwritable_at = Some(cx.now);
             return self.disk_failed_at = Some(cx.now);
         }
         stored.condition = Condition::Verified;
@@ -288,8 +346,9 @@ impl Checkpoints {
             }
             (stored.seal.clone(), Arc::<[Payload]>::from(state))
         });
-        if loaded.is_none() && self.seal_of(rank).is_some() {
-            self.discard_damaged(cx, rank);
+        match loaded {
+            Some(_) => self.checks.clear(rank),
+            None => self.on_bad_read(cx, rank, output),
         }
         self.copies.on_loaded(cx, exchange, rank, loaded.as_ref());
         self.resume.on_loaded(cx, replica, rank, loaded);
@@ -299,6 +358,10 @@ impl Checkpoints {
 /// Whether a seal's state is a checkpoint.
 fn is_due(cx: &Context, seal: &Seal) -> bool {
     seal.update.is_some() && seal.closed.is_multiple_of(cx.charter.checkpoint_every)
+}
+
+fn is_on_stride(cx: &Context, checkpoint: Rank, stride: u64) -> bool {
+    checkpoint.closed.is_multiple_of(cx.charter.checkpoint_every.saturating_mul(stride))
 }
 
 /// A seal from this peer's disk. One that is not this run's may be another's, so its file is left alone.

@@ -5,10 +5,13 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use super::checks::Retry;
 use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
+use crate::anchor::Tier;
 use crate::branch::Rank;
 use crate::context::Context;
+use crate::ids::Epoch;
 use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
 use crate::replica::Replica;
@@ -31,11 +34,22 @@ pub(super) struct Resume {
     stage: Stage,
     /// The seals that are still to be replayed.
     updates: VecDeque<Seal>,
+    /// The update that could not be read, if one could not.
+    unreadable_update: Option<(Rank, Retry)>,
+    /// The epoch that the disk would lead to, while a file on the way there cannot be read.
+    awaited: Option<Epoch>,
 }
 
 impl Resume {
     pub fn new(has_states: bool) -> Self {
-        Self { stage: if has_states { Stage::Planning } else { Stage::Idle }, updates: VecDeque::new() }
+        Self { stage: if has_states { Stage::Planning } else { Stage::Idle }, ..Self::default() }
+    }
+
+    /// The disk has turned out to have more than was known.
+    pub fn look_again(&mut self) {
+        if matches!(self.stage, Stage::Idle) {
+            self.stage = Stage::Planning;
+        }
     }
 
     /// What it needs read from the disk.
@@ -83,9 +97,15 @@ impl Checkpoints {
         !matches!(self.resume.stage, Stage::Idle)
     }
 
+    /// How far a file leads that it cannot read, and that the peer does not go on without.
+    pub fn awaits_file(&self) -> Option<Epoch> {
+        self.resume.awaited
+    }
+
     /// Begins on the best state that the disk can give, if the peer needs one and has none as good.
     pub(super) fn plan_resuming(&mut self, cx: &mut Context, replica: &Replica) {
-        if !matches!(self.resume.stage, Stage::Idle | Stage::Planning) {
+        let is_gone = self.resume.wants().is_some_and(|rank| !self.stored.contains_key(&rank));
+        if !matches!(self.resume.stage, Stage::Idle | Stage::Planning) && !is_gone {
             return;
         }
         let needs = replica.is_held_back && !replica.has_lost_state() || replica.is_bereft();
@@ -96,14 +116,33 @@ impl Checkpoints {
             replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
         });
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
-        let best = better.max_by_key(|(base, end)| (merit(end), base.rank()));
-        if self.is_reading() != best.is_some() {
+        let updates = |base, end: Epoch| self.journal.after(base).take_while(move |update| update.epoch <= end);
+        let retries = |base, end: Epoch| {
+            let unreadable = self.resume.unreadable_update;
+            let update = unreadable.filter(|(rank, _)| updates(base, end).any(|update| update.rank() == *rank));
+            [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
+        };
+        let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
+        // A peer waits for a file that cannot be read, unless a quorum is going on without it, as if this peer were away.
+        let trained = replica.position().filter(|ours| ours.closed > 0);
+        let can_do_without = cx.anchors.age(cx.now).is_some()
+            && trained.is_some_and(|ours| cx.anchors.newest().tier(ours) >= Tier::HasHead);
+        let best = better
+            .filter(|&(base, end)| !(can_do_without && has_failed(base, end.epoch)))
+            .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end.epoch), base.rank()));
+        let is_further = |epoch: &Epoch| trained.is_none_or(|ours| ours.epoch < *epoch);
+        let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !can_do_without);
+        let awaited = best.filter(|&(base, end)| has_failed(base, end.epoch)).map(|(_, end)| end.epoch).max(unlisted);
+        let stage = match best.filter(|&(base, end)| retries(base, end.epoch).iter().all(|retry| retry.is_due(cx))) {
+            Some((base, _)) => Stage::Loading(base.rank()),
+            None if awaited.is_some() => Stage::Planning,
+            None => Stage::Idle,
+        };
+        if self.is_reading() == matches!(stage, Stage::Idle) {
             cx.wake_soon();
         }
-        self.resume = best.map_or_else(Resume::default, |(base, end)| Resume {
-            stage: Stage::Loading(base.rank()),
-            updates: self.journal.after(base).take_while(|update| update.epoch <= end.epoch).cloned().collect(),
-        });
+        let updates = best.into_iter().flat_map(|(base, end)| updates(base, end.epoch)).cloned().collect();
+        self.resume = Resume { stage, updates, awaited, ..self.resume };
     }
 
     /// Takes a job's result if the job is the reading of an update, or the step with it.
@@ -120,6 +159,11 @@ impl Checkpoints {
         match std::mem::replace(&mut self.resume.stage, Stage::Planning) {
             Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
                 Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, next.closed)),
+                None if output.is_none() => {
+                    self.resume.unreadable_update.take_if(|(rank, _)| *rank != next.rank());
+                    self.resume.unreadable_update.get_or_insert((next.rank(), Retry::default())).1.fail(cx);
+                    replica.resume(cx, seal, state);
+                }
                 None => {
                     cx.refuse(None, Refusal::DamagedState);
                     self.journal.forget(next.rank());

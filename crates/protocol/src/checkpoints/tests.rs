@@ -135,6 +135,22 @@ fn a_backed_holder_that_is_full_gives_up_its_oldest_unsaved_checkpoint_but_never
 }
 
 #[test]
+fn a_holder_whose_writes_do_not_end_queues_two_states_at_most_and_asks_to_be_replaced() {
+    let (seals, mut checkpoints) = (history(200), Checkpoints::default());
+    let mut cx = anchored(&[], 3);
+    let mut queued = 0;
+    for (before, seal) in seals.iter().step_by(10).zip(seals.iter().step_by(10).skip(1)) {
+        // The other holders move the floor on, and its journal keeps up.
+        cx.anchors = anchored(&[before][..usize::from(before.epoch.0 > 0)], 3).anchors;
+        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, seal.clone(), chunks(seal.epoch.0 as f32).into());
+        checkpoints.advance(&mut cx, &replica, seal.plan(), None, &mut Exchange::default());
+        queued += cx.actions.drain(..).filter(|action| matches!(action, Action::Run(_, Work::Store { .. }))).count();
+    }
+    assert_eq!((queued, checkpoints.has_disk_failed(&cx)), (2, true));
+}
+
+#[test]
 fn a_holder_whose_disk_is_slow_keeps_the_checkpoints_that_it_reports_and_skips_the_next() {
     let seals = history(110);
     let mut checkpoints = holding(seals[..=90].iter().step_by(10).skip(1), 0);

@@ -64,8 +64,8 @@ pub struct Report {
 
 impl Report {
     /// The floor and a few newer ones. Holders that are an epoch apart differ in their newest, and must still have one in
-    /// common.
-    pub const MAX_HOLDS: usize = 4;
+    /// common. So must one whose disk is slow, which stores only some.
+    pub const MAX_HOLDS: usize = 8;
 }
 
 /// See [`AnchorMessage::Call`]. With neither a proposal nor a lock it is a heartbeat.

@@ -18,7 +18,7 @@ pub use self::visit::*;
 use crate::address_book::{MAX_TOLD, MAX_UNTESTED};
 use crate::anchor::{Anchor, AnchorId};
 use crate::bounded;
-use crate::branch::Rank;
+use crate::branch::{Checkpoint, Rank};
 use crate::ids::{PeerId, RoundId};
 use crate::seal::UncheckedSeal;
 
@@ -62,6 +62,15 @@ pub enum Message {
     Untested(#[serde(deserialize_with = "bounded::list::<MAX_UNTESTED, _, _, _>")] Vec<(PeerId, SocketAddr)>),
     /// About anchors, which outlast rounds.
     Anchoring(Box<AnchorMessage>),
+    /// The sender has this checkpoint on its disk, and will serve it if the receiver asks.
+    OfferCheckpoint(Checkpoint),
+    /// The sender should hold a checkpoint, and lacks it. It repeats this until it has it.
+    AskCheckpoint {
+        /// Which.
+        checkpoint: Checkpoint,
+        /// If so the answer is an `OfferCheckpoint`, and otherwise a `CopyCheckpoint`.
+        has_seal: bool,
+    },
 }
 
 /// What a message's bytes are spent on.

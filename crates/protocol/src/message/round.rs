@@ -146,6 +146,8 @@ pub struct Notice {
     pub outlook: Outlook,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
     pub working: Option<(Millis, u32)>,
+    /// See [`Brief::copies`].
+    pub copies: Option<(Epoch, u32)>,
     /// Peers that are fetching a large state, and whom the receiver must dial if it is to serve them.
     pub newcomers: Vec<Contact>,
 }
@@ -217,6 +219,8 @@ pub struct Brief {
     pub horizon: Millis,
     /// How many peers are present, if a majority of the deciders is.
     pub heads: Option<u32>,
+    /// The saved checkpoint's epoch, and how many of those present say that they hold it.
+    pub copies: Option<(Epoch, u32)>,
 }
 
 /// What the swarm's proposer wants of one group.

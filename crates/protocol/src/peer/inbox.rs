@@ -21,6 +21,9 @@ const BUSY: Duration = ms(400);
 impl Peer {
     pub(super) fn on_message(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
         let cx = &mut self.cx;
+        if matches!(message, Message::Hail(_) | Message::Round(..)) {
+            self.checkpoints.on_heard(cx, from);
+        }
         match (message, payload) {
             (Message::Chunk(ticket, label), Some(payload)) => self.on_chunk(from, ticket, label, payload),
             (Message::Chunk(..), None) | (_, Some(_)) => cx.refuse(Some(from), Refusal::Malformed),
@@ -55,6 +58,12 @@ impl Peer {
                 let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
                 let host = Host { replica, checkpoints, lobby, plan, voter, has_open_vote };
                 self.lender.on_visit(cx, &host, from, *visit);
+            }
+            (Message::OfferCheckpoint(checkpoint), None) => {
+                self.checkpoints.on_offer(cx, self.replica.tip(), &mut self.exchange, from, checkpoint);
+            }
+            (Message::AskCheckpoint { checkpoint, has_seal }, None) => {
+                self.checkpoints.on_ask(cx, &self.exchange, from, checkpoint, has_seal);
             }
             (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, &*cx.signer) {
                 Ok(seal) => self.checkpoints.on_copy(cx, self.replica.tip(), &mut self.exchange, from, seal),

@@ -93,9 +93,14 @@ impl Peer {
         if let Some(state) = start.initial_state.filter(|state| Manifest::of(state) == genesis.state) {
             replica.resume(&mut cx, genesis, state);
         }
+        let training = Training::new(&mut cx, start.trains);
+        let mut checkpoints = Checkpoints::new(&mut cx, start.stored, start.updates, start.history_bytes);
+        if start.unreadable.is_some() {
+            checkpoints.on_reread(&mut cx, Vec::new(), Vec::new(), start.unreadable);
+        }
         Self {
-            training: Training::new(&mut cx, start.trains),
-            checkpoints: Checkpoints::new(&mut cx, start.stored, start.updates, start.history_bytes),
+            training,
+            checkpoints,
             anchoring,
             clearance: Clearance::default(),
             asked_anchors_at: None,
@@ -144,6 +149,9 @@ impl Peer {
             Event::Computed(computed) => {
                 self.training.on_computed(&mut self.cx, &computed);
                 self.train();
+            }
+            Event::Reread { stored, updates, unreadable } => {
+                self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
             Event::Leave => {
                 (self.life, self.round) = (Life::Leaving, None);

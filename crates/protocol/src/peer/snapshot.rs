@@ -56,6 +56,8 @@ pub struct RoundSnapshot {
     pub heads: u32,
     /// How many of the voters its roster lists.
     pub voters: u32,
+    /// How many of those present hold the saved checkpoint, if they have been counted.
+    pub saved_copies: Option<u32>,
     /// When the swarm expects to have its target: zero once it has, and `None` if there is no forecast.
     pub due_in: Option<Duration>,
 }
@@ -92,10 +94,12 @@ impl Peer {
         let round = self.round.as_ref().and_then(|round| {
             let heads = round.turnout(&self.cx)?.heads;
             let voters = self.cx.anchors.voters().list().iter().filter_map(|voter| round.plan.card_of(&voter.peer));
+            let saved = self.replica.assurance.saved.map(|saved| saved.rank.epoch);
             Some(RoundSnapshot {
                 seated: round.seat.is_some(),
                 heads,
                 voters: voters.count() as u32,
+                saved_copies: round.copies.filter(|(epoch, _)| Some(*epoch) == saved).map(|(_, copies)| copies),
                 due_in: round.outlook(self.cx.now).within(),
             })
         });

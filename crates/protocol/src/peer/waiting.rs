@@ -48,6 +48,8 @@ impl Peer {
     /// Works out whether it may go on and what to tell its user, before anything is announced.
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
+        let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
+        let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         let is_astray = !self.replica.is_held_back && self.cx.anchors.newest().tier(self.replica.tip()) < Tier::HasHead;
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
         let lists_this_waking =

@@ -63,7 +63,9 @@ impl Round {
                     Ok(proposal) => decider.propose(proposal),
                     Err(error) => cx.refuse(None, error),
                 }
-            } else if !decider.is_engaged() && verdict::should_regroup(cx, host, plan, upload) {
+            } else if !decider.is_engaged()
+                && (verdict::should_regroup(cx, host, plan, upload) || verdict::needs_upkeep(cx, host, plan, upload))
+            {
                 return Some(Outcome::Regroup(roster(false)));
             }
         }

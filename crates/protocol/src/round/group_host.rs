@@ -9,7 +9,7 @@ use super::hosting::{MAX_ENTRIES, Tenure, Told};
 use super::reducer::Reducer;
 use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
-use crate::ids::{BytesPerSecond, Contact, PeerId, Samples, Seat};
+use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, CheckIn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
 use crate::note::{Note, Refusal};
@@ -43,6 +43,7 @@ pub(super) struct Word<'a> {
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub working: Option<(Time, u32)>,
+    pub copies: Option<(Epoch, u32)>,
     pub draft: Option<&'a (Hash, Manifest)>,
 }
 
@@ -215,7 +216,15 @@ impl GroupHost {
             if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
                 let newcomers = if is_spare { newcomers.clone() } else { Vec::new() };
-                let notice = Notice { view, orders, swarm_layout, outlook: word.outlook, working, newcomers };
+                let notice = Notice {
+                    view,
+                    orders,
+                    swarm_layout,
+                    outlook: word.outlook,
+                    working,
+                    copies: word.copies,
+                    newcomers,
+                };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
             }
             if let Some((root, manifest)) = word.draft

@@ -42,7 +42,7 @@ use self::member::Member;
 pub(crate) use self::member::Status;
 use self::swarm_host::{Draft, Forbearance, SwarmHost};
 use crate::context::Context;
-use crate::ids::{Contact, Seat};
+use crate::ids::{Contact, Epoch, Seat};
 use crate::message::Turnout;
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
@@ -83,6 +83,8 @@ pub(crate) struct Round {
     vouched_at: Time,
     /// When the round was last known to have a majority of its deciders, and how many heads it had.
     working: Option<(Time, u32)>,
+    /// See [`Brief::copies`](crate::message::Brief::copies).
+    pub copies: Option<(Epoch, u32)>,
     member: Member,
     group_host: Option<GroupHost>,
     delegate: Option<Delegate>,
@@ -117,6 +119,7 @@ impl Round {
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
+            copies: None,
             member: Member::new(cx, &plan),
             group_host: None,
             delegate: None,
@@ -201,8 +204,14 @@ impl Round {
         let (Some(host), Some(delegate)) = (&mut self.group_host, &self.delegate) else { return };
         let outlook = delegate.follower.outlook.at(cx.now);
         let draft = self.draft.as_ref().filter(|_| outlook == Outlook::Drafted);
-        let word =
-            Word { ask: &delegate.ask, swarm_layout: delegate.layout.as_ref(), outlook, working: self.working, draft };
+        let word = Word {
+            ask: &delegate.ask,
+            swarm_layout: delegate.layout.as_ref(),
+            outlook,
+            working: self.working,
+            copies: self.copies,
+            draft,
+        };
         host.advance(cx, &self.plan, self.member.follower.view, &word);
         if host.followers().count() > 1 {
             self.member.follower.claim(cx, &self.plan);

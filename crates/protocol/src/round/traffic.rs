@@ -37,6 +37,10 @@ impl Round {
                     self.member.on_notice(cx.now, self.seat, &notice);
                     let working = notice.working.map(|(age, heads)| (cx.now - age.get(), heads));
                     self.working = self.working.max(working);
+                    // A delegate has it at first hand.
+                    if self.delegate.is_none() {
+                        self.copies = notice.copies;
+                    }
                 }
             }
             RoundMessage::Tally(tally) => match (&mut self.swarm_host, &self.delegate, plan.seat_of(from)) {
@@ -49,6 +53,7 @@ impl Round {
                     && delegate.follower.on_answer(cx, plan, from, brief.view)
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
+                    self.copies = brief.copies;
                     delegate.on_brief(cx.now, self.seat, brief);
                 }
             }

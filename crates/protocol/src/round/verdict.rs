@@ -18,6 +18,8 @@ const YOUNG: Duration = ms(3000);
 const DISTANT: Duration = ms(12_000);
 /// A round that has had no forecast for this long cannot close as it is.
 const HOPELESS: Duration = ms(40_000);
+/// A round is begun again for the sake of its holders and voters no oftener than this.
+const UPKEEP_GAP: Duration = ms(15_000);
 /// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
 const QUORUM_PATIENCE: Duration = ms(7000);
 
@@ -48,6 +50,24 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
     let splintered = crowd && plan.term > 0 && host.age(cx) > YOUNG && further(DISTANT);
     let gains = (crowd || missed) && cheap || splintered || host.lacks_forecast_for(cx) > HOPELESS / 2;
     guests > 0 && is_gathered(cx, host, plan) && gains
+}
+
+/// Whether the round should begin again so that holders or voters who have gone are replaced, which only a new roster
+/// does. It should not if the next seal will soon bring one anyway.
+pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
+    let uploads = if host.offered() == Samples(0) { Duration::ZERO } else { 16 * upload };
+    let is_distant = host.outlook().within().is_none_or(|within| within > 2 * DISTANT + uploads);
+    if host.age(cx) < UPKEEP_GAP || !is_distant || !is_gathered(cx, host, plan) {
+        return false;
+    }
+    let voters = cx.anchors.voters();
+    let is_fit = |holder: &&Card| {
+        let mut cards = host.register.present().filter(|card| card.contact.id == holder.contact.id);
+        cards.any(|card| holder.disk_failed || !card.disk_failed)
+    };
+    let rostered = voters.list().iter().filter_map(|voter| plan.card_of(&voter.peer));
+    let gone = rostered.filter(|card| !host.register.has(card.contact.id)).count();
+    voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
 }
 
 /// A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.

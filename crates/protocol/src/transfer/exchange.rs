@@ -116,6 +116,16 @@ impl Exchange {
         self.blobs.remove(&root).map(|blob| blob.chunks().to_vec()).unwrap_or_default()
     }
 
+    /// Makes `root`, which is wanted, the most urgent in this tick.
+    pub fn put_first(&mut self, root: Hash) {
+        self.wanted.sort_by_key(|&wanted| wanted != root);
+    }
+
+    /// What is here of `root`.
+    pub fn arrived(&self, root: Hash) -> Vec<Option<Payload>> {
+        self.blobs.get(&root).map(|blob| blob.chunks().to_vec()).unwrap_or_default()
+    }
+
     /// Has the chunks of `root` go to the disk as they arrive.
     pub fn shelve(&mut self, root: Hash) {
         self.blobs.get_mut(&root).into_iter().for_each(|blob| blob.shelves = true);

@@ -151,7 +151,7 @@ impl Lender {
         let loan = &mut self.loans[at];
         match output.filter(|state| Manifest::of(state) == loan.seal.state) {
             Some(state) => (loan.shelf, loan.used_at) = (Shelf::Ready(state.into()), cx.now),
-            None => checkpoints.discard_damaged(cx, self.loans.remove(at).seal.rank()),
+            None => checkpoints.on_bad_read(cx, self.loans.remove(at).seal.rank(), output),
         }
     }
 

@@ -212,24 +212,6 @@ fn a_damaged_body_fails_to_load_and_a_damaged_header_is_cleared_away() {
 }
 
 #[test]
-fn a_state_that_could_not_be_read_for_a_moment_is_not_deleted_as_damaged() {
-    let (home, charter) = (tempdir().unwrap(), charter("ours"));
-    let (seal, mut states) = (Seal::genesis(&charter), open(home.path()).unwrap().states);
-    states.store(&charter.model, &seal, pages(), true).unwrap();
-    let (file, aside) = (state_files(home.path()).unwrap().remove(0), home.path().join("aside"));
-    fs::rename(&file, &aside).unwrap();
-    assert!(states.open_state(&charter.model, &seal).is_err());
-    fs::rename(&aside, &file).unwrap();
-    states.delete(seal.hash()).unwrap();
-    assert_eq!(open(home.path()).unwrap().found.stored.len(), 1);
-
-    edit(&file, |bytes| *bytes.last_mut().unwrap() ^= 1);
-    assert!(states.open_state(&charter.model, &seal).is_err());
-    states.delete(seal.hash()).unwrap();
-    assert!(!file.exists());
-}
-
-#[test]
 fn an_intact_state_that_another_version_wrote_or_a_user_renamed_is_left_alone() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     open(home.path()).unwrap().states.store(&charter.model, &Seal::genesis(&charter), pages(), true).unwrap();

@@ -4,6 +4,7 @@
 //! the target and the [`reserve`] are there, then leads the second round's [`sum`], and may hold the seal back for
 //! [`stragglers`]. All that it wants of the others goes out in briefs.
 
+mod copies;
 mod entries;
 mod forbearance;
 mod forecast;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use self::copies::Copies;
 use self::entries::Entries;
 pub(crate) use self::forbearance::Forbearance;
 use self::forecast::Forecast;
@@ -53,6 +55,7 @@ pub(super) struct SwarmHost {
     tenure: Tenure,
     entries: Entries,
     pub register: Register,
+    copies: Copies,
     forecast: Forecast,
     reserve: Reserve,
     sum: Sum,
@@ -75,6 +78,7 @@ impl SwarmHost {
             tenure: Tenure::new(cx.now, failed),
             entries: Entries::default(),
             register: Register::default(),
+            copies: Copies::default(),
             forecast: Forecast::new(cx.now),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             sum: Sum::new(cx, seat, layout),
@@ -116,6 +120,7 @@ impl SwarmHost {
         }
         self.entries.expire(cx).for_each(|peer| self.register.strike(peer));
         self.register.expire(cx);
+        self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
         let fetched = self.draft().is_some_and(|draft| exchange.whole(draft.root).is_some());
         if !fetched && self.rehearsed(plan).is_none() {
@@ -180,7 +185,8 @@ impl SwarmHost {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
-                let brief = Brief { view, orders, ask: entry.ask.clone(), outlook, horizon, heads };
+                let brief =
+                    Brief { view, orders, ask: entry.ask.clone(), outlook, horizon, heads, copies: self.copies.count };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))

@@ -65,6 +65,11 @@ impl Register {
         rolls.into_iter().flat_map(|(_, roll)| roll).map(|(card, _)| card.clone())
     }
 
+    /// The same in no order.
+    pub fn present(&self) -> impl Iterator<Item = &Card> {
+        self.lines().map(|(card, _)| card)
+    }
+
     pub fn has(&self, peer: PeerId) -> bool {
         self.mentions.0.contains_key(&peer.key)
     }

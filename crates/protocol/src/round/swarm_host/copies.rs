@@ -1,0 +1,33 @@
+//! How many of those present hold the saved checkpoint, for every peer to show to its user.
+
+use std::collections::BTreeSet;
+
+use super::register::Register;
+use crate::branch::Checkpoint;
+use crate::context::{Context, HEARTBEAT, SILENCE};
+use crate::ids::Epoch;
+use crate::time::Time;
+
+#[derive(Default)]
+pub(super) struct Copies {
+    /// The saved checkpoint, and when its copies are next to be counted.
+    next: Option<(Checkpoint, Time)>,
+    /// Its epoch, and the last count.
+    pub count: Option<(Epoch, u32)>,
+}
+
+impl Copies {
+    pub fn advance(&mut self, cx: &Context, register: &Register) {
+        let Some(saved) = cx.anchors.saved() else { return *self = Self::default() };
+        match self.next.filter(|(known, _)| *known == saved) {
+            // The cards take a moment to arrive, and to follow a new anchor.
+            None => *self = Self { next: Some((saved, cx.now + SILENCE)), count: None },
+            Some((_, at)) if cx.now >= at => {
+                let holding = register.present().filter(|card| card.checkpoints.contains(&saved));
+                let count = holding.map(|card| card.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
+                *self = Self { next: Some((saved, cx.now + HEARTBEAT)), count: Some((saved.rank.epoch, count)) };
+            }
+            Some(_) => {}
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Files that are removed, rot or cannot be read, in a swarm whose training has ended.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Peer};
+use swarmstep_tensor::Hash;
+
+use crate::swarm::{PEERS, Swarm, Trainer, uniform};
+use crate::{RECOVERY, settled};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+struct Ended;
+
+impl Trainer for Ended {
+    fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+        (1000 * MINUTE, Computed::consecutive(first_sample, 4))
+    }
+}
+
+fn pass(swarm: &mut Swarm, time: Duration) {
+    swarm.run(time, |_| false, |_, _| {});
+}
+
+/// A swarm that has stopped training so many updates after a checkpoint, which is saved and on every disk.
+fn ended(updates_since: u64) -> (Swarm, Checkpoint) {
+    let mut swarm = settled(1);
+    let goal = swarm.closed().next_multiple_of(2) + 2 + updates_since;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == goal, |_, _| {}));
+    (0..PEERS).for_each(|index| swarm.set_trainer(index, Ended));
+    pass(&mut swarm, 2 * MINUTE);
+    let saved = swarm.peer(0).anchors().saved().unwrap();
+    assert_eq!(
+        (swarm.closed(), saved.rank.closed, sound_copies(&mut swarm, saved)),
+        (goal, goal - updates_since, PEERS)
+    );
+    (swarm, saved)
+}
+
+fn sound_copies(swarm: &mut Swarm, saved: Checkpoint) -> usize {
+    let is_sound = |index: &usize| {
+        let file = swarm.disk(*index).states.get(&saved.rank.seal);
+        file.is_some_and(|(_, state)| Manifest::of(state).root() == saved.state)
+    };
+    (0..PEERS).filter(is_sound).count()
+}
+
+fn rot(swarm: &mut Swarm, index: usize, saved: Checkpoint) {
+    swarm.disk(index).states.get_mut(&saved.rank.seal).unwrap().1 = uniform(7.0).into();
+}
+
+#[test]
+fn copies_that_are_removed_get_no_receipts_ten_seconds_later() {
+    let (mut swarm, saved) = ended(1);
+    for index in 0..PEERS {
+        swarm.disk(index).states.remove(&saved.rank.seal);
+        swarm.disk(index).is_full = true;
+    }
+    pass(&mut swarm, Duration::from_secs(10));
+    let before = swarm.peer(0).anchors().id();
+    assert!(swarm.run(MINUTE, |swarm| swarm.peer(0).anchors().id() > before, |_, _| {}));
+    assert!(!swarm.peer(0).anchors().anchor().saves());
+}
+
+#[test]
+fn a_checkpoint_that_is_removed_or_rots_on_every_disk_is_stored_again_from_memory() {
+    let (mut swarm, saved) = ended(0);
+    (0..PEERS).for_each(|index| _ = swarm.disk(index).states.remove(&saved.rank.seal));
+    pass(&mut swarm, Duration::from_secs(5));
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+    (0..PEERS).for_each(|index| rot(&mut swarm, index, saved));
+    pass(&mut swarm, Duration::from_secs(25));
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+}
+
+#[test]
+fn copies_that_are_removed_or_rot_are_fetched_again_from_the_last_sound_one() {
+    let (mut swarm, saved) = ended(1);
+    // A restart leaves only the newest state in memory.
+    let closed = swarm.closed();
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}));
+    swarm.disk(0).states.remove(&saved.rank.seal);
+    (1..PEERS - 1).for_each(|index| rot(&mut swarm, index, saved));
+    pass(&mut swarm, Duration::from_secs(40));
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+}
+
+#[test]
+fn every_peer_is_told_how_many_copies_are_left() {
+    let (mut swarm, saved) = ended(1);
+    let counts = |swarm: &Swarm| swarm.peers().map(|peer| peer.snapshot().round?.saved_copies).collect::<Vec<_>>();
+    assert_eq!(counts(&swarm), [Some(4); PEERS]);
+    for index in [1, 2] {
+        swarm.disk(index).states.remove(&saved.rank.seal);
+        swarm.disk(index).is_full = true;
+    }
+    assert!(swarm.run(Duration::from_secs(10), |swarm| counts(swarm) == [Some(2); PEERS], |_, _| {}));
+}
+
+#[test]
+fn a_peer_that_leaves_writes_its_state_anew_over_a_copy_that_has_just_rotted() {
+    let (mut swarm, saved) = ended(0);
+    rot(&mut swarm, 1, saved);
+    swarm.leave(1);
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+    assert!(swarm.disk(1).states[&saved.rank.seal].0.checkpoint);
+}
+
+#[test]
+fn a_state_that_was_missing_for_a_moment_is_not_deleted_as_damaged() {
+    let (mut swarm, saved) = ended(1);
+    let file = swarm.disk(1).states.remove(&saved.rank.seal).unwrap();
+    let refusals = swarm.refusals.len();
+    swarm.disk(1).deleted.clear();
+    assert!(swarm.run(MINUTE, |swarm| swarm.refusals.len() > refusals, |_, _| {}));
+    assert!(!swarm.disk(1).deleted.contains(&file.0.seal.proposal.hash()));
+}
+
+/// After a blackout the files of this seal cannot be read for five minutes, on any disk.
+fn assert_nothing_is_lost_to_failed_reads(mut swarm: Swarm, seal: Hash, saved: Checkpoint) {
+    let closed = swarm.closed();
+    for index in 0..PEERS {
+        swarm.disk(index).unreadable.push(seal);
+        swarm.reboot(index);
+    }
+    pass(&mut swarm, 5 * MINUTE);
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+    assert_eq!(swarm.closed(), 0, "they went on from an older state");
+    (0..PEERS).for_each(|index| swarm.disk(index).unreadable.clear());
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}));
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_read_is_kept_and_tried_again() {
+    let (swarm, saved) = ended(0);
+    assert_nothing_is_lost_to_failed_reads(swarm, saved.rank.seal, saved);
+}
+
+#[test]
+fn an_update_that_cannot_be_read_is_waited_for_and_replayed() {
+    let (swarm, saved) = ended(1);
+    let last = swarm.seals.values().rfind(|seal| seal.update.is_some()).unwrap().hash();
+    assert_nothing_is_lost_to_failed_reads(swarm, last, saved);
+}
+
+#[test]
+fn a_peer_whose_file_never_reads_again_goes_on_from_the_state_of_the_others() {
+    let (mut swarm, saved) = ended(1);
+    let closed = swarm.closed();
+    swarm.disk(1).unreadable.push(saved.rank.seal);
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}));
+    assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+}

@@ -1,0 +1,24 @@
+# HANG 10: one slow disk among three holders stopped the saving
+
+**Fixed.** A slow disk stores checkpoints that the others are sure to keep.
+
+## How it showed
+
+With three voters, of whom one took longer to write a state than the run took to make the next, nothing was saved for as long as that lasted.
+
+## Cause
+
+The slow holder worked off a queue of old checkpoints. The others reported only their three newest, so no three had one in common.
+
+## Fix
+
+A holder measures how many checkpoints come due during a write. If that is two or more twice running, it stores only every 4th, 16th,
+64th or 256th, whichever leaves it time. Every holder keeps and reports its newest of each of those (`checkpoints/stride.rs`).
+
+## Tests
+
+`three_voters_go_on_saving_when_only_one_disk_is_slower_than_the_checkpoints`, in `crates/lab/tests/copies.rs`.
+
+## Cost
+
+While the saving depends on a slow disk, saves are up to four of its writes apart. A report names up to eight checkpoints, and not four.

@@ -1,0 +1,37 @@
+# LOST 4: the saved checkpoint was not copied as its holders left
+
+**Narrowed.** It is now copied with or without epochs or a quorum, and is lost only if every holder goes before a copy is made.
+
+## How it showed
+
+Training had ended, and 24 peers stayed. The five holders left, 30 s apart. Nineteen peers said "saved", and none had it. With no
+quorum the same happened while training went on, and on throttled links a copy never finished.
+
+## Cause
+
+Holders changed only with the roster, and the roster only with a seal. A new holder was offered the newest checkpoint, and never the
+floor. The offer was made once for each round, and a copy that stalled for 15 s was thrown away.
+
+## Fix
+
+- The swarm's proposer begins a round again if a holder has gone or its disk has failed, and no seal is near (`verdict::needs_upkeep`).
+- Whoever has the floor or the saved checkpoint offers it every 5 s, and a holder that lacks it asks (`checkpoints/copies.rs`). A
+  copy of it is not displaced by a newer checkpoint's, and one that stalls is paused with its chunks.
+- A round of fewer than three also offers it to up to three peers outside its roster. Without that, peers too slow to keep a seat got
+  nothing while the fast ones left. With no quorum, such a peer fetches the saved checkpoint before anything else.
+
+## Tests
+
+In `crates/lab/tests/copies.rs`: `…a_swarm_that_closes_no_epochs`, `…a_swarm_that_has_no_quorum` and
+`it_is_copied_over_links_that_stall_again_and_again`.
+
+## Cost
+
+Two new messages, and a third checkpoint on a card. A round that is far from closing may be begun again every 15 s. What has been computed
+is kept, but the epoch's seal then begins a branch. A straggler in a small swarm with no quorum catches up later by one state's download.
+
+## What is left
+
+If all five holders go within the time that it takes to notice (up to 15 s, or an epoch) and to send a state, no peer online has the
+checkpoint. No rule can copy what is gone. It comes back with any of their disks, and the status counts 0 holders meanwhile. At the end of
+a run, `swarmstep export` it. The expected failure is `it_outlasts_the_loss_of_all_its_holders_at_once`.
