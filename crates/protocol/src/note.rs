@@ -130,6 +130,11 @@ pub enum Wait {
         /// How far.
         epoch: Epoch,
     },
+    /// Its branch has gone as far as one may without a quorum, or cannot skip as far as its mark without one.
+    Unanchored {
+        /// That of the last anchor's head.
+        since: Epoch,
+    },
     /// Its mark is too far beyond the run's epochs to be a true one, so nobody will skip to it.
     Mark {
         /// The mark.

@@ -198,7 +198,7 @@ impl<'a> Swarm<'a> {
             Wait::Mark | Wait::Disk => false,
             Wait::State => self.holdings.lack_state(members),
             _ if members.iter().any(is_running) => false,
-            Wait::Quorum => self.holdings.lack_quorum(members),
+            Wait::Quorum | Wait::Unanchored => self.holdings.lack_quorum(members),
             Wait::Voters => t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_voter(members),
             Wait::NewerState => {
                 t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_newer_state(members)

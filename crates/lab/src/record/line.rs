@@ -160,6 +160,8 @@ pub enum Wait {
     Voters,
     /// A file of its own that it cannot read.
     Disk,
+    /// A quorum, since its branch has gone as far as one may without.
+    Unanchored,
     /// The run to reach its mark, which is too far ahead to be skipped to.
     Mark,
 }

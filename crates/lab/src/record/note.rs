@@ -114,6 +114,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::NewerState { .. } => Wait::NewerState,
         protocol::Wait::Voters { .. } => Wait::Voters,
         protocol::Wait::Disk { .. } => Wait::Disk,
+        protocol::Wait::Unanchored { .. } => Wait::Unanchored,
         protocol::Wait::Mark { .. } => Wait::Mark,
     }
 }

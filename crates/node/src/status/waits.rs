@@ -64,6 +64,11 @@ pub enum Wait {
         /// How far.
         epoch: u64,
     },
+    /// The run has gone as far as it may without a quorum.
+    Unanchored {
+        /// The last epoch that a quorum backed.
+        since: u64,
+    },
     /// Its mark is too far beyond the run's epochs to be a true one.
     Mark {
         /// The mark.
@@ -90,6 +95,7 @@ impl Wait {
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
             protocol::Wait::Voters { away } => Self::Voters { away },
             protocol::Wait::Disk { epoch } => Self::Disk { epoch: epoch.0 },
+            protocol::Wait::Unanchored { since } => Self::Unanchored { since: since.0 },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
         })
     }
@@ -162,6 +168,11 @@ impl fmt::Display for Wait {
                 "waiting for this peer's disk, as a file that leads to epoch {epoch} cannot be read and no peer in reach \
                  has got as far: check the disk, or start a peer that has that epoch. To give the file up, move it out of \
                  the folder's states or updates"
+            ),
+            Self::Unanchored { since } => write!(
+                f,
+                "waiting for a quorum, as the run has had none since epoch {since} and has gone as far as it may without \
+                 one: start the voters that are away, and training goes on from here. If they are gone for good, {RECOVER}"
             ),
             Self::Mark { epoch } => write!(
                 f,

@@ -15,8 +15,13 @@ use crate::ids::{Epoch, RoundId};
 use crate::keys::Signature;
 use crate::seal::Seal;
 
+/// A branch stops after so many updates beyond the anchored head. Skips do not count, so no mark can bring that sooner.
+const MAX_UNANCHORED: u64 = 1 << 16;
+/// Marks may make a branch skip so many epoch numbers beyond the anchored ones.
+const MAX_SKIPPED: u64 = 1 << 16;
 /// No seal or mark is believed that is further than this beyond the anchored epochs. So no member can use up the numbers.
-const MAX_LEAD: u64 = 1 << 16;
+/// Half of it is left for the single skips of rounds that cannot close.
+const MAX_LEAD: u64 = 2 * (MAX_UNANCHORED + MAX_SKIPPED);
 /// Each past floor is at most this many times as old as the one before it, and every second one is more.
 const PAST_SPACING: u64 = 4;
 const MAX_PAST: usize = u64::BITS as usize + 2;
@@ -228,6 +233,17 @@ impl AnchorBody {
     /// The highest epoch that is believed of a skip, of a mark, or of a seal whose parent is unknown.
     pub fn epoch_limit(&self) -> Epoch {
         Epoch(self.reached.0.saturating_add(MAX_LEAD))
+    }
+
+    /// The highest epoch to which a mark may make a round on `parent` skip.
+    pub fn skip_limit(&self, parent: &Seal) -> Epoch {
+        let updates = parent.closed.saturating_sub(self.head.closed).min(MAX_UNANCHORED);
+        Epoch(self.reached.0.saturating_add(MAX_SKIPPED + updates))
+    }
+
+    /// Whether no seal may follow `parent` until there is a later anchor. So every true seal is believed by everybody.
+    pub fn is_at_limit(&self, parent: &Seal) -> bool {
+        parent.closed.saturating_sub(self.head.closed) >= MAX_UNANCHORED || parent.epoch >= self.epoch_limit()
     }
 
     /// How a branch that ends in `seal` agrees with it. Only a peer can say that one is [`Tier::Vouched`].

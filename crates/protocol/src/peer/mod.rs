@@ -285,9 +285,10 @@ impl Peer {
     fn train(&mut self) {
         let Some(round) = self.round.as_ref().filter(|round| round.seat.is_some()) else { return };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
+        let may_train = mark.epoch() <= epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
         let task = Task {
-            state: self.replica.shown().filter(|_| mark.epoch() <= epoch).map(|held| (&held.seal, &held.state)),
-            may_offer: mark.allows(epoch),
+            state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
+            may_offer: may_train && mark.allows(epoch),
             outlook: round.outlook(self.cx.now),
             upload: self.upload_time(round),
             backlog: round.backlog(&self.cx, &self.uplink),
@@ -301,7 +302,8 @@ impl Peer {
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let ready = ready && !self.replica.mark.is_failing();
-        let pace = self.training.pace(&self.cx, upload).filter(|_| ready && mark <= round.parent.epoch);
+        let may_train = mark <= round.parent.epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
+        let pace = self.training.pace(&self.cx, upload).filter(|_| ready && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
         let syncing_for = self.checkpoints.syncing_since().map(|since| self.cx.since(since));
         let (behind_for, announced) = (self.replica.behind_for(&self.cx).or(syncing_for), self.replica.has_announced());

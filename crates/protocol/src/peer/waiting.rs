@@ -83,6 +83,10 @@ impl Peer {
             (self.replica.is_held_back, self.clearance) = (true, Clearance::default());
             return (!self.checkpoints.is_reading()).then_some(Wait::State { epoch: anchor.floor.rank.epoch });
         }
+        let unanchored = Wait::Unanchored { since: anchor.head.epoch };
+        if !self.replica.is_held_back && anchor.is_at_limit(self.replica.tip()) {
+            return Some(unanchored);
+        }
         let Some(round) = self.round.as_ref().filter(|_| self.is_ready()) else {
             // Between two rounds it still lacks what it did.
             return self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| self.replica.is_held_back);
@@ -94,7 +98,11 @@ impl Peer {
         self.replica.is_held_back &= !(round.is_running(cx) && round.has_worked() || may_go_alone);
         if !self.replica.is_held_back {
             let mark = self.replica.mark.epoch();
-            return (mark > anchor.epoch_limit().max(round.parent.epoch)).then_some(Wait::Mark { epoch: mark });
+            if mark > anchor.epoch_limit().max(round.parent.epoch) {
+                return Some(Wait::Mark { epoch: mark });
+            }
+            let is_out_of_reach = mark > anchor.skip_limit(&round.parent).max(round.parent.epoch);
+            return (is_out_of_reach && cx.anchors.age(cx.now).is_none()).then_some(unanchored);
         }
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of);

@@ -37,7 +37,8 @@ impl Round {
 
     /// As the swarm's proposer, proposes a seal and drives its ballot on, or gives the round up.
     fn propose(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
-        let is_running = self.is_running(cx);
+        // At the limit it waits for an anchor, just as a round does that has yet to begin.
+        let is_running = self.is_running(cx) && !cx.anchors.newest().is_at_limit(&self.parent);
         let (plan, parent, decider, host) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);

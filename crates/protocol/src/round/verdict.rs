@@ -25,8 +25,10 @@ const QUORUM_PATIENCE: Duration = ms(7000);
 
 /// The epoch to skip to, if the round should end without an update.
 pub(super) fn skip_to(cx: &Context, host: &SwarmHost, parent: &Seal) -> Option<Epoch> {
-    let mark = host.mark();
-    let held_back = mark > parent.epoch && mark <= cx.anchors.newest().epoch_limit();
+    // A mark that is further ahead is reached in several skips, with an anchor between them.
+    let anchor = cx.anchors.newest();
+    let mark = host.mark(anchor.epoch_limit()).min(anchor.skip_limit(parent));
+    let held_back = mark > parent.epoch;
     let cheap = host.age(cx) < YOUNG || host.outlook().within().is_none_or(|within| within > 2 * DISTANT);
     // Every peer may have made all the contributions that it is allowed. A new tag lets them begin again.
     let spent = host.lacks_forecast_for(cx) > HOPELESS && host.offered() > Samples(0);

@@ -268,9 +268,9 @@ impl SwarmHost {
             && behind.max() > Some(own.saturating_mul(3))
     }
 
-    /// The highest mark that anyone present has.
-    pub fn mark(&self) -> Epoch {
-        self.entries.counts().map(|counts| counts.mark).max().unwrap_or_default()
+    /// The highest mark that anyone present has, of those up to `limit`.
+    pub fn mark(&self, limit: Epoch) -> Epoch {
+        self.entries.counts().map(|counts| counts.mark).filter(|&mark| mark <= limit).max().unwrap_or_default()
     }
 
     pub fn offered(&self) -> Samples {

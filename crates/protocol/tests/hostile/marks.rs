@@ -1,0 +1,58 @@
+//! Marks and tallies that are far ahead, in a swarm with a quorum and in one without.
+
+use std::time::Duration;
+
+use serde_json::json;
+use swarmstep_protocol::{Epoch, Wait};
+
+use crate::forger::kind;
+use crate::swarm::{PEERS, Swarm};
+use crate::{RECOVERY, edited, settled};
+
+/// A swarm whose voters cannot vote, and the highest epoch that it believes.
+fn without_quorum(seed: u64) -> (Swarm, Epoch) {
+    let mut swarm = settled(seed);
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| kind(&it.message) != "Anchoring.Report"));
+    swarm.run(Duration::from_secs(30), |_| false, |_, _| {});
+    let limit = swarm.peer(0).anchors().newest().epoch_limit();
+    (swarm, limit)
+}
+
+fn assert_trains_on_far_below(swarm: &mut Swarm, limit: Epoch) {
+    let goal = swarm.peer(0).snapshot().tip.closed + 20;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).snapshot().tip.closed >= goal, |_, _| {}), "it has stopped");
+    let highest = swarm.history.values().map(|seal| seal.epoch).max().unwrap();
+    assert!(highest > Epoch(60_000), "the lie was never told");
+    assert!(highest.0 + 65_536 < limit.0, "epoch {highest} leaves too little room below {limit}");
+}
+
+#[test]
+fn a_mark_does_not_bring_a_swarm_without_a_quorum_to_its_limit_and_is_reached_once_there_is_one() {
+    let (mut swarm, limit) = without_quorum(1);
+    swarm.disk(1).mark = limit;
+    swarm.reboot(1);
+    assert_trains_on_far_below(&mut swarm, limit);
+    assert!(matches!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::Unanchored { .. })));
+
+    swarm.tamper = Box::new(Some);
+    let closed = swarm.peer(0).snapshot().tip.closed;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() > closed, |_, _| {}));
+    assert!((0..PEERS).all(|index| swarm.peer(index).snapshot().tip.epoch >= limit));
+}
+
+#[test]
+fn nor_does_a_false_tally() {
+    let mut lies = 0;
+    for seed in 1..5 {
+        let (mut swarm, limit) = without_quorum(seed);
+        swarm.tamper = Box::new(move |letter| {
+            let forged = edited(&letter, "/Round/1/Tally/group/counts/mark", |mark| *mark = json!(limit));
+            Some(forged.unwrap_or(letter)).filter(|it| kind(&it.message) != "Anchoring.Report")
+        });
+        if swarm.run(RECOVERY, |swarm| swarm.peer(0).snapshot().tip.epoch > Epoch(60_000), |_, _| {}) {
+            assert_trains_on_far_below(&mut swarm, limit);
+            lies += 1;
+        }
+    }
+    assert!(lies > 0, "no tally went from one peer to another");
+}
