@@ -302,3 +302,32 @@ fn a_member_that_always_checks_in_after_its_rounds_anchor_is_made_is_backed() {
 fn a_damaged_update_from_before_the_start_is_not_reported_as_journaled() {
     assert_eq!(Case::draw(10_266_630).play().1, None);
 }
+
+/// The run is played once to find the moment, and then again with the fault.
+#[test]
+fn a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it() {
+    let play = |seed: u64, faults: &str| {
+        let text = format!(
+            "seed = {seed}
+            duration_s = 200
+            run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 8 }}
+            class = [{{ name = 'leader', count = 1, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }},
+                     {{ name = 'mates', count = 4, samples_per_s = 6, up_mbit = 50, latency_ms = 10, reachable = false }},
+                     {{ name = 'apart', count = 1, samples_per_s = 6, up_mbit = 50, latency_ms = 10, reachable = false }}]
+            event = [{{ at_s = 30, do = 'partition', class = 'apart', for_s = 50 }}, {faults}]"
+        );
+        sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default())
+    };
+    for seed in 1..7 {
+        let is_told =
+            |line: &Line| matches!(line.entry, Entry::ToldSaved { .. }) && line.peer.as_deref() == Some("leader-0");
+        let at_s = play(seed, "").lines.iter().find(|line| line.t > 35.0 && is_told(line)).unwrap().t + 0.0001;
+        let faults = format!(
+            "{{ at_s = {at_s}, do = 'corrupt', class = 'leader', for_s = 40 }},
+             {{ at_s = {at_s}, do = 'kill', class = 'mates', share = 1.0, for_s = 90 }}"
+        );
+        let played = play(seed, &faults);
+        assert!(played.lines.iter().any(|line| (at_s - 0.001..=at_s).contains(&line.t) && is_told(line)));
+        assert!(played.report.passed(), "seed {seed}: {}", played.report);
+    }
+}

@@ -232,6 +232,13 @@ pub enum Note {
         /// Who holds it.
         holders: Vec<PeerKey>,
     },
+    /// This peer's disk knows that a checkpoint is saved, and so its user is told.
+    ToldSaved {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
     /// This peer proposed for a group in an epoch that is now sealed.
     Grouped {
         /// The epoch.

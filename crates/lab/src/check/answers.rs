@@ -32,8 +32,8 @@ struct Peer {
     returned: Option<(f64, Option<Digest>)>,
     /// What its disk knows of.
     knows: Option<Known>,
-    /// That of the last anchor that it made.
-    era: u64,
+    /// The epoch and the state of the last checkpoint that it has called saved with this disk.
+    called_saved: Option<(u64, Digest)>,
 }
 
 struct Answers<'a> {
@@ -86,19 +86,20 @@ impl Peer {
         match line.entry {
             Entry::Online => {
                 self.returned = Some((line.t, best));
+                self.called_saved.take_if(|_| self.exit.is_some_and(Exit::replaces_disk));
                 if self.exit.take() != Some(Exit::Sleep) {
                     (self.started_at_s, self.born_at_s) = (Some(line.t), line.t);
                 }
             }
             Entry::Offline { how } => {
                 self.exit = Some(how);
+                self.called_saved.take_if(|_| how.replaces_disk());
                 if let Some((_, until_s)) = self.told.as_mut().filter(|_| how != Exit::Sleep) {
                     *until_s = until_s.min(line.t);
                 }
                 self.knows = self.knows.filter(|_| !how.replaces_disk());
             }
-            Entry::Anchored(ref anchor) => self.era = anchor.era,
-            Entry::Saved { .. } => self.knows = Some(Known { by_s: line.t, era: self.era }),
+            Entry::ToldSaved { epoch, state } => self.called_saved = Some((epoch, state)),
             _ => {}
         }
     }
@@ -150,7 +151,12 @@ impl<'a> Answers<'a> {
     ) -> Option<String> {
         let at_start = Known { by_s: started_at_s, era: u64::MAX };
         let epoch = self.lacks_saved(seal, at_start, t)?;
-        if let Some(epoch) = knows.and_then(|known| self.lacks_saved(seal, known, t)) {
+        let has_left = |&(epoch, state): &(u64, Digest)| {
+            let saved = self.history.checkpoint(epoch, state);
+            saved.is_some_and(|saved| !self.history.descends(seal, saved) && !self.saves.is_released(saved, t))
+        };
+        let called_saved = self.peers[name].called_saved.filter(has_left).map(|(epoch, _)| epoch);
+        if let Some(epoch) = called_saved.or_else(|| self.lacks_saved(seal, knows?, t)) {
             return Some(format!(
                 "started and answered from below the checkpoint saved at epoch {epoch}, which it knew of"
             ));

@@ -106,8 +106,10 @@ pub enum Entry {
     Journaled { epoch: u64, seal: Digest },
     /// The peer has a checkpoint on disk, synced and verified.
     Stored { epoch: u64, state: Digest },
-    /// The peer tells its user that a checkpoint is saved.
+    /// The peer, as leader, has made the anchor that saves a checkpoint.
     Saved { epoch: u64, state: Digest, holders: Vec<Name> },
+    /// The peer tells its user that a checkpoint is saved.
+    ToldSaved { epoch: u64, state: Digest },
     /// The peer deletes a checkpoint that it had stored.
     Dropped { epoch: u64, state: Digest },
     /// After a power cut, and before the peer runs again, the lab has read a stored checkpoint back from its disk.

@@ -74,6 +74,7 @@ impl Entry {
             Note::Saved { epoch, state, ref holders } => {
                 Self::Saved { epoch: epoch.0, state: state.into(), holders: holders.iter().map(name_of).collect() }
             }
+            Note::ToldSaved { epoch, state } => Self::ToldSaved { epoch: epoch.0, state: state.into() },
             Note::Grouped { epoch, key, size } => Self::Grouped { epoch: epoch.0, group: key.into(), size },
             Note::Matched { epoch, found } => Self::Matched { epoch: epoch.0, found },
             Note::Mustered { epoch, size } => Self::Mustered { epoch: epoch.0, size },

@@ -136,6 +136,12 @@ impl FileWriter {
         Some(Voter { peer: cx.me.id.key, file: self.synced.as_ref()?.id, invitation: cx.invitation? })
     }
 
+    /// The newest saved checkpoint that the disk knows of, unless a later order may have given it up.
+    pub fn saved(&self, cx: &Context) -> Option<Checkpoint> {
+        let holds = |file: &&VoteFile| file.anchor_id().era == cx.anchors.id().era || file.saved == cx.anchors.saved();
+        self.synced.as_ref().filter(holds)?.saved
+    }
+
     pub fn is_failing(&self) -> bool {
         self.failed_at.is_some()
     }

@@ -93,6 +93,11 @@ impl Anchoring {
         lock.is_some_and(|lock| lock.body.floor != cx.anchors.newest().floor || lock.body.voters.is_some())
     }
 
+    /// The checkpoint that this peer may call saved: it would know of that after a restart too.
+    pub fn saved(&self, cx: &Context) -> Option<Checkpoint> {
+        self.file.saved(cx)
+    }
+
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.
     pub fn pinned(&self) -> Option<Checkpoint> {
         self.file.votes().lock().map(|lock| lock.body.floor)

@@ -20,7 +20,7 @@ const GRACE: Duration = ms(60_000);
 /// How far a user can rely on a peer's epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Assurance {
-    /// The newest checkpoint that it knows to be saved. Only this is confirmed: later epochs can be lost.
+    /// The newest checkpoint that its disk knows to be saved. Only this is confirmed: later epochs can be lost.
     pub saved: Option<Checkpoint>,
     /// Whether a quorum is on its branch, by a fresh anchor whose roster was made since it last started or woke.
     pub backed: bool,
@@ -66,8 +66,11 @@ impl Peer {
         self.clearance.backed_from = head;
         let told = if replica.has_announced() { replica.shown().map(|held| &held.seal) } else { replica.position() };
         let backed = head.is_some_and(|head| replica.assurance.backed || told.is_some_and(|it| it.has_behind_it(head)));
-        let before =
-            std::mem::replace(&mut self.replica.assurance, Assurance { saved: self.cx.anchors.saved(), backed, waits });
+        let saved = self.anchoring.saved(&self.cx);
+        let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, backed, waits });
+        if let Some(saved) = saved.filter(|_| before.saved != saved) {
+            self.cx.note(Note::ToldSaved { epoch: saved.rank.epoch, state: saved.state });
+        }
         if before.backed != backed {
             self.cx.note(Note::Backed(backed));
         }

@@ -305,6 +305,11 @@ fn one_of_three_voters_may_go_on_alone_but_not_from_below_a_checkpoint_that_it_k
         let mut script = clean();
         add_anchor(&mut script, -9.0, anchor(1, "a0", "a0", ALL));
         save(&mut script, 21.0, "a3");
+        let told = script.lines.iter().find_map(|line| match line.entry {
+            Entry::Saved { epoch: 3, state, .. } => Some(Entry::ToldSaved { epoch: 3, state }),
+            _ => None,
+        });
+        script.add(21.5, "p", told.unwrap());
         restart(&mut script, 22.0, "p", how);
         let answer = skip(&mut script, 24.0, "c4", "a1", false);
         script.add(25.0, "p", answer);
