@@ -43,8 +43,13 @@ pub trait Passes: Send + Sync {
     /// This peer's proof of its invitation.
     fn own(&self) -> Vec<u8>;
 
-    /// The invitation that `pass` proves `peer` to have, if that may vote.
+    /// The invitation that `pass` proves `peer` to have, if that may vote and is not known to be revoked.
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId>;
+
+    /// Whether this peer has heard that the organiser has revoked an invitation.
+    fn knows_revoked(&self, _invitation: InvitationId) -> bool {
+        false
+    }
 }
 
 /// For tests and the simulator: every peer has an invitation of its own, which may vote.

@@ -75,7 +75,11 @@ impl Passes for Admission {
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
         let pass: Pass = postcard::from_bytes(pass).ok()?;
         let is_good = pass.peer == *peer && pass.volunteer.may_vote && pass.is_genuine(&self.charter.run());
-        is_good.then(|| invitation_id(pass.volunteer.key))
+        Some(invitation_id(pass.volunteer.key)).filter(|&id| is_good && !self.knows_revoked(id))
+    }
+
+    fn knows_revoked(&self, invitation: InvitationId) -> bool {
+        self.gate(|gate| gate.revocations().any(|revocation| invitation_id(revocation.volunteer) == invitation))
     }
 }
 

@@ -88,7 +88,7 @@ impl Follower {
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
-        if listed.is_none() && !duties.is_nominee {
+        if listed.is_none() && !duties.is_nominee || cx.invitation.is_none() {
             return self.following = None;
         }
         let turn = turn(cx, position.head);
@@ -136,7 +136,10 @@ impl Duties {
         let (voters, me) = (cx.anchors.voters(), cx.me.id);
         known.take_if(|known| known.of.0 != plan.id || known.of.1 != *voters);
         known.get_or_insert_with(|| {
-            let leaders = voters.leaders(plan).into_iter().map(|card| card.contact);
+            let is_revoked = |key| voters.get(key).is_some_and(|voter| cx.passes.knows_revoked(voter.invitation));
+            let mut leaders = voters.leaders(plan);
+            leaders.sort_by_key(|card| is_revoked(&card.contact.id.key));
+            let leaders = leaders.into_iter().map(|card| card.contact);
             Self {
                 of: (plan.id, voters.clone()),
                 leaders: leaders.filter(|leader| leader.id.key != me.key || leader.id == me).collect(),
@@ -186,13 +189,13 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         let (old, nominees) = (log.voters(), log.voters().nominees(&round.plan));
         let consenting: Vec<Voter> = proposal.consents.iter().map(|consent| consent.voter).collect();
         // The leader may keep a voter that is in touch with it, but may drop none that is in the roster.
-        let stays = |voter: &Voter| round.plan.card_of(&voter.peer).is_some() || next.get(&voter.peer).is_some();
+        let stays = |voter: &Voter| voter.is_in(&round.plan) || next.get(&voter.peer).is_some();
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
-            && old.succeed(stays, &consenting) == *next
+            && old.unrevoked(cx).succeed(stays, &consenting) == *next
     };
     *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
         && reached.iter().all(|seal| seal.is_some_and(|seal| seal.has_behind_it(body.head)))
         && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksHead)
         && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
-        && body.voters.as_ref().is_none_or(voters_follow)
+        && body.voters.as_ref().map_or_else(|| !log.voters().has_revoked(cx), voters_follow)
 }

@@ -125,7 +125,12 @@ impl Leader {
 
     /// For each voter in turn, its report if it is able to vote on the next anchor.
     fn voting<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Option<&'a Report>> {
-        let report = |voter: &Voter| self.reporters.get(&voter.peer).map(|reporter| &reporter.report);
+        let report = |voter: &Voter| {
+            let report = &self.reporters.get(&voter.peer)?.report;
+            // One that has been invited again shows its new invitation in its consent.
+            let invitation = report.consent.as_ref().map_or(voter.invitation, |consent| consent.voter.invitation);
+            Some(report).filter(|_| !cx.passes.knows_revoked(invitation))
+        };
         let reports = cx.anchors.voters().list().iter().map(report);
         reports.map(|report| report.filter(|report| report.able && report.after == cx.anchors.id()))
     }
@@ -172,8 +177,9 @@ impl Leader {
         }
         let consents = self.consents(cx, position);
         let consenting: Vec<Voter> = consents.iter().map(|consent| consent.voter).collect();
-        let stays = |voter: &Voter| plan.card_of(&voter.peer).is_some() || self.reporters.contains_key(&voter.peer);
-        let voters = Some(log.voters().succeed(stays, &consenting)).filter(|it| log.voters().should_hand_over_to(it));
+        let stays = |voter: &Voter| voter.is_in(plan) || self.reporters.contains_key(&voter.peer);
+        let voters = Some(log.voters().unrevoked(cx).succeed(stays, &consenting))
+            .filter(|next| log.voters().has_revoked(cx) || log.voters().should_hand_over_to(next));
         let is_news = is_prompt || voters.is_some() || log.newest().round != plan.id;
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
             let consents = if voters.is_some() { consents } else { Vec::new() };
@@ -196,6 +202,7 @@ impl Leader {
         let offered = |peer: &PeerKey| {
             self.reporters.get(peer).filter(|it| it.report.after == cx.anchors.id())?.report.consent.clone()
         };
+        let offered = |peer| offered(peer).filter(|consent| !cx.passes.knows_revoked(consent.voter.invitation));
         if self.reporters.values().all(|reporter| reporter.report.consent.is_none()) {
             return Vec::new();
         }

@@ -49,6 +49,13 @@ pub struct Voter {
     pub invitation: InvitationId,
 }
 
+impl Voter {
+    /// Whether it is in a round's roster, with an invitation that may vote.
+    pub(crate) fn is_in(&self, plan: &Plan) -> bool {
+        plan.card_of(&self.peer).is_some_and(|card| card.invitation.is_some())
+    }
+}
+
 /// A peer's signed word that it will vote, or that it has a new vote file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Consent {
@@ -124,7 +131,16 @@ impl Voters {
 
     /// Whether a quorum of them is in a round's roster.
     pub(crate) fn have_quorum_in(&self, plan: &Plan) -> bool {
-        self.0.iter().filter(|voter| plan.card_of(&voter.peer).is_some()).count() >= self.quorum()
+        self.0.iter().filter(|voter| voter.is_in(plan)).count() >= self.quorum()
+    }
+
+    /// Those whose invitations are not known to be revoked. No others stay at a handover, however few are left.
+    pub(super) fn unrevoked(&self, cx: &Context) -> Self {
+        Self(self.0.iter().filter(|voter| !cx.passes.knows_revoked(voter.invitation)).copied().collect())
+    }
+
+    pub(super) fn has_revoked(&self, cx: &Context) -> bool {
+        self.0.iter().any(|voter| cx.passes.knows_revoked(voter.invitation))
     }
 
     pub(super) fn is_well_formed(&self) -> bool {
@@ -133,7 +149,7 @@ impl Voters {
 
     /// The members of a round who are asked to fill the vacancies: one for each invitation, while there are enough.
     pub(super) fn nominees(&self, plan: &Plan) -> Vec<PeerKey> {
-        let present = || self.0.iter().filter(|voter| plan.card_of(&voter.peer).is_some());
+        let present = || self.0.iter().filter(|voter| voter.is_in(plan));
         let mut seated: BTreeSet<InvitationId> = present().map(|voter| voter.invitation).collect();
         let vacancies = MAX_VOTERS - seated.len();
         let others = || plan.elders().filter(|card| self.get(&card.contact.id.key).is_none());

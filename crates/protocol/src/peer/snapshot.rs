@@ -93,7 +93,7 @@ impl Peer {
     pub fn snapshot(&self) -> Snapshot {
         let round = self.round.as_ref().and_then(|round| {
             let heads = round.turnout(&self.cx)?.heads;
-            let voters = self.cx.anchors.voters().list().iter().filter_map(|voter| round.plan.card_of(&voter.peer));
+            let voters = self.cx.anchors.voters().list().iter().filter(|voter| voter.is_in(&round.plan));
             let saved = self.replica.assurance.saved.map(|saved| saved.rank.epoch);
             Some(RoundSnapshot {
                 seated: round.seat.is_some(),

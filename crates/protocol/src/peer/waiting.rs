@@ -139,7 +139,7 @@ impl Peer {
 fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
     let (voters, anchor) = (log.voters(), log.newest());
     let forgot = |voter: &Voter| Some(plan.card_of(&voter.peer)?.started?.file? != voter.file);
-    let present = voters.list().iter().filter_map(forgot);
+    let present = voters.list().iter().filter(|voter| voter.is_in(plan)).filter_map(forgot);
     if !voters.suffice(present.clone()) {
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });

@@ -38,6 +38,17 @@ async fn assert_shut_out(honest: &mut Host, hostile: &mut Host) {
     honest.expect(witness.id, 3).await;
 }
 
+#[test]
+fn a_revoked_invitation_proves_no_right_to_vote() {
+    use swarmstep_protocol::Passes;
+    let (ada, mal) = (member("ada").admission, member("mal"));
+    let proof = || ada.invitation(&mal.identity.key(), &mal.admission.own());
+    let invitation = proof().unwrap();
+    assert!(!ada.knows_revoked(invitation));
+    ada.revoke(revocation("ours", "mal")).unwrap();
+    assert!(proof().is_none() && ada.knows_revoked(invitation));
+}
+
 #[tokio::test]
 async fn a_stranger_gets_a_refusal_and_not_one_byte_more() {
     let (host, stranger) = (Host::with(member("ada")).await, Identity::generate());

@@ -1,0 +1,32 @@
+# HOLE 7: a voter that is revoked and invited again with `--no-vote` goes on voting
+
+**Fixed.** A revocation ends a vote at every peer that has heard of it, whatever its holder sends.
+
+## How it showed
+
+One of three voters was revoked, and came back from its folder with an invitation that had no vote. `saved` went from 10 to 45. A peer could
+also put a revoked pass in its consent, and be given a place.
+
+## Cause
+
+Votes and places went by the peer's key alone, and the check of a pass did not look at the revocations.
+
+## Fix
+
+- A revoked pass proves no invitation, in a consent or to `recover`.
+- A peer whose invitation has no vote casts none, and counts as absent.
+- A leader counts no vote or receipt of a revoked invitation, and hands over at once to voters without it, even to fewer than four.
+- A voter prevotes no anchor that keeps a revoked voter, so a hostile leader cannot keep one either.
+- A voter that is invited again with a vote shows that in its consent, and keeps its place.
+
+Anchors that were made before still count, since every newcomer must be able to check them.
+
+## Tests
+
+- `crates/protocol/tests/hostile/revoked.rs`: the former voter is honest or not, and leads or not, among three voters and four.
+- `a_revoked_invitation_proves_no_right_to_vote`, in `crates/node/src/net/tests/admission.rs`.
+
+## Cost
+
+Each revocation of a voter makes a handover, and anchors pause for the moment that it takes to spread. To revoke one of three voters or fewer
+stops the saving until it is invited again with a vote, or the organiser recovers.
