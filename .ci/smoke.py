@@ -46,6 +46,7 @@ def smoke(folder: Path) -> None:
     (folder / "run.toml").write_text(RECIPE)
     address, first_peer = free_address(), folder / "run" / "first-peer"
     subprocess.run(command("init", folder / "run.toml", "--dir", folder / "run", "--peer", address), check=True)
+    subprocess.run(command("claim", "--dir", first_peer), check=True)  # Not every file system shows that it is no copy.
     helper = subprocess.Popen(command("join", "--dir", first_peer, "--listen", address))
     held: dict[str, dict[int, bytes]] = {"ada": {}, "bob": {}}
     done = threading.Event()

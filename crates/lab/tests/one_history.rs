@@ -321,13 +321,15 @@ fn a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it
     for seed in 1..7 {
         let is_told =
             |line: &Line| matches!(line.entry, Entry::ToldSaved { .. }) && line.peer.as_deref() == Some("leader-0");
-        let at_s = play(seed, "").lines.iter().find(|line| line.t > 35.0 && is_told(line)).unwrap().t + 0.0001;
+        let told_s = play(seed, "").lines.iter().find(|line| line.t > 35.0 && is_told(line)).unwrap().t;
+        // Events fire on whole milliseconds.
+        let at_s = ((told_s * 1000.0).floor() + 1.0) / 1000.0;
         let faults = format!(
             "{{ at_s = {at_s}, do = 'corrupt', class = 'leader', for_s = 40 }},
              {{ at_s = {at_s}, do = 'kill', class = 'mates', share = 1.0, for_s = 90 }}"
         );
         let played = play(seed, &faults);
-        assert!(played.lines.iter().any(|line| (at_s - 0.001..=at_s).contains(&line.t) && is_told(line)));
+        assert!(played.lines.iter().any(|line| line.t == told_s && is_told(line)));
         assert!(played.report.passed(), "seed {seed}: {}", played.report);
     }
 }
