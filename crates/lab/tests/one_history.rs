@@ -333,3 +333,19 @@ fn a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it
         assert!(played.report.passed(), "seed {seed}: {}", played.report);
     }
 }
+
+#[test]
+fn a_peer_calls_nothing_saved_that_it_cannot_write_down() {
+    let events = "{ at_s = 30, do = 'fill', class = 'b', for_s = 40 }";
+    for played in
+        (Story { classes: &[("a", 6, 10.0), ("b", 1, 10.0)], events, interventions: &[], calm_s: 71.0 }).play(None)
+    {
+        let told = |peer: &str, during_s: std::ops::Range<f64>| {
+            let own =
+                played.lines.iter().filter(|line| line.peer.as_deref() == Some(peer) && during_s.contains(&line.t));
+            own.filter(|line| matches!(line.entry, Entry::ToldSaved { .. })).count()
+        };
+        assert!(told("a-0", 31.0..70.0) > 0 && told("b-0", 70.0..75.0) > 0);
+        assert_eq!(told("b-0", 31.0..70.0), 0);
+    }
+}
