@@ -329,7 +329,9 @@ fn a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it
              {{ at_s = {at_s}, do = 'kill', class = 'mates', share = 1.0, for_s = 90 }}"
         );
         let played = play(seed, &faults);
-        assert!(played.lines.iter().any(|line| line.t == told_s && is_told(line)));
+        let mut told = played.lines.iter().filter(|line| line.t >= told_s && is_told(line));
+        let (before, after) = (told.next().unwrap(), told.next().unwrap());
+        assert_eq!((before.t, &before.entry), (told_s, &after.entry), "seed {seed}: its disk did not know");
         assert!(played.report.passed(), "seed {seed}: {}", played.report);
     }
 }
