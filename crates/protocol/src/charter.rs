@@ -10,6 +10,8 @@ use crate::payload::{Manifest, Payload};
 const LARGE_STATE_BYTES: u64 = 512_000_000;
 /// A download loses its unfinished bands at every seal, so they must be small.
 const MAX_BAND_CHUNKS: usize = 16;
+/// A sum of values that are each within a limit may round to this many times their limits.
+const ROUNDING: f32 = 1.01;
 
 /// How old a state a gradient may be computed on.
 ///
@@ -72,7 +74,12 @@ impl Charter {
 
     /// The largest magnitude that a sum of so many samples' gradients may have.
     pub fn limit_for(&self, samples: Samples) -> f32 {
-        (self.gradient_limit * samples.0.min(self.target.0.saturating_mul(4)) as f32).min(f32::MAX)
+        (self.mean_limit() * samples.0.min(self.target.0.saturating_mul(4)) as f32).min(f32::MAX)
+    }
+
+    /// The gradient limit with room for rounding. A pile is made by at most one addition for each sample of the target.
+    fn mean_limit(&self) -> f32 {
+        self.gradient_limit * (ROUNDING + self.target.0 as f32 * f32::EPSILON)
     }
 
     /// The seed with which every contributor encodes one chunk of one epoch's gradient.

@@ -81,3 +81,15 @@ fn batches_in_any_order_make_one_contribution_unless_a_sample_repeats() {
     assert_eq!(grown.with(&batch([40..44, 43..45], 1.0), state), None);
     assert_eq!(grown.with(&batch([40..43, 50..51], 5.0), state).unwrap().loss, Some(crate::Loss::new(2.0)));
 }
+
+#[test]
+fn batches_that_are_each_at_the_limit_are_within_it_when_piled_up() {
+    for (gradient_limit, target) in [(0.1, 64), (0.1, 32_768), (0.3, 32_768), (0.7, 1 << 22)] {
+        let charter = Charter { gradient_limit, target: Samples(target), ..Charter::clone(&crate::fixtures::CHARTER) };
+        let mut pile = 0.0;
+        for samples in 1..=target {
+            pile += gradient_limit;
+            assert!(pile <= charter.limit_for(Samples(samples)), "{samples} samples of {gradient_limit} are {pile}");
+        }
+    }
+}
