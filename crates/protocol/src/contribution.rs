@@ -113,9 +113,20 @@ pub enum ContributionError {
 }
 
 impl Contribution {
-    /// The name under which its parts travel and are summed.
+    /// The name under which its parts are summed.
     pub fn id(&self) -> Hash {
+        Self::id_from(self.contributor, self.samples(), self.digest())
+    }
+
+    /// The name under which its parts travel.
+    pub(crate) fn digest(&self) -> Hash {
         Hash::of_value("contribution", self)
+    }
+
+    /// The id that an owner works out for a part, from its sender and its label. A part from anybody but the contributor,
+    /// or with a false count, so gets an id that no set names.
+    pub(crate) fn id_from(sender: PeerKey, samples: Samples, digest: Hash) -> Hash {
+        Hash::of_value("contribution id", &(sender, samples, digest))
     }
 
     /// How many samples it has.

@@ -50,7 +50,7 @@ pub(crate) struct Task<'a> {
 
 /// A contribution with its gradient, which the peer keeps until the epoch is sealed (promise 3).
 pub(crate) struct Offer {
-    pub id: Hash,
+    pub digest: Hash,
     pub contribution: Contribution,
     pub chunks: Vec<Payload>,
 }
@@ -302,6 +302,6 @@ impl Training {
         if let Some(before) = self.offers.last().filter(|_| cx.one_state) {
             cx.act(Action::Shelve(before.chunks.clone()));
         }
-        self.offers.push(Offer { id: contribution.id(), contribution, chunks: chunks.to_vec() });
+        self.offers.push(Offer { digest: contribution.digest(), contribution, chunks: chunks.to_vec() });
     }
 }

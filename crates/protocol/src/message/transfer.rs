@@ -56,7 +56,7 @@ pub struct Part {
     pub round: RoundId,
     /// The sum that it goes into.
     pub level: Level,
-    /// The id of the contribution, or of the set that a group summed.
+    /// The digest of the contribution, or the id of the set that a group summed.
     pub input: Hash,
     /// How many samples a contribution has, which bounds its values.
     pub samples: Option<Samples>,

@@ -90,9 +90,9 @@ impl Member {
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, seat: Option<Seat>, status: &Status, lag: Option<Lag>) {
         let offers = if seat.is_some() { status.offers } else { &[] };
         for offer in offers {
-            if !self.contributions.has(offer.id) {
+            if !self.contributions.has(offer.digest) {
                 let chunks = (0..).zip(offer.chunks.iter().cloned());
-                self.contributions.add(cx.now, offer.id, Some(offer.contribution.samples()), chunks);
+                self.contributions.add(cx.now, offer.digest, Some(offer.contribution.samples()), chunks);
             }
         }
         self.owner.advance(cx);

@@ -10,7 +10,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{Action, JobId, Work};
 use crate::context::Context;
-use crate::contribution::MAX_CONTRIBUTIONS;
+use crate::contribution::{Contribution, MAX_CONTRIBUTIONS};
 use crate::ids::{PeerId, Samples, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Holding, Level, Orders, Part};
@@ -82,8 +82,12 @@ impl Owner {
                 (limit_for(Samples(u64::MAX)) * GROUP_SUM_FACTOR * slack(Stage::GroupSum), MAX_SUMS_PER_SENDER)
             }
         };
+        let input = match part.level {
+            Level::Group => Contribution::id_from(from.key, part.samples.unwrap_or_default(), part.input),
+            Level::Swarm => part.input,
+        };
         let inputs = self.inputs_from.entry(from).or_default();
-        let new = !self.parts.contains_key(&part.input);
+        let new = !self.parts.contains_key(&input);
         if !cx.charter.fits(part.level.parts(), part.index, &payload) || new && *inputs >= most_inputs {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
@@ -93,18 +97,18 @@ impl Owner {
             return false;
         }
         *inputs += usize::from(new);
-        if let Entry::Vacant(place) = self.parts.entry(part.input).or_default().entry(part.index) {
+        if let Entry::Vacant(place) = self.parts.entry(input).or_default().entry(part.index) {
             self.part_bytes += payload.bytes();
             if cx.one_state && self.part_bytes > cx.charter.most_part_bytes() {
                 cx.act(Action::Shelve(vec![payload.clone()]));
             }
             place.insert(payload);
         }
-        if self.has_all_of(part.input)
+        if self.has_all_of(input)
             && let Some(holding) = &mut self.holding
-            && let Err(at) = holding.inputs.binary_search(&part.input)
+            && let Err(at) = holding.inputs.binary_search(&input)
         {
-            holding.inputs.insert(at, part.input);
+            holding.inputs.insert(at, input);
             cx.wake_soon();
         }
         true

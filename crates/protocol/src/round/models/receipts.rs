@@ -253,9 +253,9 @@ impl Model for Group {
         let mut state = before.clone();
         match step {
             Step::Part { contribution, chunk: index, owner } => {
-                let (input, samples) = (self.ids[contribution], Some(Samples(2)));
+                let (input, samples) = (self.contributions[contribution].digest(), Some(Samples(2)));
                 let part = Part { round: RoundId::default(), level: Level::Group, input, samples, index };
-                let (from, payload) = (peer(contribution as u32), gradient(&[contribution]).remove(index as usize));
+                let (from, payload) = (peer(0), gradient(&[contribution]).remove(index as usize));
                 state.owners[owner].edit(|machine| {
                     machine.drive(owner, |machine, cx| _ = machine.owner.on_part(cx, from, part, payload))
                 });
