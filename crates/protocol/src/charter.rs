@@ -82,6 +82,26 @@ impl Charter {
         self.gradient_limit * (ROUNDING + self.target.0 as f32 * f32::EPSILON)
     }
 
+    /// The largest [peak](crate::Contents::peak) of a sound chunk at `stage`, if it sums so many samples. Whatever is summed
+    /// from sound chunks is sound at the next stage, so an unsound chunk is the fault of the peer that made it.
+    pub(crate) fn peak_limit(&self, stage: Stage, samples: Samples) -> f32 {
+        let slack = |stage| self.codec.format(stage).peak_slack();
+        let in_group_sum = self.mean_limit() * slack(Stage::Contribution) * ROUNDING * slack(Stage::GroupSum);
+        // Whatever the charter allows, a sum of as many parts as there can be is still finite.
+        match stage {
+            Stage::Contribution => (self.limit_for(samples) * slack(stage)).min(1e30),
+            Stage::GroupSum => (in_group_sum * samples.0 as f32).min(1e35),
+            Stage::Update => (in_group_sum * ROUNDING * slack(stage)).min(f32::MAX),
+        }
+    }
+
+    /// The chunks of a whole update that are malformed, not finite or over the limit.
+    pub(crate) fn unsound_chunks(&self, update: &[Payload]) -> impl Iterator<Item = u32> {
+        let limit = self.peak_limit(Stage::Update, Samples(1));
+        let is_sound = move |index, chunk: &Payload| self.fits(Stage::Update, index, chunk) && chunk.peak() <= limit;
+        (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
+    }
+
     /// The seed with which every contributor encodes one chunk of one epoch's gradient.
     pub fn codec_seed(epoch: Epoch, index: u32) -> u64 {
         Hash::of_value("codec seed", &(epoch, index)).prefix()

@@ -90,7 +90,7 @@ pub enum Failing {
     Stuck,
     /// Its uplink fell far more than the others'.
     Collapsed,
-    /// It did not serve what it had vouched for.
+    /// It did not serve what it had vouched for, or that was unsound.
     Barren,
     /// Its voucher was not its own.
     Forged,

@@ -28,7 +28,7 @@ impl Set {
     /// The set that the second round sums.
     pub fn of_swarm<'a>(groups: impl Iterator<Item = &'a [Contribution]> + Clone) -> Self {
         let samples = groups.clone().flatten().map(Contribution::samples).sum();
-        Self { inputs: groups.map(|group| Self::of_group(group).id()).collect(), divisor: Some(samples) }
+        Self { inputs: groups.map(Receipt::id_of).collect(), divisor: Some(samples) }
     }
 
     /// The name of the set, and so of its sum.
@@ -141,12 +141,21 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// The name under which the sum's chunks travel to the second round.
+    /// The name under which the sum's chunks are summed in the second round.
     pub fn id(&self) -> Hash {
-        Set::of_group(&self.contributions).id()
+        Self::id_of(&self.contributions)
+    }
+
+    fn id_of(contributions: &[Contribution]) -> Hash {
+        Self::id_from(contributions.iter().map(Contribution::samples).sum(), Set::of_group(contributions).id())
+    }
+
+    /// The id that an owner works out from a part's label. A part with a false count so gets an id that no set names.
+    pub(crate) fn id_from(samples: Samples, set: Hash) -> Hash {
+        Hash::of_value("receipt id", &(samples, set))
     }
 
     pub(crate) fn check(&self, terms: Terms) -> Result<(), ReceiptError> {
-        terms.check(self.contributions.iter(), self.id(), &self.vouchers).map(drop)
+        terms.check(self.contributions.iter(), Set::of_group(&self.contributions).id(), &self.vouchers).map(drop)
     }
 }

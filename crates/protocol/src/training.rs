@@ -284,11 +284,9 @@ impl Training {
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
         let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
         let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
-        let (model, limit) = (&cx.charter.model, cx.charter.limit_for(contribution.samples()));
+        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.samples()));
         let sound = |(index, chunk): (u32, &Payload)| {
-            cx.charter.fits(Stage::Contribution, index, chunk)
-                && chunk.peak() <= limit * chunk.format().peak_slack()
-                && chunk.peak().is_finite()
+            cx.charter.fits(Stage::Contribution, index, chunk) && chunk.peak() <= limit
         };
         let before = self.unsound_contributions.take();
         if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {

@@ -58,7 +58,7 @@ pub struct Part {
     pub level: Level,
     /// The digest of the contribution, or the id of the set that a group summed.
     pub input: Hash,
-    /// How many samples a contribution has, which bounds its values.
+    /// How many samples the input has, which bounds its values.
     pub samples: Option<Samples>,
     /// Which chunk.
     pub index: u32,

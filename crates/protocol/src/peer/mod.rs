@@ -242,7 +242,7 @@ impl Peer {
     fn advance(&mut self) {
         self.leave_outdated_round();
         self.assure();
-        let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.exchange));
+        let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
         let closing =

@@ -10,11 +10,12 @@ use crate::seal::UncheckedProposal;
 use crate::transfer::Exchange;
 
 impl Round {
-    /// The step that this peer, as a decider, should take in private.
-    pub fn to_rehearse(&self, exchange: &Exchange) -> Option<Rehearsal> {
+    /// The step that this peer, as a decider, should take in private. It takes none with an unsound update, and so never
+    /// votes for one.
+    pub fn to_rehearse(&self, cx: &Context, exchange: &Exchange) -> Option<Rehearsal> {
         let pending = self.decider.as_ref()?.pending().and_then(|proposal| proposal.update_root());
         let draft = self.draft.as_ref().map(|(root, _)| *root);
-        let update = pending.into_iter().chain(draft).find(|&root| exchange.whole(root).is_some())?;
+        let update = pending.into_iter().chain(draft).find(|&root| exchange.has_sound_update(cx, root))?;
         Some(Rehearsal { round: self.plan.id, update, twice: self.plan.deciders.len() == 1 })
     }
 

@@ -155,12 +155,12 @@ impl GroupHost {
         if named < ask.samples && named < self.samples_in(&self.complete) {
             self.reducer.name(Some(Set { inputs: self.complete.clone(), divisor: None }));
         }
-        let set = self.reducer.set().map(Set::id);
-        if set != self.receipt.as_ref().map(|(id, _)| *id) {
+        let id = self.reducer.set().map(|set| Receipt::id_from(self.samples_in(&set.inputs), set.id()));
+        if id != self.receipt.as_ref().map(|(id, _)| *id) {
             let contributions = || self.named().iter().map(|id| self.offers[id].1.clone()).collect();
             let receipt =
                 self.reducer.vouchers(cx).map(|(vouchers, _)| Receipt { contributions: contributions(), vouchers });
-            self.receipt = set.zip(receipt);
+            self.receipt = id.zip(receipt);
         }
     }
 

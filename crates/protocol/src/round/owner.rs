@@ -16,15 +16,10 @@ use crate::layout::{Layout, SliceId};
 use crate::message::{Holding, Level, Orders, Part};
 use crate::note::Refusal;
 use crate::payload::Payload;
-use crate::receipt::{Set, Voucher};
-use crate::roster::GROUP_SIZE;
+use crate::receipt::{Receipt, Set, Voucher};
 
 /// The most group sums that one peer may send parts of in a round.
 const MAX_SUMS_PER_SENDER: usize = 32;
-/// A group's sum is refused if it is larger than this many of the largest sound contributions: all that a group has.
-const GROUP_SUM_FACTOR: f32 = (GROUP_SIZE * MAX_CONTRIBUTIONS) as f32;
-/// Whatever the charter allows, thousands of parts of this size are still finite.
-const SUM_LIMIT: f32 = 1e30;
 
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, Debug))]
@@ -36,8 +31,10 @@ pub(super) struct Owner {
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
     parts: BTreeMap<Hash, BTreeMap<u32, Payload>>,
     part_bytes: u64,
+    /// How many each input has.
+    samples: BTreeMap<Hash, Samples>,
     inputs_from: BTreeMap<PeerId, usize>,
-    summing: Option<(JobId, Hash, Vec<u32>)>,
+    summing: Option<(JobId, Hash, Samples, Vec<u32>)>,
     sums: Option<Sums>,
     holding: Option<Holding>,
 }
@@ -46,6 +43,7 @@ pub(super) struct Owner {
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Sums {
     pub set: Hash,
+    pub samples: Samples,
     pub chunks: Vec<(u32, Payload)>,
     voucher: Voucher,
 }
@@ -74,17 +72,10 @@ impl Owner {
         if self.slice.binary_search(&part.index).is_err() {
             return false;
         }
-        let slack = |stage| cx.charter.codec.format(stage).peak_slack();
-        let limit_for = |samples| cx.charter.limit_for(samples) * slack(Stage::Contribution);
-        let (limit, most_inputs) = match part.level {
-            Level::Group => (limit_for(part.samples.unwrap_or_default()), MAX_CONTRIBUTIONS),
-            Level::Swarm => {
-                (limit_for(Samples(u64::MAX)) * GROUP_SUM_FACTOR * slack(Stage::GroupSum), MAX_SUMS_PER_SENDER)
-            }
-        };
-        let input = match part.level {
-            Level::Group => Contribution::id_from(from.key, part.samples.unwrap_or_default(), part.input),
-            Level::Swarm => part.input,
+        let samples = part.samples.unwrap_or_default();
+        let (input, most_inputs) = match part.level {
+            Level::Group => (Contribution::id_from(from.key, samples, part.input), MAX_CONTRIBUTIONS),
+            Level::Swarm => (Receipt::id_from(samples, part.input), MAX_SUMS_PER_SENDER),
         };
         let inputs = self.inputs_from.entry(from).or_default();
         let new = !self.parts.contains_key(&input);
@@ -92,11 +83,12 @@ impl Owner {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
-        if payload.peak() > limit.min(SUM_LIMIT) {
+        if payload.peak() > cx.charter.peak_limit(part.level.parts(), samples) {
             cx.refuse(Some(from), Refusal::UnsoundGradient);
             return false;
         }
         *inputs += usize::from(new);
+        self.samples.insert(input, samples);
         if let Entry::Vacant(place) = self.parts.entry(input).or_default().entry(part.index) {
             self.part_bytes += payload.bytes();
             if cx.one_state && self.part_bytes > cx.charter.most_part_bytes() {
@@ -128,16 +120,22 @@ impl Owner {
             let column = |index| set.inputs.iter().map(|input| self.parts[input][index].clone()).collect();
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
             let work = Work::Sum { columns: self.slice.iter().map(column).collect(), divisor: set.divisor, stage };
-            self.summing = Some((cx.run(work), id, self.slice.clone()));
+            let samples = set.inputs.iter().map(|input| self.samples[input]).sum();
+            self.summing = Some((cx.run(work), id, samples, self.slice.clone()));
         }
     }
 
     /// Takes a job's result if the job is this owner's, and gives the new sums.
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) -> Option<&Sums> {
-        let (_, set, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
+        let (_, set, samples, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
         let chunks: Vec<(u32, Payload)> = slice.into_iter().zip(output?.iter().cloned()).collect();
         let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
-        Some(self.sums.insert(Sums { set, chunks, voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer) }))
+        Some(self.sums.insert(Sums {
+            set,
+            samples,
+            chunks,
+            voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer),
+        }))
     }
 
     pub fn holding(&self) -> Option<Holding> {

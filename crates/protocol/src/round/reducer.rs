@@ -122,7 +122,7 @@ impl Reducer {
         self.relief.bar_stuck(cx, suspect, &self.candidates);
     }
 
-    /// Bars the owners of these chunks, who have vouched for them and do not serve them.
+    /// Bars the owners of these chunks, who have vouched for them and do not serve sound ones.
     pub fn bar_owners_of(&mut self, chunks: impl Iterator<Item = u32>) {
         let Some(layout) = &self.layout else { return };
         chunks.for_each(|chunk| _ = self.relief.bar(layout.owner(chunk), Failing::Barren));

@@ -154,6 +154,11 @@ impl Exchange {
         self.blobs.get(&root)?.whole.as_ref()
     }
 
+    /// Whether the whole update under `root` is here, and fit to be sealed.
+    pub fn has_sound_update(&self, cx: &Context, root: Hash) -> bool {
+        self.whole(root).is_some_and(|update| cx.charter.unsound_chunks(update).next().is_none())
+    }
+
     pub fn has(&self, root: Hash, index: u32) -> bool {
         self.blobs.get(&root).is_some_and(|blob| blob.chunk(index).is_some())
     }

@@ -115,14 +115,14 @@ impl SwarmHost {
     /// Moves the round on. Each new draft is left as the `bequest`, since its chunks may yet arrive here after one of
     /// their owners has been given up.
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange, bequest: &mut Option<Draft>) {
-        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.whole(draft.root).is_some()) {
+        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.has_sound_update(cx, draft.root)) {
             self.inherit(cx, plan, draft);
         }
         self.entries.expire(cx).for_each(|peer| self.register.strike(peer));
         self.register.expire(cx);
         self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
-        let fetched = self.draft().is_some_and(|draft| exchange.whole(draft.root).is_some());
+        let fetched = self.draft().is_some_and(|draft| exchange.has_sound_update(cx, draft.root));
         if !fetched && self.rehearsed(plan).is_none() {
             self.staff(cx, plan, exchange);
             self.entries.acknowledge(&self.sum.receipts);

@@ -45,10 +45,13 @@ impl Sum {
         Self { receipts: Receipts::default(), reducer, named: Vec::new(), draft: None, drafted_at: cx.now }
     }
 
-    /// Takes the chunks from an owner that vouched for them, and does not serve them or serves other bytes.
+    /// Takes the chunks from an owner that vouched for them, and does not serve them, serves other bytes, or made them
+    /// unsound.
     pub fn bar_barren_owners(&mut self, cx: &Context, exchange: &Exchange) {
         let Some(&Draft { root, .. }) = self.draft.as_ref() else { return };
-        if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
+        if let Some(update) = exchange.whole(root) {
+            self.reducer.bar_owners_of(cx.charter.unsound_chunks(update));
+        } else if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
             let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
             self.reducer.bar_owners_of(missing);
         }
