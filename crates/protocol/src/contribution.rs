@@ -10,8 +10,10 @@ use crate::ids::{Epoch, PeerKey, Samples};
 
 /// The most contributions from one peer in one epoch: its first, and top-ups.
 pub const MAX_CONTRIBUTIONS: usize = 6;
-/// The most spans in one contribution.
-pub const MAX_SPANS: usize = 128;
+/// The most spans in one contribution. Each batch that a trainer leaves out costs one. A pile is cut when it has half.
+pub const MAX_SPANS: usize = 1 << 15;
+/// A sum that has the target takes no input that would bring it over so many spans, so that its seal stays small.
+const AMPLE_SPANS: usize = 1 << 16;
 /// The most samples in one contribution. One that claimed a good part of all ids would shut the others out.
 const MAX_SAMPLES: Samples = Samples(1 << 36);
 
@@ -174,6 +176,11 @@ impl Contribution {
     }
 }
 
+/// Whether a sum that has so many `samples` may take one more input, after which it would have so many `spans`.
+pub(crate) fn sum_has_room(samples: Samples, spans: usize, target: Samples) -> bool {
+    samples < target || spans <= AMPLE_SPANS
+}
+
 /// The samples of a growing set of contributions, which admits none twice.
 #[derive(Debug, Default)]
 pub struct SampleSet {
@@ -190,6 +197,12 @@ impl SampleSet {
             }
         }
         Ok(())
+    }
+
+    /// Whether a sum of these samples [has room](sum_has_room) for a receipt's contributions.
+    pub(crate) fn has_room_for(&self, contributions: &[Contribution], target: Samples) -> bool {
+        let more: usize = contributions.iter().map(|contribution| contribution.spans.len()).sum();
+        sum_has_room(self.count, self.ranges.len() + more, target)
     }
 
     /// Adds all of a checked receipt's contributions, or none if any sample is already there.

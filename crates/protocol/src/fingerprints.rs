@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::contribution::{Contribution, MAX_SPANS};
+use crate::contribution::Contribution;
 use crate::ids::{Epoch, PeerKey, Samples};
 
 /// Where such ids begin: above those that a peer counts up, and with all of a batch below 2^53.
 const FIRST_IDS: Range<u64> = 1 << 52..(1 << 53) - (1 << 32);
+/// The most spans that such ids bring a contribution to.
+const MAX_SPANS: usize = 128;
 /// So many of a contribution's batches all get such ids. Each takes a span, so of the later ones only a few do.
 const FIRST_BATCHES: u64 = MAX_SPANS as u64 / 2;
 /// About how many more get them each time that the contribution's batches double.

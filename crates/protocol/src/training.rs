@@ -14,7 +14,7 @@ use swarmstep_tensor::{Hash, Stage};
 use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
 use crate::context::Context;
-use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, Unsound};
+use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
 use crate::fingerprints::{Fingerprints, Ids};
 use crate::ids::{Epoch, Samples};
 use crate::note::{Note, Refusal};
@@ -150,6 +150,12 @@ impl Training {
         self.piles.iter().filter(|(_, pile)| pile.epoch == epoch).map(|(_, pile)| pile.samples()).sum()
     }
 
+    /// Whether an epoch's pile should take no more batches: it has the target, or may lack room for another's spans.
+    fn is_full(&self, cx: &Context, epoch: Epoch) -> bool {
+        let is_full = |pile: &Contribution| pile.samples() >= cx.charter.target || 2 * pile.spans.len() >= MAX_SPANS;
+        self.piles.iter().any(|(_, pile)| pile.epoch == epoch && is_full(pile))
+    }
+
     pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
         let Some(batch) = self.running.take() else { return };
         if let Some(unsound) = computed.unsound {
@@ -248,7 +254,7 @@ impl Training {
         };
         let piled = self.piled(self.epoch);
         let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
-        let due = invited && in_reach && last_call && !self.holds_back() || open && piled >= cx.charter.target;
+        let due = invited && in_reach && last_call && !self.holds_back() || open && self.is_full(cx, self.epoch);
         let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
         let cuts = due && able && task.backlog < CUT_AHEAD && piled > Samples(0);
@@ -274,7 +280,7 @@ impl Training {
             false if may_lead => self.epoch.next(),
             _ => return,
         };
-        if self.piled(epoch) < cx.charter.target {
+        if !self.is_full(cx, epoch) {
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });
         }

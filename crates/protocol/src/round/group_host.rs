@@ -8,7 +8,7 @@ use swarmstep_tensor::Hash;
 use super::hosting::{MAX_ENTRIES, Tenure, Told};
 use super::reducer::Reducer;
 use crate::context::{Context, SILENCE};
-use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet};
+use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet, sum_has_room};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, CheckIn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
@@ -55,7 +55,8 @@ pub(super) struct GroupHost {
     offers: BTreeMap<Hash, (PeerId, Contribution)>,
     samples: SampleSet,
     reducer: Reducer,
-    /// The offers that every owner has, but for those that are `excluded` because another group has them.
+    /// The offers that every owner has, but for those that are `excluded` because another group has them, or
+    /// for which the sum has no room.
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
     /// For the named set, with its id.
@@ -147,7 +148,14 @@ impl GroupHost {
     fn reduce(&mut self, cx: &Context, ask: &Ask) {
         self.excluded.clone_from(&ask.exclude);
         let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
-        self.complete = self.offers.keys().copied().filter(counts).collect();
+        let (mut samples, mut spans) = (Samples(0), 0);
+        self.complete.clear();
+        for (&id, (_, offer)) in self.offers.iter().filter(|(id, _)| counts(id)) {
+            if sum_has_room(samples, spans + offer.spans.len(), cx.charter.target) {
+                (samples, spans) = (samples + offer.samples(), spans + offer.spans.len());
+                self.complete.push(id);
+            }
+        }
         if self.named().iter().any(|id| self.excluded.contains(id)) {
             self.reducer.name(None);
         }

@@ -82,7 +82,10 @@ impl Sum {
         complete.sort_by_key(|(id, receipt)| (!current.contains(id), std::cmp::Reverse(receipt.contributions.len())));
         let mut samples = SampleSet::default();
         let complete = complete.into_iter().map(|(_, receipt)| receipt);
-        let disjoint: Vec<&Receipt> = complete.filter(|receipt| samples.insert_all(&receipt.contributions)).collect();
+        let joins = |Receipt { contributions, .. }: &&Receipt| {
+            samples.has_room_for(contributions, cx.charter.target) && samples.insert_all(contributions)
+        };
+        let disjoint: Vec<&Receipt> = complete.filter(joins).collect();
         if samples.count() >= cx.charter.target {
             self.named = disjoint.into_iter().cloned().collect();
             self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|receipt| &receipt.contributions[..]))));

@@ -1,0 +1,111 @@
+//! Honest trainers that leave batches out, or run out of rows in their lanes, close epochs and give none up.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Computed, Epoch, Peer, Rows, Samples, Staleness};
+
+use crate::swarm::{Swarm, Trainer, charter};
+
+const PATIENCE: Duration = Duration::from_secs(600);
+const MANY_ROWS: u64 = 100_000_000;
+
+/// A training loop.
+#[derive(Clone, Copy)]
+struct Habit {
+    batch: u64,
+    batch_ms: u64,
+    /// Which batches it hands in, by their numbers.
+    keeps: fn(u64) -> bool,
+}
+
+/// Draws rows as the sampler does.
+struct Picky {
+    rows: Rows,
+    habit: Habit,
+    batches: u64,
+}
+
+impl Trainer for Picky {
+    fn compute(&mut self, peer: &Peer, tag: Epoch, _: u64) -> (Duration, Computed) {
+        let Habit { batch, batch_ms, keeps } = self.habit;
+        self.rows.begin(tag, &peer.seating().expect("only seated peers compute"));
+        self.batches += 1;
+        let ids = self.rows.draw(batch).ok().filter(|ids| keeps(self.batches) && self.rows.admit(ids));
+        (Duration::from_millis(batch_ms), Computed { ids: ids.unwrap_or_default(), ..Computed::default() })
+    }
+
+    fn offered(&mut self, tag: Epoch) {
+        self.rows.offered(tag);
+    }
+}
+
+fn run_of(target: u64, rows: u64) -> Charter {
+    Charter { target: Samples(target), rows: Some(rows), staleness: Staleness::One, ..charter() }
+}
+
+fn swarm_of(charter: &Charter, habits: &[Habit]) -> Swarm {
+    Swarm::of(1, charter.clone(), habits.len(), |index| {
+        let rows = Rows::new(charter, charter.rows.unwrap(), index as u64).unwrap();
+        Box::new(Picky { rows, habit: habits[index], batches: 0 })
+    })
+}
+
+fn assert_closes(epochs: u64, mut swarm: Swarm) {
+    let closed = swarm.closes(epochs, PATIENCE);
+    let skips = swarm.seals.values().filter(|seal| seal.epoch > Epoch(0) && seal.update.is_none()).count();
+    assert!(closed && skips == 0, "{} epochs and {skips} skips by {:?}", swarm.closed(), swarm.now);
+}
+
+#[test]
+fn trainers_that_leave_out_one_batch_in_four_close_epochs() {
+    let habit = Habit { batch: 8, batch_ms: 17, keeps: |number| !number.is_multiple_of(4) };
+    assert_closes(4, swarm_of(&run_of(32_768, MANY_ROWS), &[habit; 4]));
+}
+
+#[test]
+fn a_sole_trainer_may_leave_out_any_share_of_its_batches() {
+    let shares: [fn(u64) -> bool; 3] =
+        [|it| !it.is_multiple_of(20), |it| it.is_multiple_of(2), |it| it.is_multiple_of(20)];
+    for keeps in shares {
+        assert_closes(2, swarm_of(&run_of(32_768, MANY_ROWS), &[Habit { batch: 8, batch_ms: 2, keeps }]));
+    }
+}
+
+/// Hands in batches in which no two ids are neighbours, as if it had left out every other batch of one sample.
+struct Scattered(u64);
+
+impl Trainer for Scattered {
+    fn compute(&mut self, _: &Peer, _: Epoch, _: u64) -> (Duration, Computed) {
+        let ids = (self.0..self.0 + 512).map(|id| 2 * id..2 * id + 1).collect();
+        self.0 += 512;
+        (Duration::from_millis(20), Computed { ids, ..Computed::default() })
+    }
+}
+
+fn scattered(target: u64, peers: usize) -> Swarm {
+    let charter = Charter { target: Samples(target), ..charter() };
+    Swarm::of(1, charter, peers, |index| Box::new(Scattered((index as u64) << 40)))
+}
+
+#[test]
+fn a_sole_trainer_closes_epochs_with_a_gap_after_every_sample() {
+    assert_closes(2, scattered(32_768, 1));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 1")]
+fn a_sole_trainer_closes_an_epoch_with_more_gaps_than_all_its_contributions_hold() {
+    let closed = scattered(1 << 18, 1).closes(1, Duration::from_secs(30));
+    assert!(closed, "known issue HANG 1: one peer's share of an epoch has room for about 100,000 gaps");
+}
+
+/// Each has the target at the same moment, so all of their contributions could be summed.
+#[test]
+fn many_gaps_do_not_swell_a_seal() {
+    let mut swarm = scattered(16_384, 12);
+    assert!(swarm.closes(2, PATIENCE));
+    for update in swarm.seals.values().filter_map(|seal| seal.update.as_ref()) {
+        let spans: usize = update.contributions().map(|contribution| contribution.spans.len()).sum();
+        assert!(spans <= 1 << 16, "a seal has {spans} spans");
+    }
+}
