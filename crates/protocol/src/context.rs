@@ -1,6 +1,6 @@
 //! What every part of a peer shares: the time, who has been heard from, and the way out to the driver.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +38,12 @@ const FORGET: Duration = ms(60_000);
 /// At most one refusal of a stranger's input is reported in this long.
 const REFUSAL_GAP: Duration = ms(100);
 
+/// How long any machine's disk or arithmetic is given for a job over so many bytes, before nobody waits for it any more.
+pub(crate) fn work_patience(bytes: u64) -> Duration {
+    const SLOWEST_BYTES_PER_S: f64 = 25e6;
+    PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
 #[derive(Default)]
 struct Signs {
     heard: Time,
@@ -73,6 +79,8 @@ pub(crate) struct Context {
     swept_at: Time,
     refused_at: Option<Time>,
     jobs: u64,
+    /// When each sum that is still running was begun.
+    sums: BTreeMap<JobId, Time>,
 }
 
 impl Context {
@@ -96,6 +104,7 @@ impl Context {
             swept_at: now,
             refused_at: None,
             jobs: 0,
+            sums: BTreeMap::new(),
         }
     }
 
@@ -203,8 +212,20 @@ impl Context {
 
     pub fn run(&mut self, work: Work) -> JobId {
         self.jobs += 1;
+        if matches!(work, Work::Sum { .. }) {
+            self.sums.insert(JobId(self.jobs), self.now);
+        }
         self.act(Action::Run(JobId(self.jobs), work));
         JobId(self.jobs)
+    }
+
+    pub fn finished(&mut self, job: JobId) {
+        self.sums.remove(&job);
+    }
+
+    /// Whether a sum that was begun before `then` has run for too long. Any new one would wait behind it.
+    pub fn owes_sum_from_before(&self, then: Time) -> bool {
+        self.sums.values().next().is_some_and(|&began| began < then && self.since(began) > work_patience(0))
     }
 
     pub fn note(&mut self, note: Note) {

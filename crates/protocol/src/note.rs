@@ -92,6 +92,8 @@ pub enum Failing {
     Collapsed,
     /// It did not serve what it had vouched for, or that was unsound.
     Barren,
+    /// It had not summed its chunks long after another owner had.
+    Overdue,
     /// Its voucher was not its own.
     Forged,
 }

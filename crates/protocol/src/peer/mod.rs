@@ -195,6 +195,7 @@ impl Peer {
 
     fn on_finished(&mut self, job: JobId, output: Option<&[Payload]>) {
         let cx = &mut self.cx;
+        cx.finished(job);
         self.training.on_finished(cx, job, output);
         self.replica.on_finished(cx, job, output);
         if self.life == Life::Leaving && self.replica.is_carrying() {
@@ -313,6 +314,7 @@ impl Peer {
             behind_for,
             has_missed_straggler,
             announced,
+            owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark,
             pace,
             offers: self.training.offers(),

@@ -86,7 +86,7 @@ impl Delegate {
         let forecasts = if group.is_some() { (2 * gap).max(HEARTBEAT / 2) } else { HEARTBEAT };
         let heartbeat = self.follower.heartbeat(gap).min(forecasts);
         let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt));
-        if !self.pulses.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), status.announced, gist)) {
+        if !self.pulses.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), status.may_own(), gist)) {
             return;
         }
         let unheard = !self.follower.answered;
@@ -104,7 +104,7 @@ impl Delegate {
         cx.send_in(
             plan.id,
             self.follower.host(plan),
-            RoundMessage::Tally(Tally { card: status.card.clone(), may_own: status.announced, holding, group }),
+            RoundMessage::Tally(Tally { card: status.card.clone(), may_own: status.may_own(), holding, group }),
         );
     }
 }

@@ -137,6 +137,7 @@ impl GroupHost {
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
         self.bar_stuck_owners(cx);
+        self.reducer.bar_overdue(cx);
         for failing in self.reducer.staff(cx, self.candidates(cx, plan)) {
             cx.note(Note::Replaced { second_round: false, failing });
         }

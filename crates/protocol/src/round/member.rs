@@ -34,6 +34,8 @@ pub(crate) struct Status<'a> {
     pub has_missed_straggler: bool,
     /// Whether it has caught up in this life. Until then it sums nothing for others.
     pub announced: bool,
+    /// Whether a sum of an earlier round is overdue here. It takes on no other until that is done.
+    pub owes_sum: bool,
     pub mark: Epoch,
     pub pace: Option<Pace>,
     pub offers: &'a [Offer],
@@ -41,6 +43,10 @@ pub(crate) struct Status<'a> {
 }
 
 impl Status<'_> {
+    pub(super) fn may_own(&self) -> bool {
+        self.announced && !self.owes_sum
+    }
+
     /// Whether it is fit for the next roster but lacks the newest state, or has been catching up for too long.
     pub(super) fn is_straggling(&self, cx: &Context, is_seated: bool) -> bool {
         let is_overdue = |time| time > CATCH_UP_GRACE && cx.charter.state_bytes() <= AWAITED_STATE_BYTES;
@@ -105,7 +111,7 @@ impl Member {
             seated: seat.is_some(),
             ready: status.ready,
             lag,
-            may_own: status.announced && !self.owner.is_relieved(),
+            may_own: status.may_own() && !self.owner.is_relieved(),
             mark: status.mark,
             offered: offers.iter().map(|offer| offer.contribution.clone()).collect(),
             holding: self.owner.holding(),

@@ -73,6 +73,8 @@ pub(crate) struct Round {
     pub parent: Seal,
     /// `None` for a guest, who follows the round and has no part in it.
     pub seat: Option<Seat>,
+    /// When this peer came into it.
+    pub entered_at: Time,
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
     /// Handed on from the round before.
@@ -114,6 +116,7 @@ impl Round {
         let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.contact(mate));
         Self {
             seat,
+            entered_at: cx.now,
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
             forbearance: Forbearance::default(),
             bases: parent.next_bases(cx.charter.staleness),

@@ -3,16 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash, Stage};
 
 use super::relief::Relief;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::ids::{BytesPerSecond, PeerId, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Holding, Orders};
 use crate::note::{Failing, Refusal};
 use crate::payload::Manifest;
 use crate::receipt::{self, ReceiptError, Set, Voucher};
+use crate::time::Time;
 
 /// The most inputs that an owner may report.
 const MAX_HELD: usize = 1 << 16;
@@ -31,6 +32,8 @@ pub(super) struct Reducer {
     relief: Relief,
     set: Option<Set>,
     holdings: BTreeMap<Seat, Holding>,
+    /// Since when some owners have vouched for the set, and others have not.
+    uneven_since: Option<Time>,
 }
 
 impl Reducer {
@@ -45,6 +48,7 @@ impl Reducer {
             relief: Relief::default(),
             set: None,
             holdings: BTreeMap::new(),
+            uneven_since: None,
         }
     }
 
@@ -122,6 +126,30 @@ impl Reducer {
         self.relief.bar_stuck(cx, suspect, &self.candidates);
     }
 
+    /// Bars the owners that have not vouched for the set long after another has. Where none has, all may be slow.
+    pub fn bar_overdue(&mut self, cx: &Context) {
+        let (Some(set), Some(layout)) = (&self.set, &self.layout) else { return };
+        let id = set.id();
+        let has_vouched =
+            |seat: &Seat| self.holdings.get(seat).and_then(|it| it.voucher.as_ref()).is_some_and(|it| it.set == id);
+        let late: Vec<Seat> = self.slices.keys().copied().filter(|seat| !has_vouched(seat)).collect();
+        if late.is_empty() || late.len() == self.slices.len() {
+            return self.uneven_since = None;
+        }
+        let waited = cx.since(*self.uneven_since.get_or_insert(cx.now));
+        if waited < work_patience(0) {
+            return;
+        }
+        let parts = if set.divisor.is_some() { Stage::GroupSum } else { Stage::Contribution };
+        let chunk_bytes =
+            set.inputs.len() as u64 * cx.charter.chunk_bytes(parts) + cx.charter.full_chunk_bytes(Format::F32);
+        for (seat, slice) in layout.slices() {
+            if late.contains(&seat) && waited > work_patience(slice.len() as u64 * chunk_bytes) {
+                self.relief.bar(seat, Failing::Overdue);
+            }
+        }
+    }
+
     /// Bars the owners of these chunks, who have vouched for them and do not serve sound ones.
     pub fn bar_owners_of(&mut self, chunks: impl Iterator<Item = u32>) {
         let Some(layout) = &self.layout else { return };
@@ -139,7 +167,7 @@ impl Reducer {
     }
 
     pub fn name(&mut self, set: Option<Set>) {
-        self.set = set;
+        (self.set, self.uneven_since) = (set, None);
     }
 
     /// Every owner's voucher for the named set, once they cover it, and the sum that they name.
@@ -153,8 +181,6 @@ impl Reducer {
 
 #[cfg(test)]
 mod tests {
-    use swarmstep_tensor::Stage;
-
     use super::*;
     use crate::fixtures::{context, peer};
     use crate::time::ms;

@@ -32,3 +32,27 @@ fn an_owner_whose_chunks_of_a_groups_sum_would_bring_the_update_over_the_limit_i
         assert!(swarm.closes(4, RECOVERY), "peer {owner} stopped the run");
     }
 }
+
+#[test]
+fn an_owner_whose_sums_never_end_holds_the_others_up_only_once() {
+    for is_second_round in [false, true] {
+        for owner in 0..PEERS {
+            let mut swarm = settled(owner as u64);
+            swarm.meddle = Box::new(move |peer, work| {
+                let hangs = matches!(work, Work::Sum { divisor, .. } if divisor.is_some() == is_second_round);
+                (hangs && peer == owner).then_some(Mishap::Takes(Duration::MAX))
+            });
+            assert!(swarm.closes(10, Duration::from_secs(40)), "peer {owner}, second round: {is_second_round}");
+        }
+    }
+}
+
+#[test]
+fn owners_that_all_sum_slowly_close_epochs() {
+    for seconds in [5, 11] {
+        let mut swarm = settled(0);
+        let time = Duration::from_secs(seconds);
+        swarm.meddle = Box::new(move |_, work| matches!(work, Work::Sum { .. }).then_some(Mishap::Takes(time)));
+        assert!(swarm.closes(4, RECOVERY), "with sums of {seconds} s");
+    }
+}

@@ -154,6 +154,7 @@ impl SwarmHost {
     /// Keeps every chunk of the second round with an owner that works.
     fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
         self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
+        self.sum.reducer.bar_overdue(cx);
         self.sum.bar_barren_owners(cx, exchange);
         let candidate = |&seat: &Seat| {
             let entry = self.entries.0.get(&plan.contact(seat).id);
