@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::action::{JobId, Work};
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
 use crate::time::{Time, ms};
 
@@ -17,12 +17,22 @@ pub(crate) struct Mark {
     /// The highest that surely is. Nothing higher is announced.
     synced: Epoch,
     writing: Option<(JobId, Epoch)>,
+    /// When the newest write began, and how long the last one to end took.
+    began: Time,
+    took: Duration,
     failed_at: Option<Time>,
 }
 
 impl Mark {
     pub fn new(on_disk: Epoch) -> Self {
-        Self { claimed: on_disk, synced: on_disk, writing: None, failed_at: None }
+        Self {
+            claimed: on_disk,
+            synced: on_disk,
+            writing: None,
+            began: Time::default(),
+            took: Duration::ZERO,
+            failed_at: None,
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -38,23 +48,23 @@ impl Mark {
         self.writing.is_some()
     }
 
-    /// Whether the last write failed.
-    pub fn is_failing(&self) -> bool {
-        self.failed_at.is_some()
+    /// Whether the last write failed, or the present one takes far too long even for this disk.
+    pub fn is_failing(&self, cx: &Context) -> bool {
+        self.failed_at.is_some() || self.is_writing() && cx.since(self.began) > work_patience(0).max(2 * self.took)
     }
 
     /// Moves toward allowing `epoch`, unless the mark is above it.
     pub fn raise(&mut self, cx: &mut Context, epoch: Epoch) {
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
         if epoch >= self.claimed && epoch > self.synced && self.writing.is_none() && rested {
-            self.claimed = epoch;
+            (self.claimed, self.began) = (epoch, cx.now);
             self.writing = Some((cx.run(Work::Mark(epoch)), epoch));
         }
     }
 
     pub fn on_finished(&mut self, now: Time, job: JobId, succeeded: bool) {
         match self.writing.take_if(|(ours, _)| *ours == job) {
-            Some((_, epoch)) if succeeded => (self.synced, self.failed_at) = (epoch, None),
+            Some((_, epoch)) if succeeded => (self.synced, self.failed_at, self.took) = (epoch, None, now - self.began),
             Some(_) => self.failed_at = Some(now),
             None => {}
         }

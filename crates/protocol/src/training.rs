@@ -13,7 +13,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
 use crate::fingerprints::{Fingerprints, Ids};
 use crate::ids::{Epoch, Samples};
@@ -90,6 +90,7 @@ pub(crate) struct Training {
     piles: Vec<(PileId, Contribution)>,
     pile_count: u64,
     gathering: Option<(JobId, Contribution)>,
+    cut_at: Time,
     offers: Vec<Offer>,
     /// Batches that the trainer itself found unsound, and contributions that had one which it did not.
     unsound_batches: Option<Streak>,
@@ -113,6 +114,7 @@ impl Training {
             piles: Vec::new(),
             pile_count: 0,
             gathering: None,
+            cut_at: cx.now,
             offers: Vec::new(),
             unsound_batches: None,
             unsound_contributions: None,
@@ -221,6 +223,9 @@ impl Training {
 
     /// How the next contribution is coming along, if there will be one.
     pub fn pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
+        if self.gathering.is_some() && cx.since(self.cut_at) > work_patience(cx.charter.gradient_bytes()) {
+            return None;
+        }
         let streaks =
             [self.unsound_batches.filter(|streak| streak.length >= UNSOUND_BATCHES), self.unsound_contributions];
         let distrusted = streaks.iter().flatten().any(|streak| streak.is_recent(cx.now));
@@ -260,6 +265,7 @@ impl Training {
         let cuts = due && able && task.backlog < CUT_AHEAD && piled > Samples(0);
         if cuts && let Some(at) = self.piles.iter().position(|(_, pile)| pile.epoch == self.epoch) {
             let (pile, contribution) = self.piles.remove(at);
+            self.cut_at = cx.now;
             self.gathering = Some((cx.run(Work::Gather { pile, contribution: contribution.clone() }), contribution));
         }
         // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has

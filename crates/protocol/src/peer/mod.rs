@@ -302,7 +302,7 @@ impl Peer {
         let (card, upload, ready) = (self.card(), self.upload_time(self.round.as_ref()?), self.is_ready());
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
-        let ready = ready && !self.replica.mark.is_failing();
+        let ready = ready && !self.replica.mark.is_failing(&self.cx);
         let may_train = mark <= round.parent.epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
         let pace = self.training.pace(&self.cx, upload).filter(|_| ready && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.

@@ -25,7 +25,7 @@ pub struct Snapshot {
     pub is_held_back: bool,
     /// Whether it has met a log of anchors that conflicts with its own.
     pub has_conflict: bool,
-    /// Whether its last try at writing its mark failed. If so it announces no new epoch.
+    /// Whether its last try at writing its mark failed, or does not end. If so it announces no new epoch.
     pub cannot_mark: bool,
     /// Its round, if that is working.
     pub round: Option<RoundSnapshot>,
@@ -109,7 +109,7 @@ impl Peer {
             assurance: self.replica.assurance,
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
             has_conflict: self.has_conflict,
-            cannot_mark: self.replica.mark.is_failing(),
+            cannot_mark: self.replica.mark.is_failing(&self.cx),
             round,
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,
