@@ -32,6 +32,10 @@ const DISTRUST: Duration = ms(8000);
 /// So many unsound batches in a row put a peer out of the forecast too. Fewer cost only themselves.
 const UNSOUND_BATCHES: u32 = 3;
 
+/// A trainer that has had no batch that counts for so long, and for so many of its periods, is forecast to have no more.
+const FRUITLESS_TIME: Duration = ms(60_000);
+const FRUITLESS_PERIODS: u32 = 32;
+
 /// A further contribution is cut no earlier than this before the last has left.
 const CUT_AHEAD: Duration = ms(500);
 
@@ -85,8 +89,10 @@ pub(crate) struct Training {
     epoch: Epoch,
     bases: Vec<Hash>,
     running: Option<Batch>,
-    /// The size of the last batch, and how long batches take.
+    /// The size of the last batch that counted, and how long it takes to get one, with those that are left out between.
     rhythm: Option<(u32, Duration)>,
+    /// The time that has gone on batches since that one.
+    fruitless: Duration,
     piles: Vec<(PileId, Contribution)>,
     pile_count: u64,
     gathering: Option<(JobId, Contribution)>,
@@ -111,6 +117,7 @@ impl Training {
             bases: Vec::new(),
             running: None,
             rhythm: None,
+            fruitless: Duration::ZERO,
             piles: Vec::new(),
             pile_count: 0,
             gathering: None,
@@ -160,6 +167,7 @@ impl Training {
 
     pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
         let Some(batch) = self.running.take() else { return };
+        self.fruitless += cx.since(batch.began);
         if let Some(unsound) = computed.unsound {
             self.unsound_batches = Some(Streak::after(self.unsound_batches, unsound, cx.now));
             self.batches_dropped += 1;
@@ -178,7 +186,7 @@ impl Training {
             Ids::Replaced(ids) => Some(Computed { ids: vec![ids], ..*computed }),
             Ids::Repeated => return,
         };
-        let took = cx.since(batch.began);
+        let took = std::mem::take(&mut self.fruitless);
         self.rhythm = Some((samples, self.rhythm.map_or(took, |(_, period)| (period + took) / 2)));
         let current = batch.epoch == self.epoch && self.bases.contains(&batch.state);
         let early = batch.epoch == self.epoch.next() && self.bases.first() == Some(&batch.state);
@@ -208,11 +216,13 @@ impl Training {
     /// When the next batch for this epoch should be done. One that is late is expected to be as late again.
     fn next_batch_in(&self, cx: &Context) -> Option<Duration> {
         let (_, period) = self.rhythm?;
-        Some(match &self.running {
-            Some(batch) if batch.epoch == self.epoch => period.abs_diff(cx.since(batch.began)),
-            Some(batch) => period.abs_diff(cx.since(batch.began)) + period,
-            None => period,
-        })
+        let is_ahead = self.running.as_ref().is_some_and(|batch| batch.epoch != self.epoch);
+        Some(period.abs_diff(self.spent_on_next(cx)) + if is_ahead { period } else { Duration::ZERO })
+    }
+
+    /// How long the trainer has worked since its last batch that counted.
+    fn spent_on_next(&self, cx: &Context) -> Duration {
+        self.fruitless + self.running.as_ref().map_or(Duration::ZERO, |batch| cx.since(batch.began))
     }
 
     /// Whether it keeps its last contribution back until that has the whole target. If all peers compute the same
@@ -230,6 +240,10 @@ impl Training {
             [self.unsound_batches.filter(|streak| streak.length >= UNSOUND_BATCHES), self.unsound_contributions];
         let distrusted = streaks.iter().flatten().any(|streak| streak.is_recent(cx.now));
         let (batch, period) = self.rhythm.filter(|_| !distrusted && self.offers.len() < MAX_CONTRIBUTIONS)?;
+        if self.spent_on_next(cx) > FRUITLESS_TIME.max(period * FRUITLESS_PERIODS) {
+            return None;
+        }
+        let period = period.max(self.fruitless);
         let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
         let (samples, next_in) = (self.piled(self.epoch) + gathering.sum(), self.next_batch_in(cx)?);
         let (samples, batch, period, next_in) = match cx.charter.target.0.saturating_sub(samples.0) {

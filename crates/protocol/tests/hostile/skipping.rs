@@ -109,3 +109,16 @@ fn many_gaps_do_not_swell_a_seal() {
         assert!(spans <= 1 << 16, "a seal has {spans} spans");
     }
 }
+
+/// The three steady ones alone close an epoch in 17 s.
+#[test]
+fn a_quick_trainer_that_skips_nearly_every_batch_holds_nobody_up() {
+    let steady = Habit { batch: 8, batch_ms: 100, keeps: |_| true };
+    let habits: [fn(u64) -> bool; 4] =
+        [|it| it < 500, |it| it.is_multiple_of(15), |it| it.is_multiple_of(200), |it| it % 600 < 20];
+    for keeps in habits {
+        let quick = Habit { batch: 8, batch_ms: 10, keeps };
+        let mut swarm = swarm_of(&run_of(4096, MANY_ROWS), &[steady, steady, steady, quick]);
+        assert!(swarm.closes(6, Duration::from_secs(150)), "{} epochs", swarm.closed());
+    }
+}
