@@ -94,7 +94,7 @@ pub enum Failing {
     Barren,
     /// It had not summed its chunks long after another owner had.
     Overdue,
-    /// Its voucher was not its own.
+    /// Its voucher was not its own, or not for its own chunks.
     Forged,
 }
 

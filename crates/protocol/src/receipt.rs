@@ -90,7 +90,7 @@ pub(crate) fn assemble(vouchers: &[Voucher], set: Hash, chunks: u32) -> Result<M
         }
         for &(index, hash) in voucher.sums.iter() {
             let slot = hashes.get_mut(index as usize).ok_or(ReceiptError::Incomplete)?;
-            if *slot.get_or_insert(hash) != hash {
+            if slot.replace(hash).is_some() {
                 return Err(ReceiptError::Incomplete);
             }
         }

@@ -84,8 +84,16 @@ impl Reducer {
             self.holdings.remove(&seat);
             return;
         };
-        let known = self.holdings.get(&seat).is_some_and(|before| before.voucher == holding.voucher);
-        let forged = |voucher: &Voucher| voucher.owner != from.key || !voucher.is_signed(&*cx.signer);
+        let known = self
+            .holdings
+            .get(&seat)
+            .is_some_and(|before| (before.slice, &before.voucher) == (holding.slice, &holding.voucher));
+        let forged = |voucher: &Voucher| {
+            let chunks: Vec<u32> = voucher.sums.iter().map(|(index, _)| *index).collect();
+            let fits =
+                chunks.len() <= cx.charter.model.gradient_chunks() as usize && SliceId::of(&chunks) == holding.slice;
+            !fits || voucher.owner != from.key || !voucher.is_signed(&*cx.signer)
+        };
         if !known && holding.voucher.as_ref().is_some_and(forged) {
             self.relief.bar(seat, Failing::Forged);
             return cx.refuse(Some(from), Refusal::Receipt(ReceiptError::Unsigned));

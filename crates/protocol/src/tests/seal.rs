@@ -173,3 +173,11 @@ fn a_chain_takes_none_of_a_run_of_seals_with_a_broken_link() {
     assert_eq!(chain.extend(vec![next, stray], Staleness::Zero), Err(SealError::BrokenChain));
     assert_eq!(chain.tip().hash(), parent().hash());
 }
+
+#[test]
+fn an_update_with_two_sums_of_one_chunk_is_refused_even_if_they_agree() {
+    let mut body = closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0));
+    let voucher = &mut body.update.as_mut().unwrap().vouchers[0];
+    *voucher = Voucher::sign(voucher.owner, voucher.set, voucher.sums.repeat(2).into(), &FakeSigner(voucher.owner));
+    assert_eq!(voted(body).check(&CHARTER, VERIFIER).err(), Some(ReceiptError::Incomplete.into()));
+}
