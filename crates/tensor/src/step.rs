@@ -9,6 +9,9 @@ use crate::{Band, Chunk, Model, Optimizer};
 
 /// The most values worked on at a time, so that they fit the fastest cache.
 const BLOCK_LEN: usize = 2048;
+/// LAMB takes a direction whose squared length is below this for zero. It is what is left of gradients that ceased long
+/// ago, and dividing by it would give a rate beyond `f32`.
+const FAINTEST_SQUARES: f64 = 1e-50;
 
 impl Model {
     /// The state after step `number`, given the state before it and the mean gradient. `number` counts closed
@@ -139,7 +142,11 @@ impl Walk<'_> {
                 direction_squares += direction * direction;
             }
         }
-        if weight_squares > 0.0 && direction_squares > 0.0 { (weight_squares / direction_squares).sqrt() } else { 1.0 }
+        if weight_squares > 0.0 && direction_squares > FAINTEST_SQUARES {
+            (weight_squares / direction_squares).sqrt()
+        } else {
+            1.0
+        }
     }
 }
 
