@@ -56,7 +56,7 @@ impl Step {
 
     fn compare(&mut self, cx: &mut Context) {
         let (Some(first), Check::Computed(second)) = (&self.result, &self.check) else { return };
-        if first.as_ref().is_some_and(|(first, _)| Some(first) == second.as_ref()) {
+        if first.as_ref().map(|(first, _)| first) == second.as_ref() {
             self.check = Check::Passed;
         } else {
             cx.refuse(None, Refusal::UnrepeatableStep);
@@ -72,6 +72,13 @@ impl Replica {
         let Some(update) = update else { return Some(&held.seal.state) };
         let step = self.step.as_ref().filter(|step| (step.round, step.update) == (Some(round), update))?;
         step.result.as_ref()?.as_ref().filter(|_| step.check == Check::Passed).map(|(manifest, _)| manifest)
+    }
+
+    /// Whether the step with this update gave no state in `round`, as when it overflows.
+    pub fn has_failed(&self, round: RoundId, update: Hash) -> bool {
+        self.step
+            .as_ref()
+            .is_some_and(|step| (step.round, step.update) == (Some(round), update) && matches!(step.result, Some(None)))
     }
 
     /// Takes the step from the state that is held, which is the parent of the round.

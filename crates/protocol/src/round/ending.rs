@@ -50,8 +50,11 @@ impl Round {
         if decider.is_free() {
             let draft = host.draft().filter(|_| !host.awaits_stragglers());
             let update = draft.and_then(|draft| {
-                let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| host.rehearsed(plan))?;
-                Some(Ending::Update(draft.update.clone(), state.clone()))
+                match replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| host.rehearsed(plan)) {
+                    Some(state) => Some(Ending::Update(draft.update.clone(), state.clone())),
+                    // The same contributions would be offered for as long as their tag is open.
+                    None => replica.has_failed(plan.id, draft.root).then(|| Ending::Skip(parent.epoch.next())),
+                }
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
