@@ -46,6 +46,8 @@ pub struct Rows {
     /// Its lanes in the last two rounds, the older first, each with the epoch that the round was to close.
     lanes: [Option<(Epoch, Lane)>; 2],
     stint: Stint,
+    /// Its work under another tag that is still open. At staleness 1 a top-up goes back from the next epoch to this one.
+    paused: Vec<Stint>,
 }
 
 /// A peer's work under one tag.
@@ -72,7 +74,17 @@ impl Rows {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let (cursor, shuffle) = (rng.random_range(0..count), Shuffle::new(charter.id(), count));
         let stint = Stint::new(Epoch(0), Lane::whole(count));
-        Ok(Self { count, target, staleness: charter.staleness, shuffle, rng, cursor, lanes: [None; 2], stint })
+        Ok(Self {
+            count,
+            target,
+            staleness: charter.staleness,
+            shuffle,
+            rng,
+            cursor,
+            lanes: [None; 2],
+            stint,
+            paused: Vec::new(),
+        })
     }
 
     /// How many rows there are.
@@ -93,7 +105,10 @@ impl Rows {
         // At staleness 1 some begin a tag during the round before its own, so all go by that round's lanes.
         let early = before.filter(|(epoch, _)| self.staleness == Staleness::One && epoch.next() == tag);
         if tag != self.stint.tag {
-            self.stint = Stint::new(tag, early.map_or(newest, |(_, lane)| lane));
+            let resumed = self.paused.extract_if(.., |stint| stint.tag == tag).next();
+            let stint = resumed.unwrap_or_else(|| Stint::new(tag, early.map_or(newest, |(_, lane)| lane)));
+            self.paused.push(std::mem::replace(&mut self.stint, stint));
+            self.paused.retain(|stint| stint.tag == round || stint.tag == round.next());
         } else if early.is_none() && self.stint.lane != Lane::whole(self.count) {
             self.stint.lane = newest;
         }
@@ -101,7 +116,7 @@ impl Rows {
 
     /// The peer has cut a contribution with this tag.
     pub fn offered(&mut self, tag: Epoch) {
-        self.stint.offered |= tag == self.stint.tag;
+        self.paused.iter_mut().chain([&mut self.stint]).for_each(|stint| stint.offered |= tag == stint.tag);
     }
 
     /// The ids of a batch of `count` rows, which may be computed much later.

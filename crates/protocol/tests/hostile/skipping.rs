@@ -50,9 +50,13 @@ fn swarm_of(charter: &Charter, habits: &[Habit]) -> Swarm {
     })
 }
 
+fn skips(swarm: &Swarm) -> usize {
+    swarm.seals.values().filter(|seal| seal.epoch > Epoch(0) && seal.update.is_none()).count()
+}
+
 fn assert_closes(epochs: u64, mut swarm: Swarm) {
     let closed = swarm.closes(epochs, PATIENCE);
-    let skips = swarm.seals.values().filter(|seal| seal.epoch > Epoch(0) && seal.update.is_none()).count();
+    let skips = skips(&swarm);
     assert!(closed && skips == 0, "{} epochs and {skips} skips by {:?}", swarm.closed(), swarm.now);
 }
 
@@ -121,4 +125,31 @@ fn a_quick_trainer_that_skips_nearly_every_batch_holds_nobody_up() {
         let mut swarm = swarm_of(&run_of(4096, MANY_ROWS), &[steady, steady, steady, quick]);
         assert!(swarm.closes(6, Duration::from_secs(150)), "{} epochs", swarm.closed());
     }
+}
+
+/// So many trainers among helpers, whose batches never end, on the smallest data set. An epoch should take 3 s or less.
+fn among_helpers(trainers: usize, peers: usize, staleness: Staleness) -> Swarm {
+    let mut habits = vec![Habit { batch: 8, batch_ms: 10_000_000_000, keeps: |_| true }; peers];
+    habits[..trainers].iter_mut().for_each(|habit| habit.batch_ms = 47);
+    swarm_of(&Charter { staleness, ..run_of(1024, Charter::fewest_rows(Samples(1024))) }, &habits)
+}
+
+#[test]
+fn two_trainers_among_eight_helpers_close_epochs_on_the_smallest_data_set() {
+    assert_closes(4, among_helpers(2, 10, Staleness::One));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 14")]
+fn a_few_trainers_among_thirty_peers_give_no_epoch_up_on_the_smallest_data_set() {
+    let mut given_up = 0;
+    for (trainers, staleness) in [(3, Staleness::Zero), (6, Staleness::One)] {
+        let mut swarm = among_helpers(trainers, 30, staleness);
+        assert!(swarm.closes(2, PATIENCE));
+        given_up += skips(&swarm);
+    }
+    assert!(
+        given_up == 0,
+        "known issue HANG 14: trainers that outran their lanes collided, and {given_up} epochs were skipped"
+    );
 }
