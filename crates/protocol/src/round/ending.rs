@@ -61,7 +61,7 @@ impl Round {
                 if verdict::is_outdated(cx, host, plan) {
                     return Some(Outcome::Regroup(roster(false)));
                 }
-            } else if let Some(ending) = update.or_else(|| verdict::skip_to(cx, host, parent).map(Ending::Skip)) {
+            } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
                 let roster = roster(matches!(ending, Ending::Skip(_)));
                 let body = verdict::body(cx, plan, parent, ending, roster);
                 match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {

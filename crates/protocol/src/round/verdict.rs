@@ -34,6 +34,8 @@ pub(super) fn skip_to(cx: &Context, host: &SwarmHost, parent: &Seal) -> Option<E
     let spent = host.lacks_forecast_for(cx) > HOPELESS && host.offered() > Samples(0);
     match host.draft() {
         None if held_back && cheap => Some(mark),
+        // A host that meets the target by itself always has a draft. It is dropped unless its own seal reaches the mark.
+        Some(_) if held_back && mark > parent.epoch.next() && host.age(cx) < YOUNG => Some(mark),
         None if spent => Some(parent.epoch.next()),
         _ => None,
     }

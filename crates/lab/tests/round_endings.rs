@@ -1,0 +1,24 @@
+//! Rounds that must end otherwise than by their draft, and rounds that must not.
+
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played};
+
+fn play(seed: u64, text: &str, options: &Options) -> Played {
+    let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), options);
+    let is_sound = played.halt.is_none() && played.report.events_missed.is_empty() && played.report.passed();
+    assert!(is_sound, "seed {seed}: {}", played.report);
+    played
+}
+
+/// The host meets the target by itself, so each round has a draft before anybody checks in.
+#[test]
+fn a_swarm_that_always_has_a_draft_still_skips_to_the_epoch_of_a_peer_that_was_ahead() {
+    let text = "duration_s = 400
+        run = { target_samples = 2, padding_mb = 1.0, checkpoint_every = 10 }
+        class = [
+            { name = 'server', count = 1, samples_per_s = 6, batch = 1, up_mbit = 6, latency_ms = 60 },
+            { name = 'mates', count = 3, samples_per_s = 0.5, batch = 1, up_mbit = 20, latency_ms = 60, reachable = false },
+            { name = 'fast', count = 1, samples_per_s = 6, batch = 1, up_mbit = 20, latency_ms = 60, reachable = false }]
+        event = [{ at_s = 20, do = 'partition', class = 'fast', for_s = 150 }]";
+    (1..=6).for_each(|seed| _ = play(seed, text, &Options::default()));
+}
