@@ -1,7 +1,8 @@
 //! Rounds that must end otherwise than by their draft, and rounds that must not.
 
+use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Options, Played};
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
 
 fn play(seed: u64, text: &str, options: &Options) -> Played {
     let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), options);
@@ -21,4 +22,18 @@ fn a_swarm_that_always_has_a_draft_still_skips_to_the_epoch_of_a_peer_that_was_a
             { name = 'fast', count = 1, samples_per_s = 6, batch = 1, up_mbit = 20, latency_ms = 60, reachable = false }]
         event = [{ at_s = 20, do = 'partition', class = 'fast', for_s = 150 }]";
     (1..=6).for_each(|seed| _ = play(seed, text, &Options::default()));
+}
+
+/// An epoch takes 21 s, and the rollback is to the checkpoint that the running round goes on from.
+#[test]
+fn a_rollback_to_the_newest_seal_does_not_wedge_the_round() {
+    let text = "duration_s = 150
+        run = { target_samples = 600, padding_mb = 0.1, checkpoint_every = 1 }
+        class = [{ name = 'a', count = 5, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }]";
+    let options = Options { interventions: vec![(30.0, Intervention::Rollback { back: 0 })], ..Options::default() };
+    for seed in 1..=6 {
+        let lines = play(seed, text, &options).lines;
+        let sealed_s = lines.iter().find(|line| line.t > 30.0 && matches!(line.entry, Entry::Sealed(_))).unwrap().t;
+        assert!(sealed_s <= 60.0, "seed {seed}: the next seal came at {sealed_s:.0} s");
+    }
 }

@@ -61,6 +61,8 @@ impl Round {
                 if verdict::is_outdated(cx, host, plan) {
                     return Some(Outcome::Regroup(roster(false)));
                 }
+            } else if verdict::predates_rollback(cx, host, plan, parent) {
+                return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
                 let roster = roster(matches!(ending, Ending::Skip(_)));
                 let body = verdict::body(cx, plan, parent, ending, roster);

@@ -88,6 +88,11 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
         && (others().any(|id| !host.register.has(id)) || host.register.cards().any(|card| has_changed(&card)))
 }
 
+/// Whether a rollback has come since the round's parent. Only a mustered round may seal under it.
+pub(super) fn predates_rollback(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
+    plan.term == 0 && parent.rollback < cx.anchors.newest().rollback && is_gathered(cx, host, plan)
+}
+
 /// Whether the deciders are lost, and enough of the roster have found this host for it to begin the round again. With
 /// fewer, most who are left will have lost their group's hosts as well. They meet in the lobby, and a round begun here
 /// would split them.
