@@ -97,3 +97,35 @@ fn a_distant_server_catches_up_with_a_peer_that_went_on_alone_in_short_epochs() 
         play_pair(1, r#"padding_mb = 3.0, codec = "rot1-1", staleness = 1"#, &server, nat, event);
     }
 }
+
+fn assert_passes_on_six_seeds(text: &str) {
+    for seed in 1..=6 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        assert!(played.report.passed() && played.halt.is_none(), "seed {seed}: {}", played.report);
+    }
+}
+
+/// The three states take 24 s of the server's uplink.
+#[test]
+fn three_sleepers_get_a_state_within_the_minute() {
+    assert_passes_on_six_seeds(
+        "duration_s = 300
+        run = { target_samples = 120, padding_mb = 6, checkpoint_every = 1000 }
+        class = [{ name = 'server', count = 1, samples_per_s = 5, speed_spread = 0.2, up_mbit = 6, latency_ms = 60 },
+                 { name = 'stays', count = 1, samples_per_s = 5, up_mbit = 50, latency_ms = 60, reachable = false },
+                 { name = 'back', count = 3, samples_per_s = 0.1, up_mbit = 20, latency_ms = 60, reachable = false }]
+        event = [{ at_s = 10, do = 'sleep', class = 'back', share = 1.0, for_s = 120 }]",
+    );
+}
+
+#[test]
+fn newcomers_do_not_replay_three_updates_where_the_state_is_the_size_of_one() {
+    assert_passes_on_six_seeds(
+        "duration_s = 330
+        run = { target_samples = 450, padding_mb = 6, checkpoint_every = 1000 }
+        class = [{ name = 'server', count = 1, samples_per_s = 5, up_mbit = 6, latency_ms = 25 },
+                 { name = 'stays', count = 1, samples_per_s = 5, up_mbit = 50, latency_ms = 25, reachable = false },
+                 { name = 'new', count = 0, spare = 4, samples_per_s = 0.1, up_mbit = 20, latency_ms = 25, reachable = false }]
+        event = [{ at_s = 100, do = 'join', class = 'new', count = 4 }]",
+    );
+}

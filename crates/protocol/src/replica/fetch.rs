@@ -18,6 +18,7 @@ const KEPT_SHARE: u64 = 16;
 const MAX_KEPT_UPDATES: u64 = 8;
 const MAX_KEPT_STATES: u64 = 3;
 /// So many updates are replayed even if the state is smaller than they are, so that the user is told of each epoch.
+/// That is only for a peer that has told of any.
 const ALWAYS_REPLAYED: usize = 3;
 /// The updates that pile up during a download may take this much, or as much as four of them.
 const BACKLOG_BYTES: u64 = 256_000_000;
@@ -41,13 +42,21 @@ impl Replica {
         let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;
         if self.carry.is_none() {
             let as_large_as_the_state = (state_bytes / update_bytes.max(1)) as usize;
-            self.choose_target(cx, exchange, (kept_updates + 1).min(as_large_as_the_state.max(ALWAYS_REPLAYED)));
+            let at_least = if self.has_announced() { ALWAYS_REPLAYED } else { 1 };
+            self.choose_target(cx, exchange, (kept_updates + 1).min(as_large_as_the_state.max(at_least)));
         }
 
         // One epoch behind, the update is still looked for beside the state: either will do.
         let base = self.position().filter(|_| self.target.is_none() || self.is_ready()).or(self.target.as_ref());
         let mut needed = Vec::new();
-        for seal in base.and_then(|base| self.chain.after(base.hash())).unwrap_or_default() {
+        let since = base.and_then(|base| self.chain.after(base.hash())).unwrap_or_default();
+        // The updates are of no use without the state, so that goes first for as long as their donors will keep them.
+        let is_state_first = !cx.one_state && !self.is_ready() && since.len() <= kept_updates;
+        let target = self.target.as_ref().filter(|_| self.carry.is_none());
+        if let Some(target) = target.filter(|_| is_state_first) {
+            exchange.want(cx, target.state_root(), &target.state, true);
+        }
+        for seal in since {
             if let Some((root, manifest)) = seal.update_root().zip(seal.update_manifest()) {
                 if exchange.want(cx, root, manifest, guest) {
                     exchange.introduce(cx, root, mates.iter().copied());
@@ -59,10 +68,10 @@ impl Replica {
             exchange.want(cx, seal.state_root(), &seal.state, false);
             exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
         }
-        if let Some(target) = self.target.as_ref().filter(|_| self.carry.is_none()) {
+        if let Some(target) = target.filter(|_| !is_state_first) {
             exchange.want(cx, target.state_root(), &target.state, true);
-            needed.push(target.state_root());
         }
+        needed.extend(target.map(|target| target.state_root()));
         if cx.one_state && !self.is_ready() {
             self.narrow_download(cx, exchange);
         }

@@ -39,8 +39,11 @@ fn a_tip_that_nobody_serves_stays_given_up_when_its_rival_is_given_up_too() {
 
 #[test]
 fn a_straggler_replays_a_few_updates_but_takes_the_state_when_that_is_far_smaller() {
-    for (behind, downloads) in [(3, false), (7, true)] {
-        let (mut cx, mut replica, _) = at_genesis();
+    for (has_announced, behind, downloads) in
+        [(true, 3, false), (true, 7, true), (false, 1, false), (false, 3, true), (false, 7, true)]
+    {
+        let (mut cx, mut replica, genesis) = at_genesis();
+        replica.shown = has_announced.then(|| genesis.hash());
         for epoch in 1..=behind {
             let next = sealed(closing(replica.tip(), 1, &chunks(epoch as f32)));
             replica.chain.extend(vec![next], Staleness::Zero).unwrap();

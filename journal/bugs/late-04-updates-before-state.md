@@ -1,0 +1,26 @@
+# LATE 4: stragglers fetched updates before the state that they needed first
+
+**Fixed.** A straggler fetches the state first, and a newcomer replays no more than the state's size.
+
+## How it showed
+
+With few dialable peers on thin uplinks, three states that need 24 s took over a minute (seed 11044663). Newcomers replayed three
+updates where the state was the size of one (seed 11013961).
+
+## Cause
+
+`Replica::fetch` wanted the updates before the state, and each new seal put another in front. `ALWAYS_REPLAYED` also applied to
+peers that had told their users of no epoch.
+
+## Fix
+
+The state goes first, while the updates since are few enough that donors still keep them. A large state is still carried band by
+band. `ALWAYS_REPLAYED` applies only to a peer that has announced an epoch.
+
+## Tests
+
+`three_sleepers_get_a_state_within_the_minute` and `newcomers_do_not_replay_three_updates_…` in `crates/lab/tests/sole_server.rs`, on six seeds each.
+
+## Cost
+
+None measured. Seeds of this kind that are late for other causes belong to LATE 9.
