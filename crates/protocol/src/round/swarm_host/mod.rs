@@ -206,7 +206,13 @@ impl SwarmHost {
         if self.outlook().within().is_none_or(|within| within > HEARTBEAT) || self.awaits_stragglers() {
             self.distant_at = cx.now;
         }
-        let upload = uplink.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution));
+        // The seal needs a majority of the deciders, so it comes at the pace of the middle one's link.
+        let cards = plan.deciders.iter().filter_map(|&seat| self.entries.0.get(&plan.contact(seat).id));
+        let mut speeds: Vec<_> = cards.map(|entry| entry.card.uplink).filter(|speed| speed.0 > 0).collect();
+        speeds.sort_unstable();
+        let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
+        let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
+        let upload = uplink.time_for(bytes).max(middle.unwrap_or_default());
         let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * upload;
         let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();
         let quorate = 2 * deciders > plan.deciders.len() && self.entries.groups().next().is_some();
