@@ -258,3 +258,11 @@ fn a_state_is_not_reckoned_smaller_than_it_is_if_most_of_it_is_frozen() {
     let charter = load("frozen = ['layer.weight']").charter;
     assert!(charter.state_bytes() >= 4 * charter.model.state_values());
 }
+
+#[test]
+fn lamb_is_refused_for_a_model_with_which_no_newcomer_could_catch_up() {
+    const PARAMETERS: usize = 84_000_000;
+    let mut entries = entries();
+    entries.push(("wide.weight", FileDtype::BF16, vec![PARAMETERS], vec![0; 2 * PARAMETERS]));
+    assert_refused(&format!("{SHORTEST}[optimizer]\nkind = 'lamb'"), &file(&entries), 2, "never catch up");
+}

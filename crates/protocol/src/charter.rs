@@ -8,6 +8,8 @@ use crate::payload::{Manifest, Payload};
 
 /// A state of this size is too large to have two of.
 const LARGE_STATE_BYTES: u64 = 512_000_000;
+/// A larger state takes minutes on any home link. Somebody is then always fetching it, and no seal waits for them.
+const AWAITED_STATE_BYTES: u64 = 1_000_000_000;
 /// A download loses its unfinished bands at every seal, so they must be small.
 const MAX_BAND_CHUNKS: usize = 16;
 /// A sum of values that are each within a limit may round to this many times their limits.
@@ -137,6 +139,16 @@ impl Charter {
     pub fn is_large(&self) -> bool {
         self.state_bytes() >= LARGE_STATE_BYTES
             && self.model.bands().iter().all(|band| band.gradient().len() <= MAX_BAND_CHUNKS)
+    }
+
+    /// Whether seals wait for a peer that is slow to fetch the state.
+    pub(crate) fn awaits_downloads(&self) -> bool {
+        self.state_bytes() <= AWAITED_STATE_BYTES
+    }
+
+    /// Whether a download of the state can end while epochs close: seals wait for it, or it is carried through them.
+    pub fn lets_newcomers_catch_up(&self) -> bool {
+        self.awaits_downloads() || self.is_large()
     }
 
     /// How much of one sum's parts an owner keeps in memory beside a large state. The rest goes to the disk.

@@ -26,6 +26,11 @@ pub enum Flaw {
     Impossible { key: &'static str, rule: &'static str },
     #[error("an epoch's rows must be distinct, which takes at least {fewest}: use more data, or fewer target_samples")]
     TooFewRows { fewest: u64 },
+    #[error(
+        "with LAMB a state of over 1 GB cannot be fetched while epochs close, so newcomers would never catch up: \
+         use `kind = \"adamw\"`, or a smaller model"
+    )]
+    TooLargeForLamb,
     #[error("cannot read {path}: {cause}")]
     NoWeights { path: PathBuf, cause: io::Error },
     #[error("cannot use {path}: {cause}")]

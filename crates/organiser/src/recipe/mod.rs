@@ -122,6 +122,9 @@ impl Recipe {
             founder: PeerKey([0; 32]),
             go_on_alone: file.go_on_alone,
         };
+        if !charter.lets_newcomers_catch_up() {
+            return Err(in_weights(Flaw::TooLargeForLamb));
+        }
         Ok(Self { charter, initial_state, resumed })
     }
 }

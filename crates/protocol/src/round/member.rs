@@ -20,8 +20,6 @@ use crate::transfer::Uplink;
 
 /// A guest is expected to catch up by itself within this long.
 const CATCH_UP_GRACE: Duration = ms(15_000);
-/// A larger state takes minutes on any home link. Somebody is then always fetching it, and no seal waits for them.
-const AWAITED_STATE_BYTES: u64 = 1_000_000_000;
 
 /// What the rest of the peer has to say to its round.
 pub(crate) struct Status<'a> {
@@ -49,7 +47,7 @@ impl Status<'_> {
 
     /// Whether it is fit for the next roster but lacks the newest state, or has been catching up for too long.
     pub(super) fn is_straggling(&self, cx: &Context, is_seated: bool) -> bool {
-        let is_overdue = |time| time > CATCH_UP_GRACE && cx.charter.state_bytes() <= AWAITED_STATE_BYTES;
+        let is_overdue = |time| time > CATCH_UP_GRACE && cx.charter.awaits_downloads();
         self.behind_for.is_some_and(|time| is_seated || self.ready || is_overdue(time))
     }
 }
