@@ -60,3 +60,12 @@ fn pairs_that_cannot_connect_cost_a_swarm_less_than_half_of_its_epochs() {
     let fewest = play("broken-pairs").map(|played| sealed(&played, 5.0..125.0)).min().unwrap();
     assert!(fewest >= 32, "known issue LATE 3: {fewest} epochs in two minutes");
 }
+
+#[test]
+fn one_failed_read_on_every_disk_loses_nothing() {
+    for played in play("disk-misread") {
+        assert!(played.report.passed(), "{}", played.report);
+        assert_eq!(played.report.excuses, []);
+        assert!(sealed(&played, 17.0..50.0) >= 3);
+    }
+}

@@ -148,9 +148,7 @@ impl<'a> Holdings<'a> {
             |anchor: &Anchored| self.states(peers).into_iter().any(|seal| self.history.descends(seal, anchor.head));
         let lack_head = self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor));
         // Nobody can tell a key that is gone from a peer that is away.
-        let is_key_gone = |anchor: &Anchored| anchor.voters.iter().any(|voter| !self.keys.is_alive(voter));
-        let mut anchors = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
-        (self.peers.iter().any(is_away) || anchors.any(is_key_gone))
+        (self.peers.iter().any(is_away) || self.keys.is_any_gone())
             && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
     }
 

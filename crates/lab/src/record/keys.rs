@@ -25,6 +25,11 @@ impl<'a> Keys<'a> {
         }
     }
 
+    /// Whether any peer has lost a key.
+    pub fn is_any_gone(&self) -> bool {
+        !self.0.is_empty()
+    }
+
     /// Whether the peer still has the key under which an anchor lists it with this vote file.
     pub fn is_alive(&self, (name, file): &(Name, u64)) -> bool {
         self.0.get(name).is_none_or(|files| files.contains(file))
