@@ -8,7 +8,7 @@ use swarmstep_node::find_invitation;
 use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{self, FetchError, Fetched, Visit};
 use swarmstep_organiser::{Destination, Occupant};
-use swarmstep_protocol::{Epoch, VisitError, Wish};
+use swarmstep_protocol::{Epoch, SealName, VisitError, Wish};
 use swarmstep_tensor::Hash;
 use swarmstep_tensor::weights::Slots;
 
@@ -31,6 +31,9 @@ pub struct Command {
     /// Take the saved checkpoint of this epoch. Older ones are kept at widening intervals
     #[arg(long, value_name = "EPOCH", conflicts_with_all = ["newest", "offline"])]
     epoch: Option<u64>,
+    /// Take the state of this seal, as a peer's warning names it for a checkpoint that it has set aside
+    #[arg(long, value_name = "SEAL", conflicts_with_all = ["epoch", "newest"])]
+    seal: Option<SealName>,
     /// Take the newest verified state, although it may be unconfirmed
     #[arg(long)]
     newest: bool,
@@ -68,6 +71,7 @@ fn remedy(error: &VisitError) -> &'static str {
         VisitError::NoLender { .. } => {
             "try again later, name a holder with --peer HOST:PORT, or try --epoch or --newest"
         }
+        VisitError::NoSuchSeal(_) => "name the peer that has it with --peer HOST:PORT, or its folder with --dir DIR",
         VisitError::NoState => "try again later, or name another peer with --peer HOST:PORT",
     }
 }
@@ -78,8 +82,9 @@ impl Command {
         self.may_replace(&destination, None)?;
         let slots = if self.optimizer { Slots::With } else { Slots::Without };
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));
+        let wish = self.seal.map_or(wish, Wish::Seal);
         let fetched = match &self.dir {
-            Some(dir) if self.offline => visit::read_stored(dir)?,
+            Some(dir) if self.offline => visit::read_stored(dir, self.seal)?,
             _ => self.fetch(&destination, wish, slots)?,
         };
         self.may_replace(&destination, Some(fetched.charter.id()))?;
@@ -102,6 +107,8 @@ impl Command {
         Fetched { charter, seal, is_saved, is_newest, is_current, has_conflict, run_epoch, .. }: Fetched,
     ) {
         let standing = match (wish, is_saved) {
+            (Wish::Seal(_), true) => "a saved checkpoint",
+            (Wish::Seal(_), false) => "the state that was named, which may be outside the run's history",
             (_, true) if self.offline && !is_newest => "a saved checkpoint",
             (_, false) if self.offline && !is_newest => "a stored state, which is unconfirmed",
             (_, true) if self.offline => "the newest state on this disk, and a saved checkpoint",

@@ -12,7 +12,7 @@ use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Approval, Name, Place, Request};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_protocol::{
-    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, VisitError, Voter, Wish,
+    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, SealName, VisitError, Voter, Wish,
 };
 
 use crate::Failure;
@@ -37,8 +37,11 @@ pub struct Recover {
 #[derive(Args)]
 pub struct Rollback {
     /// The epoch of the saved checkpoint to go on from
-    #[arg(long, value_name = "EPOCH")]
-    to: u64,
+    #[arg(long, value_name = "EPOCH", required_unless_present = "seal")]
+    to: Option<u64>,
+    /// Or the seal of a checkpoint that a peer has set aside, as its warning names it
+    #[arg(long, value_name = "SEAL", conflicts_with = "to")]
+    seal: Option<SealName>,
     #[command(flatten)]
     options: Options,
 }
@@ -122,7 +125,7 @@ impl Recover {
 impl Rollback {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let mut visit = self.options.visit()?;
-        visit.verify(Wish::Epoch(Epoch(self.to)));
+        visit.verify(self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal));
         self.options.order(visit)
     }
 }

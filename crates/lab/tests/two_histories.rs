@@ -1,6 +1,8 @@
 //! Small simulated swarms whose saved history forks, by old disks or by a recovery, and some in which it only seems to.
 
-use swarmstep_lab::record::{Entry, Line};
+use std::collections::BTreeSet;
+
+use swarmstep_lab::record::{Digest, Entry, History, Line};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
 
@@ -48,5 +50,90 @@ fn a_sound_holder_does_not_take_a_log_that_has_overtaken_its_own_and_both_sides_
         assert!(lines_of(&played, "old").chain(lines_of(&played, "away")).any(is_conflict), "the others do not warn");
         let has_yielded = |line: &Line| matches!(line.entry, Entry::Backed { on: true } | Entry::Dropped { .. });
         assert!(!lines_of(&played, "sound").filter(|line| line.t > 400.0).any(has_yielded));
+    }
+}
+
+type Checkpoint = (u64, Digest);
+
+/// The newest checkpoint that was called saved and that the final history lacks.
+fn abandoned(played: &Played) -> Checkpoint {
+    let history = History::of(&played.lines);
+    let last = history.last().last().unwrap().sealed.seal;
+    let saved = played.lines.iter().filter_map(|line| match line.entry {
+        Entry::Saved { epoch, state, .. } => Some((epoch, state)),
+        _ => None,
+    });
+    let is_lacked = |&(epoch, state): &Checkpoint| !history.descends(last, history.checkpoint(epoch, state).unwrap());
+    saved.filter(is_lacked).max().expect("a saved checkpoint is abandoned")
+}
+
+/// What each peer has stored and not deleted.
+fn disks(played: &Played) -> BTreeSet<(&str, Checkpoint)> {
+    let mut disks = BTreeSet::new();
+    for (line, peer) in played.lines.iter().filter_map(|line| Some((line, &**line.peer.as_ref()?))) {
+        match line.entry {
+            Entry::Stored { epoch, state } => _ = disks.insert((peer, (epoch, state))),
+            Entry::Dropped { epoch, state } => _ = disks.remove(&(peer, (epoch, state))),
+            _ => {}
+        }
+    }
+    disks
+}
+
+fn set_aside(played: &Played) -> BTreeSet<(&str, Checkpoint)> {
+    let mut aside = BTreeSet::new();
+    for line in &played.lines {
+        if let (Entry::SetAside { epoch, state }, Some(peer)) = (&line.entry, &line.peer) {
+            aside.insert((&**peer, (*epoch, *state)));
+        }
+    }
+    aside
+}
+
+/// Every holder of the newest abandoned checkpoint has it still, and has said so.
+fn assert_set_aside(played: &Played) {
+    let ((epoch, state), disks, aside) = (abandoned(played), disks(played), set_aside(played));
+    let stored = played.lines.iter().filter(|line| line.entry == Entry::Stored { epoch, state });
+    let copies = BTreeSet::from_iter(stored.map(|line| (&**line.peer.as_ref().unwrap(), (epoch, state))));
+    assert!(copies.len() >= 3 && copies.is_subset(&disks), "epoch {epoch} was saved, and a sound disk has deleted it");
+    assert!(copies.is_subset(&aside), "a holder of epoch {epoch} has not said that it keeps it");
+    assert!(aside.len() <= 2 * copies.len(), "more than the branch's end is set aside: {aside:?}");
+}
+
+#[test]
+fn voters_that_were_cut_off_from_a_recovery_set_aside_what_they_had_saved_and_keep_it_across_a_restart() {
+    let events = "{ at_s = 20, do = 'partition', class = 'a', share = 1.0, for_s = 100 },
+                  { at_s = 180, do = 'kill', share = 1.0, for_s = 5 }";
+    let played = play(&[("a", 8, 10.0), ("b", 3, 16.0)], events, 260, &[(40.0, Intervention::Recovery)]);
+    played.iter().for_each(assert_set_aside);
+}
+
+#[test]
+fn voters_that_were_switched_off_during_a_recovery_set_aside_what_they_had_saved() {
+    let events = "{ at_s = 20, do = 'kill', class = 'b', share = 1.0, for_s = 45 },
+                  { at_s = 60, do = 'kill', class = 'a', share = 1.0, for_s = 100 }";
+    let played = play(&[("a", 9, 10.0), ("b", 3, 16.0)], events, 260, &[(90.0, Intervention::Recovery)]);
+    played.iter().for_each(assert_set_aside);
+}
+
+#[test]
+fn musters_cuts_absences_and_a_rollback_set_nothing_aside_and_pile_nothing_up() {
+    let events = "{ at_s = 20, do = 'partition', class = 'b', share = 1.0, for_s = 40, every_s = 70, until_s = 240 },
+                  { at_s = 70, do = 'kill', class = 'a', pick = 'holder', for_s = 200 },
+                  { at_s = 30, do = 'kill', class = 'b', for_s = 3, every_s = 11, until_s = 280 },
+                  { at_s = 290, do = 'kill', share = 1.0, for_s = 5 }";
+    let orders = &[(340.0, Intervention::Rollback { back: 2 })];
+    for played in play(&[("a", 9, 10.0), ("b", 4, 16.0)], events, 400, orders) {
+        assert_eq!(set_aside(&played), BTreeSet::new());
+        assert!(!played.lines.iter().any(|line| line.entry == Entry::Conflict));
+        let (history, disks) = (History::of(&played.lines), disks(&played));
+        let last = history.last().last().unwrap().sealed.seal;
+        let is_off_branch =
+            |&(epoch, state): &Checkpoint| !history.descends(last, history.checkpoint(epoch, state).unwrap());
+        for (peer, _) in &disks {
+            // The one is the newest that the rollback undid.
+            let kept = disks.iter().filter(|(holder, it)| holder == peer && is_off_branch(it));
+            assert!(kept.count() <= 1, "{peer} of {disks:?}");
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Anchor, AnchorLog, Arrival, Charter, Delivery, Draft, Epoch, Event, Message, Note, OwnDisk, Payload,
-    PeerKey, Quorum, Refusal, Seal, StateCopy, Tier, VisitError, Visitor, Wish,
+    PeerKey, Quorum, Refusal, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -320,8 +320,9 @@ fn translate(event: NetEvent) -> Result<Option<Event>, StartError> {
     })
 }
 
-/// The best state in a peer's folder that its own anchors allow. The swarm may have gone on since, or another way.
-pub fn read_stored(folder: &Path) -> Result<Fetched, FetchError> {
+/// The best state in a peer's folder that its own anchors allow, or else the one that is `named`. The swarm may have gone
+/// on since, or another way.
+pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, FetchError> {
     let nothing = || FetchError::NothingStored(folder.into());
     let signed = disk::read_signed_charter(folder).map_err(StartError::from)?.ok_or_else(nothing)?;
     let charter = signed.charter().clone();
@@ -330,8 +331,10 @@ pub fn read_stored(folder: &Path) -> Result<Fetched, FetchError> {
     anchors.into_iter().for_each(|anchor| _ = log.accept(anchor, &Ed25519Verifier));
     // A past floor is old, but unlike a state that an anchor has left behind it is in the run's history.
     let anchor = log.newest();
-    states
-        .retain(|seal| anchor.tier(seal) > Tier::BelowFloor || anchor.past.iter().any(|past| past.seal == seal.hash()));
+    states.retain(|seal| match named {
+        Some(name) => SealName::of(seal.hash()) == name,
+        None => anchor.tier(seal) > Tier::BelowFloor || anchor.past.iter().any(|past| past.seal == seal.hash()),
+    });
     states.sort_by_key(|seal| anchor.merit(seal));
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| (seal, state));
     let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?;

@@ -121,3 +121,44 @@ pub struct Seat(pub u32);
 /// Names one attempt to close an epoch: a parent seal and a roster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId(pub Hash);
+
+/// How a user names a seal: by the first 16 hex digits of its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct SealName(u64);
+
+impl SealName {
+    /// That of the seal with this hash.
+    pub fn of(seal: Hash) -> Self {
+        Self(seal.prefix())
+    }
+}
+
+impl fmt::Display for SealName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl From<SealName> for String {
+    fn from(name: SealName) -> Self {
+        name.to_string()
+    }
+}
+
+impl TryFrom<String> for SealName {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl std::str::FromStr for SealName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let prefix = text.get(..16).and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        prefix.map(Self).ok_or("a seal is named by at least 16 hex digits of its hash")
+    }
+}

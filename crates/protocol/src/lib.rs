@@ -54,7 +54,7 @@ pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use charter::{Charter, Staleness};
 pub use contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use event::Event;
-pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples};
+pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples, SealName};
 pub use keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};
 pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, Traffic};
 pub use note::{Activity, Failing, Hold, Note, Refusal, Stage, Wait};

@@ -225,6 +225,13 @@ pub enum Note {
         /// Its root.
         state: Hash,
     },
+    /// A checkpoint on the peer's disk may have been saved, and the run has gone on without it. The peer will not delete it.
+    SetAside {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
     /// The anchor that this peer has just made has the receipts of three holders or more for a new checkpoint.
     Saved {
         /// Its epoch.

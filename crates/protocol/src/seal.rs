@@ -234,6 +234,21 @@ impl Proposal {
         self.checkpoint() == *checkpoint || self.ancestry.names(checkpoint)
     }
 
+    /// Whether `checkpoint` is this seal's own state or an ancestor's: by its hash, or else by the id of its branch.
+    /// `None` if the lineage has forgotten.
+    pub(crate) fn descent_from(&self, checkpoint: &Checkpoint) -> Option<bool> {
+        let rank = checkpoint.rank;
+        let is_on_branch = rank.epoch < self.epoch && (rank.epoch == Epoch(0) || self.descends_from(rank));
+        let is_behind = is_on_branch || self.proves_descent_from(checkpoint);
+        (is_behind || self.lineage.reaches_back_to(rank.epoch)).then_some(is_behind)
+    }
+
+    /// Whether its ancestry names another checkpoint in the place of `other`'s.
+    pub(crate) fn disowns(&self, other: &Proposal) -> bool {
+        let has_place = other.facts().is_checkpoint && self.ancestry.reaches(other.closed);
+        has_place && !self.proves_descent_from(&other.checkpoint())
+    }
+
     /// Whether an anchor whose head this is may name `checkpoint` as a new floor.
     pub(crate) fn may_be_saved(&self, checkpoint: &Checkpoint) -> bool {
         self.proves_descent_from(checkpoint) && (self.facts().is_checkpoint || checkpoint.rank != self.rank())

@@ -40,6 +40,9 @@ const WARNINGS = {
   conflict: () =>
     "Another peer's anchors conflict with this one's, so the run has two histories that will not merge. " +
     "The organiser can choose one with swarmstep recover.",
+  set_aside: ({ epoch, seal, checkpoints }) =>
+    `The run has gone on without a checkpoint that may have been saved, and this peer keeps it: epoch ${epoch}, the newest of ${checkpoints} set aside. ` +
+    `Take it out with swarmstep export --seal ${seal}, or have the organiser go back to it with swarmstep rollback --seal ${seal}.`,
   cannot_mark: () =>
     "This peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients. " +
     "Free some space on that disk, or check it.",

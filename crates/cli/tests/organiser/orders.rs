@@ -83,6 +83,34 @@ fn a_recovery_without_any_holder_says_that_it_gives_up_saved_epochs_and_no_epoch
 }
 
 #[test]
+fn a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_and_gone_back_to() {
+    let (run, helpers, trainer, steps) = swarm("");
+    drop((helpers, trainer));
+    state_files(&run.path("first")).unwrap().into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    let first = run.start("first", "");
+    name_in_office(&run, &first);
+    run.succeed("recover --dir office --yes --force");
+    fs::remove_dir_all(run.path("trainer")).unwrap();
+    let (_cleo, trainer) = (run.join("cleo", &first, ""), Training::join(&run, &first));
+    save_beyond(&run, &trainer, steps + 2, &["first"]);
+
+    let warning = "--offline --seal ";
+    let mut ada = run.start("ada", &format!("--peer {}", first.place));
+    ada.program.says(warning);
+    drop(ada);
+    let mut ada = run.start("ada", "");
+    let seal: String = ada.program.says(warning).chars().take(16).collect();
+    assert!(run.succeed("status --dir ada --json").contains(&seal));
+    for source in ["--dir ada --offline".into(), format!("--dir cleo --peer {}", ada.place)] {
+        let said = run.succeed(&format!("export model.safetensors {source} --seal {seal}"));
+        assert!(said.contains("outside the run's history") && run.exported_steps() == steps, "{said}");
+    }
+    run.succeed(&format!("rollback --seal {seal} --dir office --yes --peer {}", ada.place));
+    trainer.until(|it| it.rollback > 0);
+    assert!(format!("{}", run.anchor("first").floor.rank.seal).starts_with(&seal));
+}
+
+#[test]
 fn what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blackout() {
     let (run, [first, ada, ben], trainer, steps) = swarm("");
     let cleo = run.join("cleo", &first, "");

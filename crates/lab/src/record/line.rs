@@ -112,6 +112,8 @@ pub enum Entry {
     ToldSaved { epoch: u64, state: Digest },
     /// The peer deletes a checkpoint that it had stored.
     Dropped { epoch: u64, state: Digest },
+    /// The peer keeps a checkpoint that may have been saved, and that the run has left behind.
+    SetAside { epoch: u64, state: Digest },
     /// After a power cut, and before the peer runs again, the lab has read a stored checkpoint back from its disk.
     Verified { epoch: u64, state: Digest, intact: bool },
     /// The peer, as its group's proposer, has fixed who is in the group.

@@ -71,6 +71,7 @@ impl Entry {
             Note::Discarded { epochs } => Self::Discarded { epochs },
             Note::Stored { epoch, state } => Self::Stored { epoch: epoch.0, state: state.into() },
             Note::Dropped { epoch, state } => Self::Dropped { epoch: epoch.0, state: state.into() },
+            Note::SetAside { epoch, state } => Self::SetAside { epoch: epoch.0, state: state.into() },
             Note::Saved { epoch, state, ref holders } => {
                 Self::Saved { epoch: epoch.0, state: state.into(), holders: holders.iter().map(name_of).collect() }
             }

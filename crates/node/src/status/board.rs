@@ -30,7 +30,7 @@ pub(super) struct Present {
     pub dialable_at: Option<SocketAddr>,
     pub traffic: Traffic,
     /// Of its trainer, of its rows, of the epochs, of the checkpoints, of its mark, of its branch, and of its anchors.
-    pub warnings: [Option<Warning>; 7],
+    pub warnings: [Option<Warning>; 8],
 }
 
 /// Empty until a node that keeps a status has started.

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use swarmstep_protocol::SealName;
 
 use super::waits::Wait;
 
@@ -234,6 +235,15 @@ pub enum Warning {
     },
     /// It has lately met a peer whose anchors conflict with its own.
     Conflict,
+    /// It holds checkpoints that may have been saved, and that the run has gone on without.
+    SetAside {
+        /// The newest one's.
+        epoch: u64,
+        /// The newest one's.
+        seal: SealName,
+        /// How many there are.
+        checkpoints: u32,
+    },
     /// It cannot write its mark, so it announces no new epoch and offers no gradients.
     CannotMark,
     /// After its start the run went on from an older state than it had reached, since no better one was left.
@@ -312,6 +322,13 @@ impl fmt::Display for Warning {
             Self::Conflict => f.write_str(
                 "another peer's anchors conflict with this one's, so the run has two histories that will not merge, as \
                  after starting a copy of a voter's folder: the organiser can choose one with swarmstep recover",
+            ),
+            Self::SetAside { epoch, seal, checkpoints } => write!(
+                f,
+                "the run has gone on without a checkpoint that may have been saved, as after a recovery or a fork, and \
+                 this peer keeps it: epoch {epoch}, the newest of {checkpoints} set aside. Take it out with swarmstep \
+                 export FILE --dir FOLDER --offline --seal {seal}, or have the organiser go back to it with swarmstep \
+                 rollback --seal {seal}. To be rid of it, delete states/{epoch:012}-{seal}* in this peer's folder"
             ),
             Self::NotSaved { epochs, lacks_voters } => write!(
                 f,

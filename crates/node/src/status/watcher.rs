@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use boot_time::Instant;
-use swarmstep_protocol::{Activity, Assurance, Charter, Peer, PeerKey, Seal, Snapshot, Time, Unsound, Voters};
+use swarmstep_protocol::{
+    Activity, Assurance, Charter, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
+};
 use swarmstep_tensor::Stage;
 use tracing::warn;
 
@@ -283,7 +285,7 @@ impl Watcher {
         is_shown(self.shared).then_some(Warning::SameBatches)
     }
 
-    fn warnings(&mut self, now: Time, peer: &Snapshot, voters: &Voters) -> [Option<Warning>; 7] {
+    fn warnings(&mut self, now: Time, peer: &Snapshot, voters: &Voters) -> [Option<Warning>; 8] {
         let rows = self.same_batches(now, peer);
         let trainers = match peer.refusals {
             Some((REFUSALS.., unsound)) => Some(Warning::UnsoundGradients { are_finite: unsound == Unsound::TooLarge }),
@@ -301,10 +303,19 @@ impl Watcher {
             self.discard.filter(|&(at, _)| now - at < EVENT_SHOWN).map(|(_, warning)| warning).or(self.went_back);
         self.conflict_at = peer.has_conflict.then_some(now).or(self.conflict_at).filter(|&at| now - at < EVENT_SHOWN);
         let conflict = self.conflict_at.map(|_| Warning::Conflict);
+        let aside = peer.set_aside.last().map(|newest| Warning::SetAside {
+            epoch: newest.epoch.0,
+            seal: SealName::of(newest.seal),
+            checkpoints: peer.set_aside.len() as u32,
+        });
+        if let Some(warning) = aside.filter(|_| !self.present.warnings.contains(&aside)) {
+            // Also for a user who shows no progress and asks for no status.
+            warn!("{warning}");
+        }
         if peer.is_held_back {
             self.stalls = Stalls::new(self.charter.checkpoint_every);
         }
-        let Some(round) = peer.round else { return [trainers, rows, None, None, mark, branch, conflict] };
+        let Some(round) = peer.round else { return [trainers, rows, None, None, mark, branch, conflict, aside] };
         let look = stalls::Look {
             now,
             closed: peer.tip.closed,
@@ -318,7 +329,7 @@ impl Watcher {
             is_forecast: round.due_in.is_some(),
             longest_epoch: self.rhythm.longest(),
         };
-        [trainers, rows, self.stalls.standstill(look), self.stalls.unsaved(look), mark, branch, conflict]
+        [trainers, rows, self.stalls.standstill(look), self.stalls.unsaved(look), mark, branch, conflict, aside]
     }
 
     fn post(&mut self) {

@@ -1,5 +1,7 @@
 //! What an anchor says, and which seals it allows.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -22,8 +24,7 @@ const MAX_SKIPPED: u64 = 1 << 16;
 /// No seal or mark is believed that is further than this beyond the anchored epochs. So no member can use up the numbers.
 /// Half of it is left for the single skips of rounds that cannot close.
 const MAX_LEAD: u64 = 2 * (MAX_UNANCHORED + MAX_SKIPPED);
-/// Each past floor is at most this many times as old as the one before it, and every second one is more.
-const PAST_SPACING: u64 = 4;
+/// One for each level, and the oldest.
 const MAX_PAST: usize = u64::BITS as usize + 2;
 
 /// An anchor's place in the log. Any anchor of a later era outranks all of an earlier one.
@@ -205,19 +206,22 @@ impl AnchorBody {
         self.floor == old || has_risen && self.has_passed(old.rank) != Some(false) && self.past.iter().all(is_shared)
     }
 
-    /// The floors to keep once `floor` is the newest. One is dropped if its two neighbours are near enough in age.
+    /// The floors to keep once `floor` is the newest: the newest of each [level](with_levels), and the oldest of all.
     fn past_before(&self, floor: Checkpoint) -> Vec<PastFloor> {
         let Rank { epoch, closed, seal, .. } = self.floor.rank;
         let newest_first = std::iter::once(PastFloor { epoch, closed, seal }).chain(self.past.iter().copied());
-        let age = |past: &PastFloor| floor.rank.closed - past.closed;
-        let mut kept = Vec::<PastFloor>::new();
-        for past in newest_first.filter(|past| (1..floor.rank.closed).contains(&past.closed)) {
-            if matches!(&kept[..], [.., newer, _] if age(&past) <= age(newer).saturating_mul(PAST_SPACING)) {
-                kept.pop();
-            }
-            kept.push(past);
-        }
-        kept
+        let all: Vec<PastFloor> = newest_first.filter(|past| (1..floor.rank.closed).contains(&past.closed)).collect();
+        let mut levels = BTreeSet::new();
+        let kept = with_levels(&all).filter(|(level, past)| levels.insert(*level) || all.last() == Some(past));
+        kept.map(|(_, past)| past).collect()
+    }
+
+    /// The past floors, those first that later anchors will name for the longest. A holder with room for a few keeps the
+    /// first that it has. Those are far apart, and it has them because they were among the first from the start.
+    pub(crate) fn past_by_lifetime(&self) -> impl Iterator<Item = PastFloor> {
+        let mut past = Vec::from_iter(with_levels(&self.past));
+        past.sort_by_key(|(level, _)| Reverse(*level));
+        past.into_iter().map(|(_, past)| past)
     }
 
     /// The hash that names it, and that its voters or the organiser sign.
@@ -266,6 +270,13 @@ impl AnchorBody {
     pub fn merit(&self, seal: &Seal) -> (Tier, Rank) {
         (self.tier(seal), seal.rank())
     }
+}
+
+/// Gives each of some floors, newest first, its level: the highest `n` for which a multiple of `2^n` updates was reached
+/// since the floor before it. One of level `n` is followed by another after `2^(n+1)` updates.
+fn with_levels(past: &[PastFloor]) -> impl Iterator<Item = (u32, PastFloor)> {
+    let before = past.iter().skip(1).map(|older| older.closed).chain([0]);
+    past.iter().zip(before).map(|(past, before)| ((past.closed ^ before).checked_ilog2().unwrap_or(0), *past))
 }
 
 /// Why an anchor should be believed.

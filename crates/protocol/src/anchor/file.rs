@@ -10,6 +10,7 @@ use super::voters::{FileId, Voter};
 use super::votes::Votes;
 use crate::action::{JobId, Work};
 use crate::branch::Checkpoint;
+use crate::checkpoints::Records;
 use crate::context::Context;
 use crate::note::Note;
 use crate::time::{Time, ms};
@@ -24,6 +25,8 @@ pub struct VoteFile {
     /// `None` while it is the charter's.
     newest: Option<Anchor>,
     saved: Option<Checkpoint>,
+    /// What its peer knows of the checkpoints on its disk.
+    records: Records,
     /// On the anchor after `newest`.
     votes: Votes,
     /// Whether its peer is the only voter.
@@ -75,7 +78,16 @@ impl VoteFile {
     }
 
     fn blank(id: FileId) -> Self {
-        Self { id, newest: None, saved: None, votes: Votes::default(), is_alone: false, former: None, is_copy: false }
+        Self {
+            id,
+            newest: None,
+            saved: None,
+            records: Records::new(),
+            votes: Votes::default(),
+            is_alone: false,
+            former: None,
+            is_copy: false,
+        }
     }
 
     fn anchor_id(&self) -> AnchorId {
@@ -123,6 +135,17 @@ impl FileWriter {
         self.wanted.former.is_some()
     }
 
+    pub fn records(&self) -> &Records {
+        &self.wanted.records
+    }
+
+    pub fn set_records(&mut self, cx: &mut Context, records: &Records) {
+        if self.wanted.records != *records {
+            self.wanted.records = records.clone();
+            cx.wake_soon();
+        }
+    }
+
     pub fn votes(&self) -> &Votes {
         &self.wanted.votes
     }
@@ -153,9 +176,10 @@ impl FileWriter {
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
         let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
+        let records = std::mem::take(&mut self.wanted.records);
         let former = listed(cx, self.wanted.former);
         let is_alone = matches!(cx.anchors.voters().list(), [only] if only.peer == cx.me.id.key);
-        self.wanted = VoteFile { newest, saved, is_alone, former, ..VoteFile::blank(self.wanted.id) };
+        self.wanted = VoteFile { newest, saved, records, is_alone, former, ..VoteFile::blank(self.wanted.id) };
     }
 
     pub fn advance(&mut self, cx: &mut Context) {

@@ -70,6 +70,11 @@ impl AnchorLog {
         &self.newest.body
     }
 
+    /// The first anchor of this era: the organiser's last order, or else the charter's.
+    pub(crate) fn first(&self) -> &AnchorBody {
+        &self.handovers[0].body
+    }
+
     /// The newest anchor's place.
     pub fn id(&self) -> AnchorId {
         self.newest().id

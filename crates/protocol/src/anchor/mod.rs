@@ -36,7 +36,7 @@ pub use self::voters::{Consent, FileId, InvitationId, Voter, Voters};
 pub use self::votes::{Cast, Certificate, Lock, Phase, Vote};
 use crate::action::JobId;
 use crate::branch::Checkpoint;
-use crate::checkpoints::Checkpoints;
+use crate::checkpoints::{Checkpoints, Records};
 use crate::context::Context;
 use crate::ids::PeerId;
 use crate::message::{Call, Report};
@@ -101,6 +101,15 @@ impl Anchoring {
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.
     pub fn pinned(&self) -> Option<Checkpoint> {
         self.file.votes().lock().map(|lock| lock.body.floor)
+    }
+
+    /// What the vote file says of the checkpoints on the disk.
+    pub fn records(&self) -> &Records {
+        self.file.records()
+    }
+
+    pub fn set_records(&mut self, cx: &mut Context, records: &Records) {
+        self.file.set_records(cx, records);
     }
 
     /// Begins on the anchor after the log's newest, which has just changed.

@@ -130,9 +130,10 @@ impl Checkpoints {
             return;
         }
         let merit = |cx: &Context, seal: &Seal| cx.anchors.newest().merit(seal);
+        let guarded: Vec<Rank> = self.stored.keys().copied().filter(|&it| self.may_have_been_saved(it)).collect();
         self.delete(cx, |cx, old| {
             let is_replaced = !old.checkpoint || checkpoint && !old.is_savable();
-            is_replaced && merit(cx, &old.seal) < merit(cx, &seal)
+            is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, &seal)
         });
         self.journal.delete(cx, |cx, update| merit(cx, update) <= merit(cx, &seal));
         self.note_journaled(cx, &seal);

@@ -8,6 +8,7 @@
 mod checks;
 mod copies;
 mod journal;
+mod records;
 mod resume;
 mod retention;
 mod stride;
@@ -23,6 +24,10 @@ use swarmstep_tensor::Hash;
 use self::checks::Checks;
 use self::copies::Copies;
 use self::journal::Journal;
+use self::records::Outlook;
+#[cfg(test)]
+pub(crate) use self::records::Record;
+pub(crate) use self::records::Records;
 use self::resume::Resume;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
 use crate::action::{Action, JobId, Work};
@@ -71,6 +76,7 @@ impl Stored {
 #[derive(Default)]
 pub(crate) struct Checkpoints {
     stored: BTreeMap<Rank, Stored>,
+    records: Records,
     loading: Option<(JobId, Rank)>,
     journal: Journal,
     /// The seal with the highest epoch of those that were on the disk at the start.
@@ -214,6 +220,8 @@ impl Checkpoints {
         pinned: Option<Checkpoint>,
         exchange: &mut Exchange,
     ) {
+        let outlook = Outlook { tip: replica.tip(), plan, pinned, backed: replica.assurance.backed };
+        self.review(cx, &outlook);
         let has_new_holders = self.choose_holders(cx, plan);
         let is_holder = self.holders.iter().flat_map(|(_, holders)| holders).any(|holder| holder.id == cx.me.id);
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
@@ -249,6 +257,7 @@ impl Checkpoints {
         }
         self.remind(cx, replica, plan);
         self.advance_copies(cx, replica.tip(), exchange);
+        self.review(cx, &outlook);
     }
 
     /// True if the round or the voters have changed.

@@ -1,7 +1,8 @@
-//! When a checkpoint may be deleted.
+//! When a checkpoint may be deleted. What that goes by is in the [`records`](super::records).
 
 use super::Checkpoints;
-use crate::anchor::AnchorBody;
+use super::records::Record;
+use crate::anchor::{AnchorBody, Tier};
 use crate::branch::{Checkpoint, Rank};
 use crate::context::Context;
 use crate::message::Report;
@@ -12,15 +13,36 @@ use crate::seal::Seal;
 const MAX_UNSAVED: usize = 8;
 
 impl Checkpoints {
-    /// The floor and the later checkpoints, oldest first.
-    fn unsaved(&self, cx: &Context) -> impl Iterator<Item = Rank> + Clone {
-        self.stored.range(cx.anchors.newest().floor.rank..).filter(|(_, it)| it.is_savable()).map(|(&rank, _)| rank)
+    fn record(&self, rank: Rank) -> Option<Record> {
+        self.records.get(&rank.seal).copied()
+    }
+
+    /// Whether an anchor may have named it, and nothing has made it safe to delete since.
+    pub(super) fn may_have_been_saved(&self, rank: Rank) -> bool {
+        matches!(self.record(rank), Some(Record::MaybeSaved | Record::SetAside))
+    }
+
+    /// Whether it is known never to have been saved, or may yet be saved on `tip`'s branch. One from a lost branch that
+    /// had a quorum is neither: if old disks have forked the log, it may be saved in the other.
+    fn is_unsaved(&self, tip: &Seal, rank: Rank) -> bool {
+        match self.record(rank) {
+            Some(Record::Unnamed { had_quorum: true, .. }) => tip.descends_from(rank),
+            Some(record) => matches!(record, Record::Unnamed { .. }),
+            None => false,
+        }
+    }
+
+    /// The floor and the later checkpoints that are unsaved, oldest first.
+    fn unsaved<'a>(&'a self, cx: &Context, tip: &'a Seal) -> impl Iterator<Item = Rank> + use<'a> {
+        let floor = cx.anchors.newest().floor.rank;
+        let savable = self.stored.range(floor..).filter(|(_, it)| it.is_savable()).map(|(&rank, _)| rank);
+        savable.filter(move |&rank| rank == floor || self.is_unsaved(tip, rank))
     }
 
     /// Whether it may store another checkpoint on `tip`'s branch.
     pub(super) fn has_room(&self, cx: &Context, tip: &Seal) -> bool {
-        let ours = self.unsaved(cx).filter(|&rank| tip.descends_from(rank));
-        ours.count() <= MAX_UNSAVED && self.unsaved(cx).count() <= 3 * MAX_UNSAVED
+        let ours = self.unsaved(cx, tip).filter(|&rank| tip.descends_from(rank));
+        ours.count() <= MAX_UNSAVED && self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
     }
 
     /// Deletes the oldest checkpoints beyond the floor until there is room for `tip`'s. Holders that filled up at different
@@ -31,7 +53,9 @@ impl Checkpoints {
         let reported = self.newest_and_floor(cx, tip, Report::MAX_HOLDS - 1);
         let named = reported.into_iter().chain([cx.anchors.newest().floor]).chain(pinned).map(|it| it.rank);
         let kept: Vec<Rank> = named.chain(self.journal.base()).chain(self.lent.iter().copied()).collect();
-        for oldest in self.unsaved(cx).filter(|rank| *rank < tip.rank() && !kept.contains(rank)).collect::<Vec<_>>() {
+        for oldest in
+            self.unsaved(cx, tip).filter(|rank| *rank < tip.rank() && !kept.contains(rank)).collect::<Vec<_>>()
+        {
             if !self.has_room(cx, tip) {
                 self.delete(cx, |_, stored| stored.seal.rank() == oldest);
             }
@@ -47,9 +71,7 @@ impl Checkpoints {
             return;
         }
         let room = (self.history_bytes / cx.charter.state_bytes().max(1)) as usize;
-        let checkpoints: Vec<Rank> =
-            self.stored.iter().filter(|(_, it)| it.checkpoint).map(|(&rank, _)| rank).collect();
-        let mut kept = worth_keeping(&anchor.body, tip, &checkpoints, room);
+        let mut kept = self.worth_keeping(&anchor.body, tip, room);
         kept.extend(pinned.map(|pinned| pinned.rank).into_iter().chain(self.journal.base().filter(|_| holds)));
         kept.extend(&self.lent);
         self.delete(cx, |_, stored| stored.checkpoint && !kept.contains(&stored.seal.rank()));
@@ -58,12 +80,21 @@ impl Checkpoints {
             self.journal.base().into_iter().for_each(|base| self.journal.on_lost(base));
         }
     }
-}
 
-/// Of the checkpoints on a disk: the floor, those that may be the next, and the newest past floors that there is `room` for.
-pub(super) fn worth_keeping(anchor: &AnchorBody, tip: &Seal, checkpoints: &[Rank], room: usize) -> Vec<Rank> {
-    let floor = anchor.floor.rank;
-    let is_next = |rank: Rank| rank > floor && (tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch));
-    let past = anchor.past.iter().filter_map(|past| checkpoints.iter().find(|rank| rank.seal == past.seal)).take(room);
-    checkpoints.iter().filter(|&&rank| rank == floor || is_next(rank)).chain(past).copied().collect()
+    /// The floor, those that may be the next or may have been saved, and as many older ones as there is `room` for.
+    fn worth_keeping(&self, anchor: &AnchorBody, tip: &Seal, room: usize) -> Vec<Rank> {
+        let floor = anchor.floor.rank;
+        let checkpoints = || self.stored.iter().filter(|(_, it)| it.checkpoint).map(|(&rank, _)| rank);
+        // Whatever branch this peer is on, the voters may be on another by now, and have saved a checkpoint of that.
+        let is_next = |rank: Rank| {
+            let is_allowed = anchor.tier(&self.stored[&rank].seal) > Tier::BelowFloor;
+            rank > floor && (is_allowed || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
+        };
+        let is_in_doubt = |rank| matches!(self.record(rank), Some(Record::Unnamed { had_quorum: true, .. }));
+        let needed =
+            checkpoints().filter(|&it| it == floor || is_next(it) || self.may_have_been_saved(it) || is_in_doubt(it));
+        let past = anchor.past_by_lifetime().filter_map(|past| checkpoints().find(|rank| rank.seal == past.seal));
+        let undone = checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
+        needed.chain(past.chain(undone).take(room)).collect()
+    }
 }

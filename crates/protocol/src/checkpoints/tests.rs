@@ -4,7 +4,7 @@ use super::*;
 use crate::anchor::{Anchor, Cast, Certificate, FileId, InvitationId, Order, Phase, Proof, Voter};
 use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, chunks, closing, context, peer, sealed};
 use crate::mark::Mark;
-use crate::{AnchorBody, Ballot, Epoch, FakeSigner, Signer};
+use crate::{AnchorBody, Ballot, Body, Epoch, FakeSigner, Signer};
 
 /// A history whose state at each epoch is `chunks(epoch)`, from epoch 0 on.
 fn history(epochs: u64) -> Vec<Seal> {
@@ -18,7 +18,9 @@ fn holding<'a>(seals: impl IntoIterator<Item = &'a Seal>, past_states: u64) -> C
     let stored =
         |seal: &Seal| (seal.rank(), Stored { seal: seal.clone(), checkpoint: true, condition: Condition::Verified });
     let history_bytes = past_states * CHARTER.state_bytes();
-    Checkpoints { stored: seals.into_iter().map(stored).collect(), history_bytes, ..Checkpoints::default() }
+    let stored: BTreeMap<Rank, Stored> = seals.into_iter().map(stored).collect();
+    let records = stored.keys().map(|rank| (rank.seal, Record::Unnamed { era: 1, had_quorum: false })).collect();
+    Checkpoints { stored, records, history_bytes, ..Checkpoints::default() }
 }
 
 /// A peer that has seen each of `floors` anchored in turn by three voters, of whom so many hold the last.
@@ -30,17 +32,19 @@ fn anchored(floors: &[&Seal], holders: usize) -> Context {
     let body = AnchorBody::genesis(&CHARTER).overruled(&CHARTER, order);
     let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash()));
     cx.anchors.accept(Anchor { body: body.into(), proof }, VERIFIER).unwrap();
-    for floor in floors {
-        let (body, ballot) = (cx.anchors.next(floor, RoundId::default(), floor.checkpoint(), None), Ballot(1));
-        let vote = |(place, voter): (usize, &Voter)| {
-            Some(
-                Cast::sign(&FakeSigner(voter.peer), Phase::Precommit, ballot, body.hash(), false, place < holders).vote,
-            )
-        };
-        let proof = Proof::Votes(Certificate { ballot, votes: voters.list().iter().enumerate().map(vote).collect() });
-        cx.anchors.accept(Anchor { body: body.into(), proof }, VERIFIER).unwrap();
-    }
+    floors.iter().for_each(|floor| save(&mut cx, floor, holders));
     cx
+}
+
+/// The next anchor names `floor`, and so many of its voters hold that.
+fn save(cx: &mut Context, floor: &Seal, holders: usize) {
+    let voters = cx.anchors.voters().clone();
+    let (body, ballot) = (cx.anchors.next(floor, RoundId::default(), floor.checkpoint(), None), Ballot(1));
+    let vote = |(place, voter): (usize, &Voter)| {
+        Some(Cast::sign(&FakeSigner(voter.peer), Phase::Precommit, ballot, body.hash(), false, place < holders).vote)
+    };
+    let proof = Proof::Votes(Certificate { ballot, votes: voters.list().iter().enumerate().map(vote).collect() });
+    cx.anchors.accept(Anchor { body: body.into(), proof }, VERIFIER).unwrap();
 }
 
 fn epochs(checkpoints: &Checkpoints) -> Vec<u64> {
@@ -69,22 +73,97 @@ fn an_old_checkpoint_stays_while_the_floor_has_fewer_than_three_holders() {
 }
 
 #[test]
-fn a_checkpoint_of_another_branch_is_deleted_unless_the_next_anchor_may_name_it() {
+fn an_unsaved_checkpoint_of_another_branch_is_deleted_once_no_anchor_can_name_it() {
     let seals = history(20);
     let rival = sealed(closing(&seals[19], 5, &chunks(-1.0)));
-    for (pinned, stays) in [(None, false), (Some(rival.checkpoint()), true)] {
-        let mut checkpoints = holding([&seals[10], &seals[20], &rival], 0);
-        checkpoints.delete_superseded(&mut anchored(&[&seals[10]], 3), &seals[20], pinned, true);
-        assert!(checkpoints.holds(&seals[10].checkpoint()) && checkpoints.holds(&seals[20].checkpoint()));
+    for (floors, stays) in [(&[&seals[10]][..], true), (&[&seals[10], &seals[20]], false)] {
+        let mut checkpoints = holding([&seals[20], &rival], 0);
+        checkpoints.delete_superseded(&mut anchored(floors, 3), &seals[20], None, true);
+        assert!(checkpoints.holds(&seals[20].checkpoint()));
         assert_eq!(checkpoints.holds(&rival.checkpoint()), stays);
     }
+}
+
+#[test]
+fn three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows() {
+    let seals = history(2000);
+    let (mut cx, mut checkpoints) = (anchored(&[], 3), holding([], 3));
+    for floor in seals.iter().step_by(10).skip(1) {
+        checkpoints.stored.append(&mut holding([floor], 0).stored);
+        save(&mut cx, floor, 3);
+        follow(&mut checkpoints, &mut cx, floor);
+        let (now, kept) = (floor.epoch.0, epochs(&checkpoints));
+        if now > 200 {
+            // The oldest is at least a quarter of the run back, and no two are much nearer than a sixteenth.
+            let is_spread = kept[..3].windows(2).all(|pair| pair[1] - pair[0] + 10 >= now / 16);
+            assert!(kept.len() == 4 && now - kept[0] >= now / 4 && is_spread, "{kept:?}");
+        }
+    }
+}
+
+/// The holder is backed on `tip`.
+fn follow(checkpoints: &mut Checkpoints, cx: &mut Context, tip: &Seal) {
+    let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
+    replica.assurance.backed = true;
+    checkpoints.advance(cx, &replica, tip.plan(), None, &mut Exchange::default());
+}
+
+/// Ten more epochs for each of `terms`, the first of them mustered. Gives the last of each ten.
+fn branches(from: &Seal, terms: std::ops::Range<u32>) -> Vec<Seal> {
+    let mut tip = from.clone();
+    let checkpoint = |term| {
+        for term in [term].into_iter().chain([0; 9]) {
+            let body = closing(&tip, term, &chunks(-1.0));
+            tip = sealed(Body { floor: tip.rank(), lineage: body.lineage.trimmed_to(tip.rank()), ..body });
+        }
+        tip.clone()
+    };
+    terms.map(checkpoint).collect()
+}
+
+#[test]
+fn a_holder_that_was_long_away_deletes_its_old_floor_unless_the_anchors_have_forgotten_that_branch() {
+    for (musters, set_aside) in [(40, 0), (60, 1)] {
+        let seals = history(30);
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10], &seals[20], &seals[30]], 3), holding([&seals[30]], 0));
+        follow(&mut checkpoints, &mut cx, &seals[30]);
+        let later = branches(&seals[30], 2..2 + musters);
+        later.iter().for_each(|floor| save(&mut cx, floor, 3));
+        follow(&mut checkpoints, &mut cx, &later[later.len() - 1]);
+        assert_eq!((epochs(&checkpoints).len(), checkpoints.set_aside().count()), (set_aside, set_aside));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_may_have_been_saved_is_not_given_up_for_room_and_takes_none() {
+    let seals = history(110);
+    let abandoned = branches(&seals[10], 2..3).remove(0);
+    let mut checkpoints = holding(seals[..=90].iter().step_by(10).skip(1).chain([&abandoned]), 0);
+    checkpoints.records.insert(abandoned.hash(), Record::MaybeSaved);
+    checkpoints.records.insert(seals[20].hash(), Record::MaybeSaved);
+    let mut cx = anchored(&[&seals[10]], 3);
+    assert!(checkpoints.has_room(&cx, &seals[110]));
+    checkpoints.make_room(&mut cx, &seals[110], None);
+    assert!(checkpoints.holds(&abandoned.checkpoint()) && checkpoints.holds(&seals[20].checkpoint()));
+}
+
+#[test]
+fn the_state_at_which_a_peer_left_off_is_kept_too_if_it_is_a_saved_checkpoint() {
+    let seals = history(21);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[20]], 3), holding([&seals[20], &seals[21]], 0));
+    checkpoints.stored.values_mut().for_each(|stored| stored.checkpoint = false);
+    follow(&mut checkpoints, &mut cx, &seals[21]);
+    let mut replica = Replica::new(seals[21].clone(), Mark::new(Epoch(0)));
+    replica.resume(&mut cx, seals[21].clone(), chunks(21.0).into());
+    checkpoints.rebase(&mut cx, replica.held().unwrap());
+    assert_eq!(epochs(&checkpoints), [20, 21]);
 }
 
 #[test]
 fn older_checkpoints_are_kept_at_widening_intervals_as_far_as_there_is_room() {
     let seals = history(120);
     let floors: Vec<&Seal> = seals.iter().step_by(10).skip(1).collect();
-    for (room, left) in [(9, vec![10, 70, 100, 110, 120]), (2, vec![100, 110, 120])] {
+    for (room, left) in [(9, vec![10, 70, 80, 100, 110, 120]), (2, vec![70, 100, 120])] {
         let mut checkpoints = holding(floors.iter().copied(), room);
         checkpoints.delete_superseded(&mut anchored(&floors, 3), &seals[120], None, true);
         assert_eq!(epochs(&checkpoints), left);

@@ -88,7 +88,7 @@ impl Peer {
         let mut cx = Context::new(&start, now);
         let genesis = Seal::genesis(&cx.charter);
         let mut replica = Replica::new(genesis.clone(), Mark::new(start.mark));
-        let anchoring = Anchoring::new(&mut cx, start.votes, start.handovers);
+        let mut anchoring = Anchoring::new(&mut cx, start.votes, start.handovers);
         replica.is_held_back = true;
         if let Some(state) = start.initial_state.filter(|state| Manifest::of(state) == genesis.state) {
             replica.resume(&mut cx, genesis, state);
@@ -98,6 +98,8 @@ impl Peer {
         if start.unreadable.is_some() {
             checkpoints.on_reread(&mut cx, Vec::new(), Vec::new(), start.unreadable);
         }
+        checkpoints.recall(&mut cx, anchoring.records().clone(), replica.tip(), anchoring.pinned());
+        anchoring.set_records(&mut cx, checkpoints.records());
         Self {
             training,
             checkpoints,
@@ -267,6 +269,7 @@ impl Peer {
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         self.checkpoints.advance(cx, &self.replica, plan, self.anchoring.pinned(), &mut self.exchange);
+        self.anchoring.set_records(cx, self.checkpoints.records());
         // After a blackout or a cut, it may be that nobody who can be dialled has the state.
         let stalled = self.round.iter().filter(|_| self.exchange.has_stalled(cx, HEARTBEAT));
         let hidden: Vec<Contact> = stalled.flat_map(Round::hidden_donors).collect();

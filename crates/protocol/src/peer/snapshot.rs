@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{Assurance, Life, Peer};
 use crate::anchor::{AnchorLog, Voter};
+use crate::branch::Rank;
 use crate::contribution::Unsound;
 use crate::ids::BytesPerSecond;
 use crate::note::Activity;
@@ -25,6 +26,8 @@ pub struct Snapshot {
     pub is_held_back: bool,
     /// Whether it has met a log of anchors that conflicts with its own.
     pub has_conflict: bool,
+    /// The checkpoints on its disk that may have been saved, and that the run has left behind. Oldest first.
+    pub set_aside: Vec<Rank>,
     /// Whether its last try at writing its mark failed, or does not end. If so it announces no new epoch.
     pub cannot_mark: bool,
     /// Its round, if that is working.
@@ -109,6 +112,7 @@ impl Peer {
             assurance: self.replica.assurance,
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
             has_conflict: self.has_conflict,
+            set_aside: self.checkpoints.set_aside().collect(),
             cannot_mark: self.replica.mark.is_failing(&self.cx),
             round,
             download: self.exchange.download(self.cx.now),

@@ -45,6 +45,11 @@ impl Ancestry {
         Self(named)
     }
 
+    /// Whether it names any checkpoint of so many updates.
+    pub(super) fn reaches(&self, closed: u64) -> bool {
+        self.0.iter().any(|named| named.closed == closed)
+    }
+
     pub(super) fn names(&self, checkpoint: &Checkpoint) -> bool {
         self.0.contains(&Named::of(checkpoint))
     }

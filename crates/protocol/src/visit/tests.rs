@@ -327,6 +327,17 @@ fn an_older_checkpoint_is_taken_only_if_it_is_anchored_and_otherwise_those_in_re
 }
 
 #[test]
+fn a_checkpoint_outside_the_anchored_history_is_had_by_its_seal_and_can_be_rolled_back_to() {
+    let (peers, seal) = (vec![saving(&[1, 3], honest(4, &[3, 1])), loner()], loner().stored.remove(0));
+    let wish = Wish::Seal(SealName::of(seal.hash()).to_string().parse().unwrap());
+    assert_eq!(visit(wish, peers.clone()).0, Ok((9, false)));
+    let order = draft(wish, peers.clone()).unwrap();
+    assert!(order.is_rollback() && order.floor == seal.checkpoint());
+    assert!(order.past.iter().all(|past| past.epoch < Epoch(3)), "it does not descend from epoch 3");
+    assert!(matches!(visit(wish, peers[..1].into()).0, Err(VisitError::NoSuchSeal(_))));
+}
+
+#[test]
 fn a_holder_that_the_first_peers_do_not_name_as_one_is_found() {
     let peers = vec![honest(3, &[]), honest(3, &[]), script(3, &[1], Conduct::Remote)];
     assert_eq!(visit(Wish::Saved, peers.clone()).0, Ok((1, true)));

@@ -172,7 +172,10 @@ impl Visitor {
     }
 
     fn describe(&self, seal: Seal, chunks: Option<BTreeMap<u32, Payload>>) -> StateCopy {
-        let is_anchored = seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some();
+        let is_anchored = match self.wish {
+            Some(Wish::Seal(_)) => self.is_anchored(&seal.rank()),
+            _ => seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some(),
+        };
         let era = self.survey.anchors.id().era;
         let confirmed =
             self.survey.confirmed.filter(|it| it.0 == era && self.survey.is_fresh() && !self.survey.has_conflict);

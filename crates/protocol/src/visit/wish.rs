@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crate::anchor::Anchor;
 use crate::branch::Checkpoint;
 use crate::charter::Charter;
-use crate::ids::{Epoch, PeerKey};
+use crate::ids::{Epoch, PeerKey, SealName};
 use crate::keys::{Passes, Verifier};
 use crate::payload::Payload;
 use crate::seal::Seal;
@@ -46,6 +46,8 @@ pub enum Wish {
     Saved,
     /// The floor, or the past floor, of this epoch.
     Epoch(Epoch),
+    /// The state of this seal, whatever the anchors say of it. That is how one that was set aside is had.
+    Seal(SealName),
     /// The newest state that descends from the floor. While there is a quorum, it is on that quorum's branch.
     Newest,
     /// The same if any peer in reach has one, and otherwise the best that there is. This is for a recovery.
@@ -90,6 +92,8 @@ pub enum VisitError {
     NoLender { epoch: Epoch, in_reach: Vec<Epoch> },
     #[error("no peer in reach has sent a sound state that the anchors allow")]
     NoState,
+    #[error("no peer in reach has sent a sound copy of the state of seal {0}")]
+    NoSuchSeal(SealName),
 }
 
 fn list(epochs: &[Epoch]) -> String {

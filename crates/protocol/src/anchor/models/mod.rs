@@ -5,6 +5,7 @@
 mod backed;
 mod ballots;
 mod handovers;
+mod keeping;
 mod receipts;
 mod succession;
 

@@ -13,7 +13,7 @@ use super::{decide, hash_in_any_order, refute, voter};
 use crate::action::Action;
 use crate::anchor::{Anchor, AnchorLog, Order, Proof, Tier, Voters};
 use crate::branch::HOLDERS_TO_SAVE;
-use crate::checkpoints::Checkpoints;
+use crate::checkpoints::{Checkpoints, Record};
 use crate::fixtures::{CHARTER, VERIFIER, chunks, closing, context, explore, peer, sealed};
 use crate::ids::{Epoch, RoundId};
 use crate::keys::{FakeSigner, Signer};
@@ -63,12 +63,15 @@ fn log_of(Says { floor, rolled_back }: Says, has_receipts: bool) -> Option<Ancho
     Some(log)
 }
 
-/// Which checkpoints a backed peer deletes, as bits. Its tip is the floor, so none is kept for being the next.
+/// Which checkpoints a backed peer deletes, as bits. Its tip is the floor.
 fn deleted(log: AnchorLog, floor: Name, pinned: Option<Name>) -> u8 {
     let (mut cx, tip) = (context(peer(0)), &SEALS[floor]);
     cx.anchors = log;
     let found = SEALS.iter().map(|seal| StoredState { seal: seal.unchecked(), checkpoint: true }).collect();
     let mut checkpoints = Checkpoints::new(&mut cx, found, Vec::new(), 0);
+    // The records that protect the least. The model in `keeping` has the others.
+    let records = SEALS.iter().map(|seal| (seal.hash(), Record::Unnamed { era: 1, had_quorum: false })).collect();
+    checkpoints.recall(&mut cx, records, tip, None);
     let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
     replica.assurance.backed = true;
     let pinned = pinned.map(|name| SEALS[name].checkpoint());
@@ -156,7 +159,7 @@ enum Step {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Rules {
     Real,
-    LocksPinNothing,
+    KeepOnlyTheFloor,
     DeleteWithoutReceipts,
 }
 
@@ -247,9 +250,13 @@ impl Model for Holders {
                 let machine = &mut state.machines[by];
                 let next = (machine.newest.0, machine.newest.1 + 1);
                 let lock = before.value(next).filter(|_| machine.precommitted & bit(next) != 0);
-                let pinned = lock.map(|says| says.floor).filter(|_| self.rules != Rules::LocksPinNothing);
+                let pinned = lock.map(|says| says.floor);
                 let has_receipts = machine.has_receipts || self.rules == Rules::DeleteWithoutReceipts;
-                machine.disk &= !self.deletes[&(before.value(machine.newest)?, has_receipts, pinned)];
+                let says = before.value(machine.newest)?;
+                machine.disk &= !self.deletes[&(says, has_receipts, pinned)];
+                if self.rules == Rules::KeepOnlyTheFloor && has_receipts {
+                    machine.disk &= 1 << says.floor;
+                }
             }
             Step::Fail(by) => (state.machines[by].disk, state.machines[by].has_failed) = (0, true),
         }
@@ -285,7 +292,7 @@ fn what_is_saved_stays_on_three_disks_with_more_voters_and_anchors() {
 
 #[test]
 fn each_rule_of_keeping_is_needed() {
-    for rules in [Rules::LocksPinNothing, Rules::DeleteWithoutReceipts] {
+    for rules in [Rules::KeepOnlyTheFloor, Rules::DeleteWithoutReceipts] {
         refute(Holders::new(rules, 3, [2, 0]), ON_THREE_DISKS);
     }
 }

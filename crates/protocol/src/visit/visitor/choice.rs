@@ -7,7 +7,7 @@ use super::Visitor;
 use crate::anchor::{PastFloor, Tier};
 use crate::branch::{HOLDERS_TO_SAVE, Rank};
 use crate::chain::Chain;
-use crate::ids::{Epoch, PeerId};
+use crate::ids::{Epoch, PeerId, SealName};
 use crate::message::{Borrow, Holdings};
 use crate::seal::Seal;
 use crate::time::ms;
@@ -45,11 +45,16 @@ impl Visitor {
         said.filter(|rank| self.is_anchored(rank)).chain(self.saved()).max_by_key(|rank| rank.closed)
     }
 
-    /// The anchored checkpoints that a peer in reach, or the visitor's own disk, is said to have.
+    /// Whether a state is anchored, or is the very one that the user has named.
+    fn is_allowed(&self, state: &Rank) -> bool {
+        self.is_anchored(state) || self.wish == Some(Wish::Seal(SealName::of(state.seal)))
+    }
+
+    /// Those of them that a peer in reach, or the visitor's own disk, is said to have.
     fn in_reach(&self) -> BTreeSet<Rank> {
         let stored = self.survey.holdings().flat_map(|(_, it)| it.stored.iter().copied().chain(it.held.map(|it| it.1)));
         let all = stored.chain(self.disk.states.iter().map(|seal| seal.rank()));
-        all.filter(|rank| rank.closed > 0 && self.is_anchored(rank)).collect()
+        all.filter(|rank| rank.closed > 0 && self.is_allowed(rank)).collect()
     }
 
     /// The checkpoint that is wished for, if the wish is for one.
@@ -61,6 +66,10 @@ impl Visitor {
             // Not all of a past floor's rank is anchored, so a liar can list it under a false one. Then the two take turns.
             Wish::Epoch(epoch) => {
                 let ranks = Vec::from_iter(self.in_reach().into_iter().filter(|rank| rank.epoch == epoch));
+                ranks.get(self.turn().checked_rem(ranks.len())?).copied()
+            }
+            Wish::Seal(name) => {
+                let ranks = Vec::from_iter(self.in_reach().into_iter().filter(|rank| SealName::of(rank.seal) == name));
                 ranks.get(self.turn().checked_rem(ranks.len())?).copied()
             }
             Wish::Newest | Wish::Best => None,
@@ -75,7 +84,7 @@ impl Visitor {
     pub(super) fn may_choose(&self) -> bool {
         match self.wish {
             None => false,
-            Some(Wish::Epoch(_)) => true,
+            Some(Wish::Epoch(_) | Wish::Seal(_)) => true,
             Some(Wish::Saved | Wish::Newest) => self.survey.has_settled(),
             Some(Wish::Best) => self.survey.has_searched_widely(),
         }
@@ -136,7 +145,7 @@ impl Visitor {
         match self.wish {
             Some(Wish::Newest | Wish::Best) if is_same_era && self.survey.is_fresh() => true,
             Some(Wish::Newest | Wish::Best) => anchor.tier(seal) >= self.lowest_tier(),
-            _ => is_same_era || self.is_anchored(&seal.rank()),
+            _ => is_same_era || self.is_allowed(&seal.rank()),
         }
     }
 
@@ -169,6 +178,10 @@ impl Visitor {
                 let is_kept = anchor.floor.rank.epoch == epoch || anchor.past.iter().any(|past| past.epoch == epoch);
                 if is_kept { no_lender(epoch) } else { VisitError::NotKept { epoch, in_reach: in_reach(epoch) } }
             }),
+            Wish::Seal(name) => {
+                let is_absent = self.download.is_none() && target.is_none() && self.survey.has_searched_widely();
+                (is_up || is_absent).then_some(VisitError::NoSuchSeal(name))
+            }
             Wish::Newest | Wish::Best => is_up.then_some(VisitError::NoState),
         }
     }

@@ -111,7 +111,7 @@ impl Visitor {
         let (seal, log) = (&self.download.as_ref()?.seal, &self.survey.anchors);
         let newest = log.newest();
         let (floor, head) = match self.wish? {
-            Wish::Saved | Wish::Epoch(_) => (seal.checkpoint(), None),
+            Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
             _ if newest.tier(seal) > Tier::BelowFloor || self.survey.is_fresh() => (newest.floor, Some(seal.rank())),
             _ => (seal.checkpoint(), Some(seal.rank())),
         };

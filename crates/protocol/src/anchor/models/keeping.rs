@@ -1,0 +1,238 @@
+//! A sound disk deletes a saved checkpoint only once a newer saved one descends from it, or a rollback has undone it.
+//!
+//! One holder runs the real [`Checkpoints`] and the real log, and restarts after every step. It signs no receipt and
+//! hears of anchors when it pleases, so it need not know what is saved. The others save, are overruled and go on saving,
+//! or come back with old disks and fork the log.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use stateright::{Model, Property};
+
+use super::{decide, refute, voter};
+use crate::action::Action;
+use crate::anchor::{Anchor, AnchorLog, Order, Proof, Tier, Voters};
+use crate::checkpoints::{Checkpoints, Record};
+use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, chunks, closing, context, explore, peer, sealed};
+use crate::ids::{Epoch, RoundId};
+use crate::keys::{FakeSigner, Signer};
+use crate::mark::Mark;
+use crate::replica::Replica;
+use crate::seal::{Body, Seal};
+use crate::start::StoredState;
+use crate::transfer::Exchange;
+
+const KEPT: &str = "no saved checkpoint is deleted unless it is superseded or undone";
+
+/// An index into [`SEALS`].
+type Name = usize;
+
+/// The checkpoints: a first, its child, another child and a child of that, a rival of the first, and the child that the
+/// first has after a rollback in era 2.
+static SEALS: LazyLock<[Seal; 6]> = LazyLock::new(|| {
+    let next = |from: &Seal, term: u32, rollback: u64| {
+        let first = sealed(Body { rollback, ..closing(from, term, &chunks(term as f32)) });
+        let child = |parent: Seal, _| sealed(Body { rollback, ..closing(&parent, 0, &chunks(parent.closed as f32)) });
+        (1..CHARTER.checkpoint_every).fold(first, child)
+    };
+    let [first, rival] = [1, 2].map(|term| next(&Seal::genesis(&CHARTER), term, 0));
+    let other = next(&first, 3, 0);
+    [first.clone(), next(&first, 0, 0), other.clone(), next(&other, 0, 0), rival, next(&first, 4, 2)]
+});
+const PARENTS: [Option<Name>; 6] = [None, Some(0), Some(0), Some(2), None, Some(0)];
+
+fn is_after(later: Name, earlier: Name) -> bool {
+    PARENTS[later].is_some_and(|parent| parent == earlier || is_after(parent, earlier))
+}
+
+fn log_of(anchors: &[Anchor]) -> AnchorLog {
+    let mut log = AnchorLog::new(&CHARTER, ORGANISER);
+    anchors.iter().for_each(|anchor| _ = log.accept(anchor.clone(), VERIFIER));
+    log
+}
+
+fn order(log: &AnchorLog, floor: &Seal, is_rollback: bool) -> Anchor {
+    let (head, voters) = (Some(floor.rank()).filter(|_| !is_rollback), Voters::new((0..3).map(voter)));
+    let order = Order { era: log.id().era + 1, floor: floor.checkpoint(), head, reached: Epoch(0), voters };
+    let body = log.newest().overruled(&CHARTER, order);
+    Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash())), body: Arc::new(body) }
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    /// The anchors that the others go by, and those that the holder has accepted.
+    anchors: Vec<Anchor>,
+    heard: Vec<Anchor>,
+    disk: BTreeMap<Name, Record>,
+    /// In which era each was first saved.
+    saved: [Option<u64>; 6],
+    is_rolled_back: bool,
+    /// How many anchors and orders may still be made, and whether the log may still fork.
+    left: usize,
+    may_fork: bool,
+    has_lost: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Store(Name),
+    Save(Name),
+    /// Voters who have not heard of the order save what the holder had stored by then.
+    SaveOverruled(Name),
+    Recover(Name),
+    RollBack,
+    /// The others forget their last anchor.
+    Fork,
+    Hear,
+    Tidy,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    Real,
+    OrdersChangeNoRecord,
+}
+
+struct Holder {
+    rules: Rules,
+    anchors: usize,
+    may_fork: bool,
+    /// Whether a quorum is in the rounds in which it stores.
+    has_quorum: bool,
+}
+
+impl Holder {
+    /// Starts the holder, lets it take in `news` and act, and stops it.
+    fn live(&self, state: &mut State, news: Vec<Anchor>, backed: bool) {
+        let mut cx = context(peer(0));
+        cx.anchors = log_of(&state.heard);
+        let stored = |&name: &Name| StoredState { seal: SEALS[name].unchecked(), checkpoint: true };
+        let mut checkpoints = Checkpoints::new(&mut cx, state.disk.keys().map(stored).collect(), Vec::new(), 0);
+        let records = state.disk.iter().map(|(&name, &record)| (SEALS[name].hash(), record)).collect();
+        let genesis = Seal::genesis(&CHARTER);
+        checkpoints.recall(&mut cx, records, &genesis, None);
+        state.heard.extend(news.into_iter().filter(|it| cx.anchors.accept(it.clone(), VERIFIER) == Ok(true)));
+        let floor = SEALS.iter().find(|seal| seal.checkpoint() == cx.anchors.newest().floor);
+        let tip = floor.filter(|_| backed).unwrap_or(&genesis);
+        let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
+        replica.assurance.backed = backed && floor.is_some();
+        checkpoints.advance(&mut cx, &replica, tip.plan(), None, &mut Exchange::default());
+        for (name, old) in std::mem::take(&mut state.disk) {
+            let hash = SEALS[name].hash();
+            if cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
+                let is_superseded = (0..SEALS.len()).any(|other| state.saved[other].is_some() && is_after(other, name));
+                let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].rollback == 0;
+                // No holder can know that an order which has yet to reach it takes up a branch that had lost.
+                let is_saved = state.saved[name].is_some_and(|era| era <= cx.anchors.id().era);
+                state.has_lost |= is_saved && !is_superseded && !is_undone;
+            } else if let (Rules::OrdersChangeNoRecord, Record::Unnamed { had_quorum, .. }) = (self.rules, old) {
+                state.disk.insert(name, Record::Unnamed { era: cx.anchors.id().era, had_quorum });
+            } else {
+                state.disk.insert(name, checkpoints.records()[&hash]);
+            }
+        }
+    }
+}
+
+impl Model for Holder {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let anchors = vec![order(&log_of(&[]), &Seal::genesis(&CHARTER), false)];
+        let (left, may_fork, disk, saved) = (self.anchors, self.may_fork, BTreeMap::new(), [None; 6]);
+        vec![State {
+            heard: anchors.clone(),
+            anchors,
+            disk,
+            saved,
+            is_rolled_back: false,
+            left,
+            may_fork,
+            has_lost: false,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let (theirs, ours) = (log_of(&state.anchors), log_of(&state.heard));
+        for (name, seal) in SEALS.iter().enumerate() {
+            let is_next = |log: &AnchorLog| log.newest().tier(seal) > Tier::BelowFloor;
+            let has_room = state.disk.len() < 2 && !state.disk.contains_key(&name);
+            // The promise is made for the copies that were there when an order gave a checkpoint up.
+            let is_given_up = state.saved[name].is_some_and(|era| era < ours.id().era);
+            steps.extend((has_room && !is_given_up && is_next(&ours)).then_some(Step::Store(name)));
+            if state.left > 0 {
+                steps.extend(
+                    (is_next(&theirs) && theirs.saved() != Some(seal.checkpoint())).then_some(Step::Save(name)),
+                );
+                steps.extend((theirs.id().era == 1 && seal.rollback == 0).then_some(Step::Recover(name)));
+            }
+            let is_unheard = theirs.id().era > ours.id().era && is_next(&ours) && state.disk.contains_key(&name);
+            steps.extend(is_unheard.then_some(Step::SaveOverruled(name)));
+        }
+        steps.extend((state.left > 0 && theirs.id().era == 1 && state.saved[0].is_some()).then_some(Step::RollBack));
+        steps.extend((state.may_fork && theirs.id().number > 0).then_some(Step::Fork));
+        steps.extend([Step::Hear, Step::Tidy]);
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let (mut state, mut theirs) = (before.clone(), log_of(&before.anchors));
+        match step {
+            Step::Store(name) => {
+                let era = log_of(&state.heard).id().era;
+                state.disk.insert(name, Record::Unnamed { era, had_quorum: self.has_quorum });
+            }
+            Step::Save(name) => {
+                let body = theirs.next(&SEALS[name], RoundId::default(), SEALS[name].checkpoint(), None);
+                decide(&mut theirs, body, true);
+                state.anchors.push(theirs.anchor().clone());
+                state.saved[name].get_or_insert(theirs.id().era);
+            }
+            Step::SaveOverruled(name) => state.saved[name] = Some(1),
+            Step::Recover(name) => state.anchors.push(order(&theirs, &SEALS[name], false)),
+            Step::RollBack => {
+                state.anchors.push(order(&theirs, &SEALS[0], true));
+                state.is_rolled_back = true;
+            }
+            Step::Fork => (_, state.may_fork) = (state.anchors.pop(), false),
+            Step::Hear => self.live(&mut state, theirs.news_for(log_of(&before.heard).id()), false),
+            Step::Tidy => self.live(&mut state, Vec::new(), true),
+        }
+        state.left -= usize::from(state.anchors.len() > before.anchors.len());
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(KEPT, |_, state: &State| !state.has_lost),
+            Property::sometimes("one is set aside", |_, state: &State| {
+                state.disk.values().any(|record| *record == Record::SetAside)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_holder_keeps_what_was_saved_through_orders_that_it_hears_of_late() {
+    explore(Holder { rules: Rules::Real, anchors: 3, may_fork: false, has_quorum: false });
+}
+
+#[test]
+fn a_holder_keeps_what_it_stored_beside_a_quorum_though_the_log_forks() {
+    explore(Holder { rules: Rules::Real, anchors: 3, may_fork: true, has_quorum: true });
+}
+
+#[test]
+fn an_order_must_put_every_stored_checkpoint_in_doubt() {
+    refute(Holder { rules: Rules::OrdersChangeNoRecord, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 2")]
+fn a_holder_keeps_what_it_stored_with_no_quorum_though_that_is_saved_behind_its_back_and_the_log_forks() {
+    use stateright::{Checker, HasDiscoveries};
+    let model = Holder { rules: Rules::Real, anchors: 2, may_fork: true, has_quorum: false };
+    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let path = checker.discovery(KEPT).map(|path| path.into_actions());
+    assert!(path.is_none(), "known issue LOST 2: {path:?}");
+}
