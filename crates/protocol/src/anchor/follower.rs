@@ -188,8 +188,10 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
     let voters_follow = |next: &Voters| {
         let (old, nominees) = (log.voters(), log.voters().nominees(&round.plan));
         let consenting: Vec<Voter> = proposal.consents.iter().map(|consent| consent.voter).collect();
-        // The leader may keep a voter that is in touch with it, but may drop none that is in the roster.
-        let stays = |voter: &Voter| voter.is_in(&round.plan) || next.get(&voter.peer).is_some();
+        // The leader may keep a voter that is in touch with it, but may drop none that is in the roster. Nor may it drop
+        // this one, whatever the roster says. So the next voters include a quorum of these that was there to vote.
+        let is_there = |voter: &Voter| voter.peer == cx.me.id.key || voter.is_in(&round.plan);
+        let stays = |voter: &Voter| is_there(voter) || next.get(&voter.peer).is_some();
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && old.unrevoked(cx).succeed(stays, &consenting) == *next
     };
