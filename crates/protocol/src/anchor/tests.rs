@@ -189,6 +189,15 @@ fn the_head_is_still_behind_a_branch_after_any_number_of_musters_and_so_is_one_t
 }
 
 #[test]
+#[should_panic(expected = "known issue LOST 9")]
+fn a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_musters_on_either_side() {
+    let head = child(&Seal::genesis(&CHARTER), 1);
+    let unheard = mustered(&head, 70, &head, |_| head.rank());
+    let tip = mustered(&unheard, 70, &head, |_| head.rank());
+    assert!(anchored(&head, &unheard).tier(&tip) == Tier::HasHead, "known issue LOST 9: its lineage has forgotten it");
+}
+
+#[test]
 fn a_rollback_ends_the_branch_that_it_undoes_and_a_recovery_does_not() {
     let floor = child(&Seal::genesis(&CHARTER), 1);
     let undone = child(&floor, 0);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use swarmstep_protocol::{Charter, Peer, Seal};
 
 use crate::RECOVERY;
+use crate::forger::kind;
 use crate::histories::{Paced, descends};
 use crate::swarm::{Letter, PEERS, Steady, Swarm, charter};
 
@@ -54,4 +55,20 @@ fn a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update(
         }
         assert_eq!(lost_in_a_blackout(swarm, &head), 1, "seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 13")]
+fn a_sleepers_branch_yields_to_backed_epochs_that_no_anchor_had_reached() {
+    let mut swarm = settled(0);
+    swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
+    swarm.freeze(SLEEPER, Duration::from_secs(15));
+    // The leader is slow, so the anchored head stays where the sleeper is.
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| !kind(&it.message).starts_with("Anchoring")));
+    swarm.run(Duration::from_secs(14), |_| false, |_, _| {});
+    let snapshot = swarm.peer(0).snapshot();
+    let head = &swarm.history[&swarm.peer(0).anchors().newest().head.seal];
+    let told = snapshot.held.filter(|_| snapshot.assurance.backed).unwrap_or(head.clone());
+    let lost = lost_in_a_blackout(swarm, &told);
+    assert!(lost <= 1, "known issue LOST 13: {lost} backed epochs are lost");
 }

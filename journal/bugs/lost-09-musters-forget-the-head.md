@@ -1,0 +1,37 @@
+# LOST 9: after sixteen musters with no quorum, an old state beat all the work since
+
+**Narrowed.** A branch now remembers the anchored head through any number of musters; only an anchor that none of its peers has heard of can still be forgotten.
+
+## How it showed
+
+One of three voters left, and another slept now and then. When the first came back, or a holder restarted, the swarm went
+back to the last anchored head. Of 330 updates, 320 were lost in one case and 130 in the other.
+
+## Cause
+
+A seal remembered its last sixteen branches. Once the head's was forgotten, the only living branch seemed to lack the
+head, and its own ancestor outranked it.
+
+## Fix
+
+A lineage is trimmed only by the anchored head: it keeps sixteen branches up to the head's, and all since. At 128 it forgets
+its middle, and marks the gap, so nothing that was forgotten counts as had.
+
+The floor is behind a seal if the seal names it as its floor, names it by hash ([LOST 1](lost-01-forged-checkpoint-saved.md)), has its
+branch, or has the head.
+
+## Tests
+
+The two tests of many musters in `crates/lab/tests/long_absences.rs` failed before. `crates/protocol/src/anchor/tests.rs` follows the head through 1,000 musters, and the
+floor through 300.
+
+## Cost
+
+A stored seal grows by up to 4.5 kB after many musters with no quorum, until the first muster after one is back.
+
+## What is left
+
+After about fifty musters with no quorum, let a quorum meet for one anchor, and let its leader vanish before it has told anybody. If
+over sixty more musters follow before that anchor is heard of, the swarm goes back to its head. No backed epoch is lost, but the unbacked ones since
+are. Nobody can rule that out with a seal of bounded size. `export --newest` keeps the work of a swarm that has long had no quorum, and `recover` gives it one.
+The expected failure is `a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_musters_on_either_side`.

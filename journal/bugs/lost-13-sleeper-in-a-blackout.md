@@ -1,0 +1,38 @@
+# LOST 13: a blackout through which one peer slept lost backed epochs
+
+**Narrowed.** A blackout loses one anchored epoch at most although a peer slept through it; backed epochs that no anchor had reached can still be lost.
+
+## How it showed
+
+- The power failed after an epoch was anchored and before any holder had written its update. A peer that had slept since epoch 10
+  trained on, its branch became the longest, and epochs 11 to 18 were lost, though five holders had 17.
+- In seeds 77006690 and 14018074 the sleeper had the newest state or needed it, woke in time, and did not meet the restarted peers.
+
+## Cause
+
+- A state that lacked the head by one update had the same tier as one that lacked it by any number, so length decided.
+- A peer that wakes gives its round 13 s to answer, and greeted none of the roster's addresses meanwhile. Peers that have restarted are at
+  those addresses under new ids, and hear nothing that is sent to the old ones.
+
+## Fix
+
+- An anchor names the branch of the update before its head's last. A history that has that update is in a tier of its own,
+  `NearHead`, above all others that lack the head.
+- A peer whose round has not answered a second after it woke greets four of the roster's addresses every 0.7 s.
+
+## Tests
+
+`a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update` lost 12 updates before, and loses one.
+`a_sleeper_that_wakes_ten_seconds_before_the_minute_after_a_blackout_is_over_is_heard_in_time` lost all 18, and loses one at most.
+From outside: `python -m outside --case sleeper-and-last-update`.
+
+## Cost
+
+An anchor grows by 32 bytes. A sleeper's own unbacked work yields to a shorter branch that is near the head.
+
+## What is left
+
+An epoch is told as backed before an anchor has reached it (WRONG 5). If a peer falls asleep at the anchored head, and the power fails before the next anchor, then the
+sleeper's branch and the holders' both have the head, and the longer wins. The epochs between are lost. That takes several epochs between two
+anchors, which are a second apart unless their leader is slow or gone. Nothing saved is lost. After a blackout, start the holders before waking any sleeper.
+The expected failure is `a_sleepers_branch_yields_to_backed_epochs_that_no_anchor_had_reached`, which holds the anchors up for 14 s.
