@@ -17,7 +17,7 @@ of a floor and the voters' check of it all rested on that.
 
 - Each seal has an `Ancestry`: the hash of the rank and state root of each checkpoint in its history from the floor on, and of
   the newest sixteen in any case. It follows from the parent's, and `check_follows` checks that. A full list (128) keeps
-  its oldest 32, which are what holders store while there is no quorum. `may_be_saved` compares with this list.
+  its oldest 32, which are what holders store while there is no quorum, its newest 32, and between them those that slow disks store. `may_be_saved` compares with this list.
 - `checkpoint::write_each` refuses chunks of the wrong length or number.
 - `export` calls a floor saved on receipts that it has verified, on its own disk's word, or on the word of two voters.
   One peer's word used to do.
@@ -35,5 +35,5 @@ A member that gets the swarm to follow a history of its own has that history's c
 - **The format of seals has changed, and a run cannot be carried over.** The charter file now names its format, and every command refuses a folder
   of b89677d untouched. Export with the old version, and begin a new run from those weights.
 - A stored seal grows by about 550 bytes, and by up to 4.5 kB while nothing is saved. Within a branch the list is not sent.
-- With over 128 unsaved checkpoints, those in the middle of the list cannot be saved. Newer ones can.
+- With over 128 unsaved checkpoints, most of those in the middle cannot be saved. Newer ones can.
 - If the newest anchor lacks receipts and only one voter is in reach, `export` calls a saved checkpoint unconfirmed.

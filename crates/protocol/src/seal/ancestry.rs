@@ -13,8 +13,8 @@ use crate::branch::{Checkpoint, Rank};
 const NEWEST: usize = 16;
 /// While the floor stands still the list grows, up to this length.
 const MAX_NAMED: usize = 128;
-/// A full list keeps so many of its oldest. Among them are the floor, and what the holders stored after it.
-const OLDEST: usize = 32;
+/// A full list keeps so many at each end. Among the oldest are the floor, and what the holders stored after it.
+const AT_EACH_END: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Named {
@@ -40,7 +40,11 @@ impl Ancestry {
         let passed = named.iter().take_while(|named| named.closed < floor.closed).count();
         named.drain(..passed.min(named.len().saturating_sub(NEWEST)));
         if named.len() > MAX_NAMED {
-            named.remove(OLDEST);
+            // A slow disk stores only the multiples of a power of two. The higher that is, the longer they stay named.
+            let newest = named[MAX_NAMED].closed;
+            let age = |it: &Named| (u128::from(newest.saturating_sub(it.closed)) << 64) >> it.closed.trailing_zeros();
+            let spent = (AT_EACH_END..named.len() - AT_EACH_END).max_by_key(|&at| age(&named[at]));
+            named.remove(spent.unwrap_or(AT_EACH_END));
         }
         Self(named)
     }

@@ -29,7 +29,17 @@ fn a_seal_names_the_newest_checkpoints_while_the_floor_keeps_up() {
 fn a_seal_names_a_floor_that_stands_still_and_the_checkpoints_just_after_it() {
     let seals = history(3000, |seals| seals.get(50).unwrap_or(&seals[0]));
     assert_eq!(savable(&seals[..=1000]), Vec::from_iter((50..=1000).step_by(10)));
-    assert_eq!(savable(&seals), Vec::from_iter((50..=360).chain(2040..=3000).filter(|it| it % 10 == 0)));
+    let full = savable(&seals);
+    assert_eq!(full.len(), 129, "a full list, and the seal's own");
+    assert!((50..=360).chain(2690..=3000).filter(|it| it % 10 == 0).all(|closed| full.contains(&closed)), "{full:?}");
+}
+
+#[test]
+fn a_seal_names_the_last_few_checkpoints_that_a_slow_disk_stores() {
+    let named = savable(&history(12_700, |seals| &seals[0]));
+    for stride in [40, 160, 640, 2560] {
+        assert!((0..3).all(|back| named.contains(&((12_700 / stride - back) * stride))), "{stride}: {named:?}");
+    }
 }
 
 #[test]
