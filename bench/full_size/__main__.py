@@ -31,6 +31,7 @@ KINDS = ["encode", "sum", "decode", "step"]
 RECIPE = """name = "full-size"
 weights = "weights.safetensors"
 target_samples = {target}
+rows = {rows}
 staleness = 1
 codec = "{codec}"
 checkpoint_every = {checkpoint_at}
@@ -50,7 +51,8 @@ class Peers:
         self.addresses = [free_address() for _ in range(args.dialable)]
         self.folders = [out / "organiser" / "first-peer", *(out / f"peer-{peer}" for peer in range(1, args.peers))]
         swarmstep.save_weights(GPT(PRESETS["400M"]._replace(layers=args.layers)), out / "weights.safetensors")
-        (out / "run.toml").write_text(RECIPE.format(**vars(args)))
+        data, _ = text.load(args.text, PRESETS["400M"].context_bytes)
+        (out / "run.toml").write_text(RECIPE.format(rows=len(data), **vars(args)))
         for words in [
             ["init", out / "run.toml", "--dir", out / "organiser", "--peer", self.addresses[0]],
             ["invite", "volunteer", "--dir", out / "organiser", "--out", out / "invitation"],

@@ -54,4 +54,6 @@ with swarmstep.Optimizer(model, **Run(model).settings()) as optimizer:
                     f"the model is part {' and part '.join(map(str, values))}"
                 )
                 break
+# An alarm that came while the interpreter exits would kill it.
+signal.setitimer(signal.ITIMER_REAL, 0)
 verdict(not faults, "\n".join(faults) or "the model was always the state")

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
 import numpy as np
 
 from . import _core, forks, signals
+from .errors import DataSetError
 from .records import Batch, Contribution, Run, Seal, Span, Tensor, Values
 
 if TYPE_CHECKING:
@@ -19,6 +20,10 @@ if TYPE_CHECKING:
 
 Invitation = str | os.PathLike[str] | None
 """Its text, or a file that holds it. `None` takes $SWARMSTEP_INVITATION, or the one that the folder keeps."""
+
+MOST_TARGETS_IN_A_BATCH = 4
+SAMPLES_ALWAYS_ALLOWED = 1024
+"""A batch that is larger than both of these is taken to be miscounted."""
 
 _Member = TypeVar("_Member", bound="Member")
 
@@ -90,9 +95,16 @@ class Member:
         turn = self._node.wait()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
-            # An interrupt may leave the user with half of each state, on which nothing may be computed.
+            # After a second interrupt the user may have half of each state, on which nothing may be computed.
             self._loaded_state = None
-            self._load(*planes)
+            try:
+                self._load(*planes)
+                self._last_turn = turn
+            except BaseException:
+                # Whoever catches an interrupt may save the model, so it must be the state that `epoch` names.
+                self._load(*planes)
+                self._loaded_state, self._last_turn = turn.state, turn
+                raise
         self._loaded_state, self._last_turn = turn.state, turn
         self._turn = turn
 
@@ -100,6 +112,12 @@ class Member:
         self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
     ) -> None:
         """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
+        samples = batches if isinstance(batches, int) else sum(len(run) for one in batches for run in one.ids)
+        if samples > (most := max(MOST_TARGETS_IN_A_BATCH * self.run.target, SAMPLES_ALWAYS_ALLOWED)):
+            raise DataSetError(
+                f"a batch of {samples} samples would outweigh everybody else's in an epoch of {self.run.target}: give "
+                f"the number of its rows, which may be at most {most}"
+            )
         # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
         turn, self._turn = self._turn, None
         if turn is None:

@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from . import _core, weights
-from .errors import DataSetError
+from .errors import DataSetError, ModelMismatchError
 from .member import Invitation, Member, Settings
 from .records import Batch, Run, Values
 from .sampler import Sampler
@@ -37,8 +37,8 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     # GradScaler then calls `step` even after an overflow, so that the batch can be struck off.
     _step_supports_amp_scaling = True
-    # PyTorch wraps `step`.
-    _STEP_DEPTH = 2
+    # PyTorch wraps `step`, which calls `_step`.
+    _STEP_DEPTH = 3
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -51,6 +51,7 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def _check(self, run: Run) -> None:
         named = weights.match(self._model, run)
+        self._parameters = self._current_parameters()
         self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
         self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
         self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
@@ -104,11 +105,27 @@ class Optimizer(Member, torch.optim.Optimizer):
         `batches` of them if they were accumulated. A loop without the sampler gives their number as `samples`.
         `loss` is that mean, for the run's loss curve.
         """
+        try:
+            return self._step(closure, loss, batches, samples)
+        except BaseException:
+            # GradScaler removes these only after a step that returns, and would multiply the next scale by this one.
+            for name in ("found_inf", "grad_scale"):
+                vars(self).pop(name, None)
+            raise
+
+    def _step(
+        self,
+        closure: Callable[[], torch.Tensor | float] | None,
+        loss: torch.Tensor | float | None,
+        batches: int,
+        samples: int | None,
+    ) -> torch.Tensor | float | None:
         if closure is not None:
             if not callable(closure):
                 raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
             with torch.enable_grad():
                 loss = closure()
+        self._check_parameters()
         used = self._used(batches, samples)
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
         # These two are GradScaler's.
@@ -117,13 +134,13 @@ class Optimizer(Member, torch.optim.Optimizer):
         edited = self._is_edited()
         if edited:
             warnings.warn(
-                "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=3
+                "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=4
             )
         flaw = _flaw(bool(parts), mean_loss, bool(overflowed))
         self._dropped = self._dropped + 1 if flaw else 0
         if self._dropped == (OVERFLOWS_BEFORE_WARNING if overflowed else DROPS_BEFORE_WARNING):
             message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw}"
-            warnings.warn(message, stacklevel=3)
+            warnings.warn(message, stacklevel=4)
         try:
             if not math.isfinite(mean_loss or 0.0):
                 self._drop_not_finite()
@@ -139,6 +156,7 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def skip(self, batches: int = 1) -> None:
         """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
+        self._check_parameters()
         if self._sampler is not None:
             self._sampler.take(batches)
         self.zero_grad()
@@ -165,6 +183,17 @@ class Optimizer(Member, torch.optim.Optimizer):
             return samples
         raise DataSetError("step() must know the rows: either use optimizer.sampler(), or call step(samples=N)")
 
+    def _current_parameters(self) -> list[torch.Tensor]:
+        return sorted((ours for _, ours in self._model.named_parameters(remove_duplicate=False)), key=id)
+
+    def _check_parameters(self) -> None:
+        """A parameter that took another's place would never be loaded, and its gradients never be handed in."""
+        if list(map(id, self._current_parameters())) != list(map(id, self._parameters)):
+            raise ModelMismatchError(
+                "a parameter has been replaced, added or removed since the Optimizer was made, so the model is no "
+                "longer the run's: finish building it first, and load no weights into it afterwards"
+            )
+
     def _current_versions(self) -> list[int]:
         return [ours._version for _, ours in self._trained + self._frozen]
 
@@ -175,7 +204,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         """Writes the settings of the run's next step into `param_groups`, over any of the loop's own."""
         for group, shown in zip(self.param_groups, self._shown_groups, strict=False):
             if any(group.get(name) != value for name, value in shown.items()):
-                warnings.warn("the run's schedule applies: an LR scheduler or param_groups has no effect", stacklevel=5)
+                warnings.warn("the run's schedule applies: an LR scheduler or param_groups has no effect", stacklevel=6)
         rate = self._last_turn.rate
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):

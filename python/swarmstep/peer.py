@@ -45,7 +45,7 @@ class Peer(Member):
     def draw(self, count: int, *, rows: int | None = None) -> Batch:
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
 
-        `rows` is the size of the data set, which is needed only if the run's charter does not name it.
+        `rows` is the size of the data set, which is then checked against the run's.
         """
         self._node.use_rows(rows)
         return self._draw(count)

@@ -7,15 +7,13 @@ from itertools import cycle, islice
 from .errors import DataSetError
 from .records import Batch
 
-MISCOUNTED_STEPS = 3
-"""A loader keeps a steady number of batches ahead. If that grows for so many steps in a row, some go uncounted."""
-
 
 class Sampler:
     """A `batch_sampler` for a DataLoader, made by `Optimizer.sampler`.
 
     Workers draw batches long before the loop gets them, but it gets them in the order drawn. So each `step` takes the
-    oldest batch that no step has taken.
+    oldest batch that no step has taken. A loader stays a fixed number of batches ahead, which the first step shows. If
+    that number changes, the loop's batch is no longer the oldest.
     """
 
     def __init__(self, draw: Callable[[int], Batch], batch_size: int | Sequence[int], batches: int | None) -> None:
@@ -28,7 +26,8 @@ class Sampler:
     def _restart(self) -> None:
         self._drawn: deque[Batch] = deque()
         self._ahead: int | None = None
-        self._growths = 0
+        self._count = 0
+        self._is_miscounted = False
 
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
@@ -39,6 +38,7 @@ class Sampler:
                 raise DataSetError("two loops are reading one sampler: give the other a DataLoader of its own")
             batch = self._draw(size)
             drawn.append(batch)
+            self._count += 1
             yield list(batch.rows)
 
     def __len__(self) -> int:
@@ -54,11 +54,15 @@ class Sampler:
                 "use it as the DataLoader's batch_sampler, and call step() once for each batch"
             )
         taken = [self._drawn.popleft() for _ in range(count)]
-        self._growths = self._growths + 1 if self._ahead is not None and len(self._drawn) > self._ahead else 0
-        self._ahead = len(self._drawn)
-        if self._growths >= MISCOUNTED_STEPS:
+        ahead = len(self._drawn)
+        if self._ahead is None:
+            self._ahead = ahead
+        # At the end of a sampler that has a length, the loader has nothing left to draw.
+        self._is_miscounted |= ahead > self._ahead or (ahead < self._ahead and self._count != self._batches)
+        if self._is_miscounted:
             raise DataSetError(
-                "the loop takes more batches than step() is told of: call step(batches=N) after accumulating N, "
-                "and skip() for a batch that is left out"
+                "the loop has taken other batches than step() was told of, so their rows are unknown: call "
+                "step(batches=N) after accumulating N, and skip() for a batch that is left out, and begin the loader "
+                "again. It must stay a fixed number of batches ahead, as a DataLoader does"
             )
         return taken

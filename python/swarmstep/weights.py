@@ -4,6 +4,7 @@ import json
 import os
 from collections.abc import Iterator
 
+import numpy as np
 import torch
 from torch import nn
 
@@ -27,6 +28,8 @@ def save_weights(model: nn.Module, path: str | os.PathLike[str]) -> None:
     if os.path.lexists(path) and not _is_first_weights(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and save_weights did not write it: remove it first")
     tensors, tied = _inventory(model)
+    if shared := next(_shared_memory(tensors), None):
+        raise ModelMismatchError(f"a run cannot train this model, as {shared}")
     fixed = [name for name, tensor in tensors.items() if not tensor.requires_grad]
     # Copies, as safetensors refuses tensors that are views of one storage.
     copies = {
@@ -92,4 +95,40 @@ def _differences(named: dict[str, torch.Tensor], run: Run) -> Iterator[str]:
     for alias, name in run.tied.items():
         if name in named and named.get(alias) is not named[name]:
             yield f"{alias} is tied to {name} in the run and not here"
+    yield from _shared_memory({name: named[name] for name in first_names.values()})
     yield from (f"{name} is not in the run" for name in named if name not in listed and name not in run.tied)
+
+
+def _shared_memory(tensors: dict[str, torch.Tensor]) -> Iterator[str]:
+    """The distinct tensors that a step of one would change too. A run would step and store each by itself."""
+    advice = "(to tie two, use the one Parameter in both places)"
+    dense = {name: it for name, it in tensors.items() if it.layout == torch.strided and it.numel() and not it.is_meta}
+    ranges = {name: _addresses(tensor) for name, tensor in dense.items()}
+    names = list(dense)
+    for at, name in enumerate(names):
+        tensor, ours = dense[name], ranges[name]
+        if tensor.requires_grad and not tensor.is_contiguous() and _bytes_covered([tensor]) < tensor.nbytes:
+            yield f"{name} shares memory with itself (clone it)"
+        for earlier in names[:at]:
+            theirs, pair = ranges[earlier], [tensor, dense[earlier]]
+            may_overlap = ours.start < theirs.stop and theirs.start < ours.stop and tensor.device == pair[1].device
+            # Columns of one matrix lie among each other, and do not overlap.
+            is_trained = may_overlap and any(it.requires_grad for it in pair)
+            if is_trained and _bytes_covered(pair) < sum(_bytes_covered([it]) for it in pair):
+                yield f"{name} shares memory with {earlier} {advice}"
+
+
+def _addresses(tensor: torch.Tensor) -> range:
+    """From its first byte to its last."""
+    last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return range(tensor.data_ptr(), tensor.data_ptr() + (last + 1) * tensor.element_size())
+
+
+def _bytes_covered(tensors: list[torch.Tensor]) -> int:
+    start, stop = min(it.data_ptr() for it in tensors), max(_addresses(it).stop for it in tensors)
+    covered = np.zeros(stop - start, np.bool_)
+    for tensor in tensors:
+        width = tensor.element_size()
+        shape, strides = (*tensor.shape, width), (*(width * stride for stride in tensor.stride()), 1)
+        np.lib.stride_tricks.as_strided(covered[tensor.data_ptr() - start :], shape, strides)[...] = True
+    return int(np.count_nonzero(covered))

@@ -161,10 +161,8 @@ def test_a_folder_or_a_port_in_use(office):
 
 
 def test_a_data_set_that_is_too_small_or_a_gradient_of_another_size(office):
-    office.init(2, target_samples=16)
+    office.init(2, target_samples=16, rows=64)
     peer = office.first()
-    with raises(swarmstep.DataSetError, "rows=N"):
-        peer.draw(4)
     with raises(swarmstep.DataSetError, "has 63 rows, and needs at least 64"):
         peer.draw(4, rows=63)
     with raises(swarmstep.ModelMismatchError, r"must be \(2,\)"):

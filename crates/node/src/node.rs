@@ -56,6 +56,7 @@ impl Node {
         let starting = Driver::start(config, trainer, Box::new(observer), counters.clone(), board.clone(), asked);
         let (tell, told) = mpsc::sync_channel(1);
         let life = move || {
+            crate::floats::use_standard_mode();
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             let started =
                 runtime.map_err(StartError::Threads).and_then(|runtime| Ok((runtime.block_on(starting)?, runtime)));

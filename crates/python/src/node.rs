@@ -188,13 +188,14 @@ impl PyNode {
         self.drop_as(Unsound::NotFinite)
     }
 
-    /// Says how many rows the data set has. `None` leaves it to an earlier call, or to the charter.
+    /// Says how many rows the data set has. `None` leaves it to the charter.
     fn use_rows(&self, rows: Option<u64>) -> PyResult<()> {
         let desk = &self.life()?.desk;
-        let known = desk.papers().rows.as_ref().map(Rows::count);
-        let unknown =
-            || DataSetError::new_err("the run does not say how many rows there are: call draw(count, rows=N)");
-        desk.use_rows(rows.or(known).or(desk.charter.rows).ok_or_else(unknown)?).map_err(errors::of_rows)
+        // The shuffle depends on the count, so peers that disagree on it would give one row different ids.
+        let unknown = "this run does not say how many rows its data set has, so rows could count twice: the organiser \
+                       must give `rows` in the run's TOML file and make the run again";
+        let expected = desk.charter.rows.ok_or_else(|| DataSetError::new_err(unknown))?;
+        desk.use_rows(rows.unwrap_or(expected)).map_err(errors::of_rows)
     }
 
     fn draw(&self, count: u64) -> PyResult<Vec<(u64, u64)>> {

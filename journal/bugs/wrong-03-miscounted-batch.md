@@ -1,0 +1,27 @@
+# WRONG 3: after one `continue` the seals name the wrong rows
+
+**Narrowed.** The very next `step()` raises, unless the batch was left out where counting cannot show it.
+
+## How it showed
+
+A loop left out one batch without `skip()`. From then on every seal named other rows than were trained on, and with two batch sizes each got the other's weight.
+
+## Cause
+
+The sampler raised only if the loader's lead grew three times in a row.
+
+## Fix
+
+The lead must stay what it was at the first step, or fall at the end of a sampler that has a length. Otherwise `step()` raises before it hands anything in, until the loader is begun again.
+
+## Tests
+
+`test_the_step_after_a_batch_that_was_left_out_unsaid…` and `test_two_steps_for_one_batch_are_refused` (`python/tests/test_inputs.py`) failed before. `test_a_batch_that_is_left_out_unsaid_before_the_first_step_is_noticed` is the expected failure.
+
+## Cost
+
+A prefetcher whose lead varies is refused, and so is a loop that fetches several batches and then steps for each.
+
+## What is left
+
+A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.

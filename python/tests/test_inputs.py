@@ -1,0 +1,164 @@
+"""What a loop hands in is handled rightly or refused at once, and the model is the state that `epoch` names."""
+
+import numpy as np
+import pytest
+import swarmstep
+import torch
+from swarmstep import optimizer as optimizer_module
+from torch import nn
+from torch.utils.data import DataLoader
+
+DATA = torch.rand(256, 1)
+
+
+class KnownIssue(Exception):
+    """What an expected failure ends in."""
+
+
+def begin(office, model=None):
+    model = model or nn.Linear(1, 1)
+    office.init(model, rows=len(DATA))
+    return model, office.first(model)
+
+
+def test_rows_are_not_drawn_in_a_run_that_does_not_say_how_many_there_are(office):
+    model = nn.Linear(1, 1)
+    office.init(model)
+    with pytest.raises(swarmstep.DataSetError, match="`rows`"):
+        office.first(model).sampler(DATA, 4)
+
+
+def two_layers(first, second):
+    return nn.ParameterDict({"first": nn.Parameter(first), "second": nn.Parameter(second)})
+
+
+@pytest.mark.parametrize("view", [torch.t, lambda it: it.data, lambda it: it[1:, 1:], lambda it: it.view(-1)[-1:]])
+def test_two_tensors_that_share_memory_are_refused(office, tmp_path, view):
+    memory = torch.zeros(4, 4)
+    with pytest.raises(swarmstep.ModelMismatchError, match="second shares memory with first"):
+        swarmstep.save_weights(two_layers(memory, view(memory)), tmp_path / "shared.safetensors")
+    office.init(two_layers(memory.clone(), view(memory).clone()))
+    with pytest.raises(swarmstep.ModelMismatchError, match="second shares memory with first"):
+        office.first(two_layers(memory, view(memory)))
+
+
+def test_a_tensor_whose_own_values_share_memory_is_refused(tmp_path):
+    with pytest.raises(swarmstep.ModelMismatchError, match="second shares memory with itself"):
+        swarmstep.save_weights(two_layers(torch.ones(1), torch.ones(1).expand(3)), tmp_path / "shared.safetensors")
+
+
+@pytest.mark.parametrize("dimension", [0, 1])
+def test_views_of_one_buffer_that_do_not_overlap_are_trained(office, dimension):
+    model, optimizer = begin(office, two_layers(*torch.zeros(4, 4).chunk(2, dimension)))
+    (model["first"].sum() + 2 * model["second"].sum()).backward()
+    optimizer.step(samples=16)
+    assert (model["first"].unique().tolist(), model["second"].unique().tolist()) == ([-1], [-2])
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_the_step_after_a_batch_that_was_left_out_unsaid_is_refused_until_the_loader_begins_again(office, workers):
+    model, optimizer = begin(office)
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1), num_workers=workers)
+
+    def train(batches):
+        model(next(batches)).sum().backward()
+        optimizer.step()
+
+    train(batches := iter(loader))
+    next(batches)
+    for _ in range(2):
+        with pytest.raises(swarmstep.DataSetError, match=r"skip\(\)"):
+            train(batches)
+    batches = iter(loader)
+    while optimizer.epoch < 1:
+        train(batches)
+
+
+def test_two_steps_for_one_batch_are_refused(office):
+    model, optimizer = begin(office)
+    batch = next(batches := iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1), num_workers=1)))
+    with pytest.raises(swarmstep.DataSetError):
+        for _ in range(2):
+            model(batch).sum().backward()
+            optimizer.step()
+    del batches
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 3: it looks the same as a loader that reads ahead")
+def test_a_batch_that_is_left_out_unsaid_before_the_first_step_is_noticed(office):
+    model, optimizer = begin(office)
+    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1)))
+    next(batches)
+    try:
+        while optimizer.epoch < 1:
+            model(next(batches)).sum().backward()
+            optimizer.step()
+    except swarmstep.DataSetError:
+        return
+    raise KnownIssue
+
+
+def test_a_batch_of_an_absurd_number_of_samples_is_refused(office):
+    office.init(1, rows=2048)
+    peer = office.first()
+    for batch in (10**6, 10**12, peer.draw(2048)):
+        with pytest.raises(swarmstep.DataSetError, match="at most 1024"):
+            peer.step([1000], batch)
+    assert peer.step([1], 1024).tolist() == [-1]
+
+
+def test_a_peer_that_joins_while_denormals_are_flushed_still_computes_with_them(office):
+    office.init(1)
+    if not torch.set_flush_denormal(True):
+        return
+    try:
+        peer = office.first()
+    finally:
+        torch.set_flush_denormal(False)
+    assert peer.step([1e-40], 16).tolist() == [-np.float32(1e-40)] != [0]
+
+
+def test_a_parameter_that_is_replaced_is_refused(office):
+    model, optimizer = begin(office)
+    model.load_state_dict({"weight": torch.ones(1, 1), "bias": model.bias}, assign=True)
+    model(DATA).mean().backward()
+    with pytest.raises(swarmstep.ModelMismatchError, match="replaced"):
+        optimizer.step(samples=16)
+
+
+def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_names(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    copy = optimizer_module._copy
+
+    def copy_and_be_interrupted(*arguments):
+        copy(*arguments)
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_interrupted)
+    (model["first"] + model["second"]).backward()
+    with pytest.raises(KeyboardInterrupt):
+        optimizer.step(samples=16)
+    assert (model["first"].item(), model["second"].item(), optimizer.epoch) == (-1, -1, 1)
+
+
+def test_an_interrupted_step_of_a_grad_scaler_does_not_scale_the_next_twice(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    scaler = torch.amp.GradScaler("cpu")
+
+    def train():
+        scaler.scale(model["first"].sum()).backward()
+        scaler.step(optimizer, samples=16)
+        scaler.update()
+
+    def be_interrupted(**_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(optimizer, "_take_turn", be_interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        train()
+    optimizer.skip()
+    while optimizer.epoch < 3:
+        train()
+    assert model["first"].item() == -3
