@@ -16,6 +16,7 @@ seal's roster, and said three if there had been no seal since.
 
 - A holder lists its states every 2 s (`checkpoints/checks.rs`). It reads the floor, the saved checkpoint, its newest and its journal's
   base once every second for each MB of the state, and every 20 s at the most often. On Linux that read bypasses the page cache.
+- A disk that has not answered for that period and a minute more is taken to hang. Its copies stop counting, and its peer is replaced.
 - A lost checkpoint is stored again from memory if it is there, and is otherwise fetched as in LOST 4.
 - A peer that leaves writes its state anew, even over a file of the same.
 - The swarm's proposer counts the cards that list the saved checkpoint once a second, and the count goes down the keys to every status.
@@ -23,7 +24,7 @@ seal's roster, and said three if there had been no seal since.
 ## Tests
 
 In `crates/protocol/tests/hostile/disks.rs`: `copies_that_are_removed_get_no_receipts_ten_seconds_later`, `…is_stored_again_from_memory`,
-`…are_fetched_again_from_the_last_sound_one`, `every_peer_is_told_how_many_copies_are_left` and `a_peer_that_leaves_writes_its_state_anew…`.
+`…are_fetched_again_from_the_last_sound_one`, `every_peer_is_told_how_many_copies_are_left`, `a_copy_on_a_disk_that_hangs_stops_counting` and `a_peer_that_leaves_writes_its_state_anew…`.
 
 ## Cost
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Checkpoints, Condition, Stored, check_found};
+use super::{Checkpoints, Condition, DISK_DOUBTED_FOR, Stored, check_found};
 use crate::action::{JobId, Work};
 use crate::branch::Rank;
 use crate::context::Context;
@@ -86,6 +86,13 @@ impl Checkpoints {
             self.checks.reread_at = Some(cx.now);
             for rank in self.listed(cx, tip).into_iter().map(|it| it.rank).chain(self.journal.base()) {
                 self.checks.doubted.entry(rank).or_default();
+            }
+        }
+        // A listing may wait behind a state that is read or written, but not for this long unless the disk hangs.
+        if self.checks.listing.is_some() && cx.since(self.checks.listed_at) > DISK_DOUBTED_FOR + reread_gap(cx) {
+            self.disk_failed_at = Some(cx.now);
+            for stored in self.stored.values_mut().filter(|stored| stored.is_held()) {
+                stored.condition = Condition::Unread;
             }
         }
         let is_written = |stored: &Stored| !matches!(stored.condition, Condition::Writing(_));

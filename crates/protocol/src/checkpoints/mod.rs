@@ -202,10 +202,14 @@ impl Checkpoints {
     /// that very state is written anew, since it may have rotted and this is the last chance to make it good.
     pub fn store_parting(&mut self, cx: &mut Context, held: &Held) {
         if held.seal.epoch.0 > 0 && !self.is_reading() {
-            if let Some(stored) =
-                self.stored.get_mut(&held.seal.rank()).filter(|it| it.condition == Condition::Verified)
+            // After a skip, the checkpoint of this state is under an earlier seal.
+            let twins = self.stored.values_mut().filter(|it| it.seal.state_root() == held.seal.state_root());
+            if let Some(twin) =
+                twins.max_by_key(|it| it.checkpoint).filter(|it| !matches!(it.condition, Condition::Writing(_)))
             {
-                stored.condition = Condition::Unread;
+                twin.condition = Condition::Unread;
+                let seal = twin.seal.clone();
+                self.store(cx, &seal, &held.state, false);
             }
             self.rebase(cx, held);
         }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Peer};
+use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Peer, Work};
 use swarmstep_tensor::Hash;
 
-use crate::swarm::{PEERS, Swarm, Trainer, uniform};
+use crate::swarm::{Mishap, PEERS, Swarm, Trainer, uniform};
 use crate::{RECOVERY, settled};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -96,6 +96,15 @@ fn every_peer_is_told_how_many_copies_are_left() {
         swarm.disk(index).is_full = true;
     }
     assert!(swarm.run(Duration::from_secs(10), |swarm| counts(swarm) == [Some(2); PEERS], |_, _| {}));
+}
+
+#[test]
+fn a_copy_on_a_disk_that_hangs_stops_counting() {
+    let (mut swarm, _) = ended(1);
+    let hangs = |index, work: &Work| index == 1 && matches!(work, Work::List | Work::Load(_) | Work::Store { .. });
+    swarm.meddle = Box::new(move |index, work| hangs(index, work).then_some(Mishap::Takes(1000 * MINUTE)));
+    let count = |swarm: &Swarm| swarm.peer(0).snapshot().round?.saved_copies;
+    assert!(swarm.run(2 * MINUTE, |swarm| count(swarm) == Some(3), |_, _| {}));
 }
 
 #[test]
