@@ -13,6 +13,8 @@ use crate::visit::Host;
 /// A message for another round waits this long for this peer to get there. Then one of the two is out of step.
 const STRAY_LIFE: Duration = ms(500);
 const MAX_STRAYS: usize = 256;
+/// A peer is in one round at a time, so no sender needs many of those places.
+const MAX_STRAYS_PER_SENDER: usize = 8;
 /// What opens a round is small. A larger message is not kept, and its sender repeats it anyway.
 const MAX_STRAY_BYTES: usize = 16 << 10;
 /// With more than this of its own to upload, a peer leaves the serving to others.
@@ -111,7 +113,8 @@ impl Peer {
                 if encoded_len(&message) > MAX_STRAY_BYTES {
                     return self.hail(from.into(), true);
                 }
-                let room = self.strays.len() < MAX_STRAYS;
+                let theirs = self.strays.iter().filter(|(_, peer, ..)| *peer == from).count();
+                let room = self.strays.len() < MAX_STRAYS && theirs < MAX_STRAYS_PER_SENDER;
                 match self
                     .strays
                     .iter_mut()
