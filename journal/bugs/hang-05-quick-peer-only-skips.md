@@ -14,7 +14,7 @@ always a forecast, so the epoch was never skipped.
 ## Fix
 
 A trainer's period is the time from one batch that counts to the next, and is at least the time that it has spent since the last.
-So the forecast is right for any share of skipped batches. After a minute and 32 periods with none that counts, it reports no pace.
+So the forecast is right for any share of skipped batches. After a minute and 32 periods of nothing but skips, it reports no pace.
 
 ## Tests
 

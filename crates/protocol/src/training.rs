@@ -32,7 +32,7 @@ const DISTRUST: Duration = ms(8000);
 /// So many unsound batches in a row put a peer out of the forecast too. Fewer cost only themselves.
 const UNSOUND_BATCHES: u32 = 3;
 
-/// A trainer that has had no batch that counts for so long, and for so many of its periods, is forecast to have no more.
+/// A trainer that has left out every batch for so long, and for so many of its periods, is forecast to have no more.
 const FRUITLESS_TIME: Duration = ms(60_000);
 const FRUITLESS_PERIODS: u32 = 32;
 
@@ -240,7 +240,7 @@ impl Training {
             [self.unsound_batches.filter(|streak| streak.length >= UNSOUND_BATCHES), self.unsound_contributions];
         let distrusted = streaks.iter().flatten().any(|streak| streak.is_recent(cx.now));
         let (batch, period) = self.rhythm.filter(|_| !distrusted && self.offers.len() < MAX_CONTRIBUTIONS)?;
-        if self.spent_on_next(cx) > FRUITLESS_TIME.max(period * FRUITLESS_PERIODS) {
+        if self.fruitless > FRUITLESS_TIME.max(period * FRUITLESS_PERIODS) {
             return None;
         }
         let period = period.max(self.fruitless);
