@@ -147,6 +147,8 @@ impl Visitor {
         // These are only the peers' word, but one may be all that is left of a later anchor, or of another log.
         let is_lost = |saved: &Rank| match order.is_rollback() {
             true => saved.closed > newest.floor.rank.closed,
+            // A peer that has long been off names one that is older than the floor, and than the lineage remembers.
+            false if saved.closed < order.floor.rank.closed && !seal.lineage.reaches_back_to(saved.epoch) => false,
             false => !(seal.has_behind_it(*saved) || goes_on && saved.branch == order.head.branch),
         };
         let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
