@@ -245,6 +245,14 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             "  ALL TRAINING AFTER EPOCH {epoch} IS UNDONE, saved or not. The run has reached epoch {reached} at least."
         );
     }
+    let is_anchored =
+        order.floor == overruled.floor || overruled.past.iter().any(|it| it.seal == order.floor.rank.seal);
+    if order.is_rollback() && !is_anchored {
+        println!(
+            "  That checkpoint may be of another history. If so, ALL THAT THE RUN HAS SAVED SINCE THE TWO PARTED IS UNDONE, \
+             whatever its epoch. Its newest is that of epoch {floor}."
+        );
+    }
     if let Some(saved) = stakes.given_up {
         println!(
             "  SAVED EPOCHS ARE GIVEN UP: the checkpoint of epoch {saved} was saved, and that state does not descend from \
