@@ -3,6 +3,8 @@
 mod caps;
 mod codecs;
 mod joining;
+#[cfg(target_os = "linux")]
+mod known_issues;
 mod reads;
 mod refusals;
 mod status;

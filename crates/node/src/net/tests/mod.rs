@@ -3,6 +3,7 @@
 mod admission;
 mod allowance;
 mod costs;
+mod known_issues;
 mod rig;
 
 use std::time::Duration;

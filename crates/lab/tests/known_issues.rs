@@ -1,0 +1,309 @@
+//! Bugs that are still open, in the simulator. Each test fails in its last assertion, and its file in `journal/bugs` says why.
+
+use std::collections::BTreeSet;
+
+use swarmstep_lab::record::{Digest, Entry, Exit, History, Line};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
+
+const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
+
+/// Trainers on good links, some online at the launch and some not.
+fn class(name: &str, count: usize, spare: usize) -> String {
+    format!("{{ name = '{name}', count = {count}, spare = {spare}, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}")
+}
+
+/// One play for each of a few seeds. The first class has the founder.
+fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> impl Iterator<Item = Played> + use<> {
+    plays_with(run, classes, events, duration_s, Options::default())
+}
+
+fn plays_with(
+    run: &str,
+    classes: &[String],
+    events: &str,
+    duration_s: u32,
+    options: Options,
+) -> impl Iterator<Item = Played> + use<> {
+    let classes = classes.join(", ");
+    let text = format!("duration_s = {duration_s}\nrun = {{ {run} }}\nclass = [{classes}]\nevent = [{events}]");
+    (1..=5).map(move |seed| {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &options);
+        assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
+        played
+    })
+}
+
+fn is_of(line: &Line, class: &str) -> bool {
+    line.peer.as_ref().is_some_and(|peer| peer.starts_with(class))
+}
+
+/// What peers of a class have told their users: when, the epoch, and its seal.
+fn told<'a>(played: &'a Played, class: &'a str) -> impl Iterator<Item = (f64, u64, Digest)> {
+    played.lines.iter().filter(move |line| is_of(line, class)).filter_map(|line| match line.entry {
+        Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => Some((line.t, epoch, seal)),
+        _ => None,
+    })
+}
+
+/// The newest checkpoint that had been called saved by then: its epoch and its state.
+fn saved(played: &Played, by_s: f64) -> (u64, Digest) {
+    let saved = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match line.entry {
+        Entry::Saved { epoch, state, .. } => Some((epoch, state)),
+        _ => None,
+    });
+    saved.max_by_key(|&(epoch, _)| epoch).expect("something is saved")
+}
+
+fn saves_after(played: &Played, after_s: f64) -> bool {
+    played.lines.iter().any(|line| line.t > after_s && matches!(line.entry, Entry::Saved { .. }))
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 6")]
+fn an_old_disk_behind_a_cut_tells_no_lower_epoch() {
+    let events = "{ at_s = 90, do = 'partition', class = 'old' },
+                  { at_s = 90, do = 'restore', class = 'old', age_s = 50, for_s = 5 }";
+    let falls = plays(RUN, &[class("sound", 2, 0), class("old", 1, 0)], events, 240).any(|played| {
+        let before = told(&played, "old").filter(|told| told.0 < 90.0).last().expect("it has told some").1;
+        told(&played, "old").any(|(t, epoch, _)| t > 90.0 && epoch < before)
+    });
+    assert!(!falls, "known issue WRONG 6: the peer tells a lower epoch than before");
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 6")]
+fn a_peer_that_restarts_behind_a_cut_tells_no_epoch_that_lacks_the_saved_checkpoint() {
+    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0 },
+                  { at_s = 120, do = 'wipe', class = 'few', for_s = 5 }";
+    let lacks = plays(RUN, &[class("most", 7, 0), class("few", 3, 0)], events, 200).any(|played| {
+        let (history, (epoch, state)) = (History::of(&played.lines), saved(&played, 120.0));
+        let checkpoint = history.checkpoint(epoch, state).expect("a seal names it");
+        let started = played.lines.iter().find(|line| line.t > 120.0 && line.entry == Entry::Online).expect("one does");
+        told(&played, started.peer.as_ref().expect("it is a peer's line"))
+            .any(|(t, _, seal)| t > started.t && !history.descends(seal, checkpoint))
+    });
+    assert!(!lacks, "known issue WRONG 6: an answer after a start lacks a checkpoint that was saved before it");
+}
+
+/// Peers whose first batch outlasts the play.
+fn idle(name: &str, count: usize) -> String {
+    class(name, count, 0).replace("samples_per_s = 6", "samples_per_s = 0.001")
+}
+
+/// How many peers of a class are backed at a time, by their last word on it in this life.
+fn backed(played: &Played, class: &str, at_s: f64) -> usize {
+    let mut backed = BTreeSet::new();
+    for line in played.lines.iter().filter(|line| line.t <= at_s && is_of(line, class)) {
+        _ = match line.entry {
+            Entry::Backed { on: true } => backed.insert(&line.peer),
+            Entry::Backed { on: false } | Entry::Offline { how: Exit::Kill } => backed.remove(&line.peer),
+            _ => false,
+        };
+    }
+    backed.len()
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 14")]
+fn after_a_recovery_a_swarm_in_which_nobody_trains_is_backed() {
+    let classes = [idle("kept", 3), idle("lost", 3), class("trainer", 1, 0)];
+    let events = "{ at_s = 100, do = 'kill', class = 'trainer' },
+                  { at_s = 100, do = 'kill', class = 'lost', share = 1.0 },
+                  { at_s = 100, do = 'kill', class = 'kept', share = 1.0, for_s = 5 }";
+    let options = Options { interventions: vec![(125.0, Intervention::Recovery)], ..Options::default() };
+    let is_backed = plays_with(RUN, &classes, events, 300, options).all(|played| {
+        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).orders(f64::MAX).count()), (3, 1));
+        backed(&played, "kept", 299.0) == 3
+    });
+    assert!(is_backed, "known issue WRONG 14: three minutes after the order not everybody is backed");
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 14")]
+fn a_peer_that_has_paused_in_a_swarm_in_which_nobody_trains_is_backed_again() {
+    let classes = [idle("awake", 7), idle("paused", 1), class("trainer", 1, 0)];
+    let events = "{ at_s = 100, do = 'slow', class = 'trainer', factor = 1000 },
+                  { at_s = 140, do = 'sleep', class = 'paused', for_s = 1.8 }";
+    let is_backed = plays(RUN, &classes, events, 300).all(|played| {
+        assert_eq!((backed(&played, "paused", 139.0), backed(&played, "awake", 299.0)), (1, 7));
+        backed(&played, "paused", 299.0) == 1
+    });
+    assert!(is_backed, "known issue WRONG 14: over two minutes after its pause it is not backed");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn saving_begins_though_the_first_volunteer_has_quit() {
+    let classes = [class("founder", 1, 0), class("first", 1, 0), class("later", 0, 6)];
+    let events = "{ at_s = 60, do = 'quit', class = 'first' }, { at_s = 80, do = 'join', class = 'later', count = 6 }";
+    let saves = plays(RUN, &classes, events, 300).all(|played| saves_after(&played, 200.0));
+    assert!(saves, "known issue HANG 4: seven peers save nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn saving_goes_on_when_one_of_three_voters_is_back_with_an_empty_folder() {
+    let events = "{ at_s = 60, do = 'empty', class = 'emptied', for_s = 5 }";
+    let saves = plays(RUN, &[class("sound", 2, 0), class("emptied", 1, 0)], events, 300).all(|played| {
+        assert!(saved(&played, 60.0).0 > 0);
+        saves_after(&played, 200.0)
+    });
+    assert!(saves, "known issue HANG 4: all three are online, and save nothing");
+}
+
+/// Whether the other six and six newcomers save again once six of twelve voters have gone at once, in this way.
+fn saves_without_half(exit: &str) -> bool {
+    let classes = [class("stay", 6, 0), class("go", 6, 0), class("later", 0, 6)];
+    let events = format!(
+        "{{ at_s = 60, do = '{exit}', class = 'go', share = 1.0 }}, {{ at_s = 80, do = 'join', class = 'later', count = 6 }}"
+    );
+    plays(RUN, &classes, &events, 260).all(|played| {
+        assert!(saved(&played, 60.0).0 > 0);
+        saves_after(&played, 200.0)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn saving_goes_on_when_half_of_the_voters_quit_together() {
+    assert!(saves_without_half("quit"), "known issue HANG 4: twelve peers save nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 8")]
+fn a_round_ends_within_a_minute_though_peers_keep_dropping_out() {
+    let class = |(name, count, up_mbit, reachable)| {
+        let link = format!("up_mbit = {up_mbit}, down_mbit = 300, latency_ms = 25, reachable = {reachable}");
+        format!("{{ name = '{name}', count = {count}, samples_per_s = 3, speed_spread = 0.3, {link} }}")
+    };
+    let classes = [("fibre", 10, 300, true), ("cable", 22, 35, true), ("dsl", 8, 10, true), ("hidden", 40, 35, false)];
+    let run = "target_samples = 3300, padding_mb = 50, checkpoint_every = 10, codec = 'int8'";
+    let events = "{ at_s = 10, do = 'sleep', count = 1, for_s = 6, every_s = 0.7 },
+                  { at_s = 10, do = 'partition', count = 1, for_s = 20, every_s = 1 }";
+    // Undisturbed, an epoch takes about 15 s. The peers that are there at any moment could fill one in 25.
+    let stalls = plays(run, &classes.map(class), events, 110).any(|played| played.report.epoch_s.max > 60.0);
+    assert!(!stalls, "known issue HANG 8: an epoch took over a minute");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 1")]
+fn a_newcomer_gets_in_after_the_peers_that_its_invitation_names_have_gone() {
+    let classes = [class("named", 1, 0), class("member", 0, 6), class("new", 0, 1)];
+    let events = "{ at_s = 10, do = 'join', class = 'member', count = 6 },
+                  { at_s = 100, do = 'quit', class = 'named' },
+                  { at_s = 120, do = 'join', class = 'new' }";
+    let gets_in = plays(RUN, &classes, events, 240).all(|played| {
+        assert!(saves_after(&played, 120.0));
+        told(&played, "new").next().is_some()
+    });
+    assert!(gets_in, "known issue LATE 1: after two minutes the newcomer has told no epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 9")]
+fn peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handshake() {
+    let far = |name, count, spare| class(name, count, spare).replace("latency_ms = 10", "latency_ms = 100");
+    let classes = [far("founder", 1, 0), far("hidden", 3, 0).replace(" }", ", reachable = false }"), far("new", 0, 1)];
+    // A one-way trip takes 0.2 s, so by each of these moments the newcomer's first packet has arrived.
+    let meet = [60.5, 60.7, 60.9].into_iter().all(|at_s| {
+        let events =
+            format!("{{ at_s = 60, do = 'join', class = 'new' }}, {{ at_s = {at_s}, do = 'kill', class = 'founder' }}");
+        plays(RUN, &classes, &events, 180).all(|played| told(&played, "new").next().is_some())
+    });
+    assert!(meet, "known issue LATE 9: after two minutes the newcomer has told no epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 10")]
+fn a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {
+    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 8");
+    let run = "target_samples = 120, padding_mb = 4, checkpoint_every = 100";
+    let classes = [thin("one"), thin("other")];
+    let is_left = plays(run, &classes, "", 100).enumerate().all(|(index, calm)| {
+        // The same play again, in which whoever is first with an epoch stops there.
+        let (at_s, _, last) = told(&calm, "").find(|told| told.1 == 6).expect("it gets so far");
+        let is_one = told(&calm, "one").any(|told| told.0 == at_s);
+        let (leaver, stayer) = if is_one { ("one", "other") } else { ("other", "one") };
+        let events = format!("{{ at_s = {}, do = 'quit', class = '{leaver}' }}", at_s + 0.01);
+        let played = plays(run, &classes, &events, 200).nth(index).expect("it has the same seeds");
+        assert!(told(&played, leaver).any(|(_, _, seal)| seal == last));
+        told(&played, stayer).any(|(_, _, seal)| seal == last)
+    });
+    assert!(is_left, "known issue LATE 10: the other never gets the leaver's last state");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 1")]
+fn a_saved_checkpoint_outlasts_the_loss_of_all_its_holders_disks_in_a_blackout() {
+    let events = "{ at_s = 40, do = 'join', class = 'other', count = 10 },
+                  { at_s = 100, do = 'wipe', class = 'holder', share = 1.0, for_s = 5 },
+                  { at_s = 100, do = 'kill', class = 'other', share = 1.0, for_s = 5 }";
+    let is_back = plays(RUN, &[class("holder", 5, 0), class("other", 0, 10)], events, 260).all(|played| {
+        let (epoch, _) = saved(&played, 100.0);
+        told(&played, "").any(|told| told.0 > 105.0 && told.1 >= epoch)
+    });
+    assert!(is_back, "known issue LIMIT 1: all fifteen peers are back, and none has the saved state");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 3")]
+fn saving_goes_on_when_half_of_the_voters_vanish_without_a_word() {
+    assert!(saves_without_half("kill"), "known issue LIMIT 3: twelve peers save nothing");
+}
+
+/// Four peers on good links, and one that joins at 30 s on a link that takes 80 s for the state.
+fn with_a_thin_link() -> impl Iterator<Item = Played> {
+    let thin = class("thin", 0, 1).replace("up_mbit = 50", "up_mbit = 0.1, down_mbit = 0.4");
+    let run = "target_samples = 120, padding_mb = 4, checkpoint_every = 10";
+    plays(run, &[class("good", 4, 0), thin], "{ at_s = 30, do = 'join', class = 'thin' }", 330)
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 4")]
+fn a_newcomer_on_a_thin_link_is_in_step_within_a_minute() {
+    let is_in_time = with_a_thin_link().all(|played| told(&played, "thin").any(|(t, ..)| t <= 90.0));
+    assert!(is_in_time, "known issue LIMIT 4: after a minute it has told no epoch");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 5")]
+fn peers_find_each_other_after_all_their_addresses_have_changed_at_once() {
+    let events = "{ at_s = 60, do = 'readdress', share = 1.0 }";
+    let meet = plays(RUN, &[class("peer", 5, 0)], events, 240).all(|played| {
+        assert!(saved(&played, 60.0).0 > 0);
+        saves_after(&played, 120.0)
+    });
+    assert!(meet, "known issue LIMIT 5: five peers are online, and save nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 8")]
+fn no_epoch_is_sealed_twice_though_the_swarm_is_cut() {
+    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0, for_s = 90 }";
+    let is_once = plays(RUN, &[class("most", 7, 0), class("few", 3, 0)], events, 180).all(|played| {
+        let mut epochs = BTreeSet::new();
+        History::of(&played.lines).seals().filter(|seal| seal.is_step()).all(|seal| epochs.insert(seal.epoch))
+    });
+    assert!(is_once, "known issue LIMIT 8: two updates have one epoch's number");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 9")]
+fn samples_of_a_trainer_on_a_thin_link_count() {
+    let count = with_a_thin_link().all(|played| played.report.by_class["thin"].samples_used_share > 0.0);
+    assert!(count, "known issue LIMIT 9: in five minutes none of its samples has counted");
+}
+
+#[test]
+#[should_panic(expected = "known issue LIMIT 10")]
+fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
+    let hidden = class("hidden", 0, 100).replace(" }", ", reachable = false }");
+    let events = "{ at_s = 5, do = 'join', class = 'hidden', count = 100 }";
+    let run = "target_samples = 6000, padding_mb = 0.1, checkpoint_every = 10";
+    let is_even = plays(run, &[class("open", 20, 0), hidden], events, 20).all(|played| {
+        let load = played.report.dht_requests_per_s;
+        load.max <= 10.0 * load.p50.max(1.0)
+    });
+    assert!(is_even, "known issue LIMIT 10: the load of lookups is uneven");
+}
