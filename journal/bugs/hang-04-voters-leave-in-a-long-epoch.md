@@ -28,3 +28,17 @@ has ended now shrinks its voters to the last four, as one that trains always did
 
 A quorum is still lost if two fifths of the voters go within some 15 s, or if one of three or fewer quits or is emptied. The peers warn,
 and the organiser can run `swarmstep recover`.
+
+Three such cases could be mended, and each has an expected failure in `crates/lab/tests/known_issues.rs`:
+
+- The first volunteer quits in good order, and the six who come later are never seated: `saving_begins_though_the_first_volunteer_has_quit`.
+- One of three voters comes back at once with an empty folder: `saving_goes_on_when_one_of_three_voters_is_back_with_an_empty_folder`.
+- Six of twelve quit together in good order: `saving_goes_on_when_half_of_the_voters_quit_together`.
+
+A voter is its peer key (`anchor/voters.rs`), an empty folder has a new key, and one that quits looks like one that is cut off. Two fixes are proposed, and neither was tried:
+
+- A voter that leaves in good order signs that a live successor may take its place. With no successor the voters must stay as they are, so that any quorum of them can
+  restart a swarm that was switched off. They must never shrink back to one, whose old disk would be a quorum.
+- A new key under a voter's invitation casts that voter's marked vote. That is unsound if the old machine was only off, so it needs the models.
+
+Until then, keep four or more voters online from the start, and stop them one at a time. Voters that vanish without a word are [LIMIT 3](no-complete-fix.md).

@@ -13,7 +13,7 @@ fn class(name: &str, count: usize, spare: usize) -> String {
     format!("{{ name = '{name}', count = {count}, spare = {spare}, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}")
 }
 
-/// One play for each of a few seeds. The first class has the founder.
+/// One play for each seed, of which a test takes only as many as show no bug. The first class has the founder.
 fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> impl Iterator<Item = Played> + use<> {
     plays_with(run, classes, events, duration_s, Options::default())
 }
@@ -27,7 +27,7 @@ fn plays_with(
 ) -> impl Iterator<Item = Played> + use<> {
     let classes = classes.join(", ");
     let text = format!("duration_s = {duration_s}\nrun = {{ {run} }}\nclass = [{classes}]\nevent = [{events}]");
-    (1..=5).map(move |seed| {
+    (1..=20).map(move |seed| {
         let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &options);
         assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
         played
@@ -107,16 +107,16 @@ fn backed(played: &Played, class: &str, at_s: f64) -> usize {
 #[test]
 #[should_panic(expected = "known issue WRONG 14")]
 fn after_a_recovery_a_swarm_in_which_nobody_trains_is_backed() {
-    let classes = [idle("kept", 3), idle("lost", 3), class("trainer", 1, 0)];
+    let classes = [idle("kept", 4), idle("lost", 3), class("trainer", 1, 0)];
     let events = "{ at_s = 100, do = 'kill', class = 'trainer' },
                   { at_s = 100, do = 'kill', class = 'lost', share = 1.0 },
                   { at_s = 100, do = 'kill', class = 'kept', share = 1.0, for_s = 5 }";
-    let options = Options { interventions: vec![(125.0, Intervention::Recovery)], ..Options::default() };
+    let options = Options { interventions: vec![(140.0, Intervention::Recovery)], ..Options::default() };
     let is_backed = plays_with(RUN, &classes, events, 300, options).all(|played| {
-        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).orders(f64::MAX).count()), (3, 1));
-        backed(&played, "kept", 299.0) == 3
+        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).orders(f64::MAX).count()), (4, 1));
+        backed(&played, "kept", 299.0) == 4
     });
-    assert!(is_backed, "known issue WRONG 14: three minutes after the order not everybody is backed");
+    assert!(is_backed, "known issue WRONG 14: over two minutes after the order not everybody is backed");
 }
 
 #[test]

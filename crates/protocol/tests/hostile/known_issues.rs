@@ -118,7 +118,8 @@ fn usurped(member: usize, tip: &Seal, mustered: Option<&Roster>) -> Seal {
     let (epoch, spans) = (tip.epoch.next(), vec![Span { samples: 0..64, state: tip.state_root() }]);
     let contribution = Contribution { contributor: id(member).key, epoch, spans, loss: None };
     let set = |inputs: Vec<Hash>, divisor: Option<u64>| Hash::of_value("set", &(inputs, divisor));
-    let set = set(vec![set(vec![contribution.id()], None)], Some(64));
+    let receipt = Hash::of_value("receipt id", &(contribution.samples(), set(vec![contribution.id()], None)));
+    let set = set(vec![receipt], Some(64));
     let sums = Vec::from_iter((0_u32..).zip(uniform(POISON).iter().map(|it| it.hash())));
     let signature = FakeSigner(id(member).key).sign(&Hash::of_value("voucher", &(set, &sums)));
     let voucher = Voucher { owner: id(member).key, set, sums: sums.into(), signature };

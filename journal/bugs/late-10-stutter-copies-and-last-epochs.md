@@ -1,0 +1,40 @@
+# LATE 10: peers that barely run, copied folders, and trainers that stop together
+
+**Open.** Three smaller faults cost time, or leave two trainers with different last models.
+
+## How it showed
+
+1. Two peers that ran for a moment in each second slowed the others' epochs thirtyfold (the outside check's `stutter`).
+2. Two running copies of one folder kept unseating each other. Nothing was saved for 50 s, and no warning named the cause.
+3. Two trainers on a capped uplink both stopped at epoch 6. The faster left before the other had the update, and they ended with different models, one of them unbacked.
+
+## Cause
+
+1. Not traced. Such a peer is never silent for the 3 s that would count it as gone, so it seems to keep its roles, and each exchange with it takes a second.
+   Pauses of about a second slow the test's swarm sevenfold or more, and pauses of 2.5 s did not.
+2. A new connection under a known key is taken for that peer's restart, and replaces the old one.
+3. A peer that leaves does not wait until somebody else has its last update.
+
+## Fix
+
+None was tried.
+
+1. Judge hosts, owners and deciders by how long they take to answer, and let a peer that keeps noticing its own pauses decline those roles.
+2. Ask the old connection for a sign of life first, and tell the second peer that its key is in use, so that it stops with that message.
+3. On leaving, go on serving the newest update for a bounded time, while a rostered peer is fetching it.
+
+## Tests
+
+1. `two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five`, in `crates/protocol/tests/hostile/known_issues.rs`.
+2. `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running`, in `crates/node/src/net/tests/known_issues.rs`.
+3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/known_issues.rs`.
+
+## Cost
+
+None, as nothing was changed.
+
+## What is left
+
+1. A machine that is swapping can slow everybody. Stop its peer.
+2. Never run a copy of a folder. Give each machine a new one, with the same invitation.
+3. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.
