@@ -100,11 +100,16 @@ fn a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_a
     drop(ada);
     let mut ada = run.start("ada", "");
     let seal: String = ada.program.says(warning).chars().take(16).collect();
-    assert!(run.succeed("status --dir ada --json").contains(&seal));
     for source in ["--dir ada --offline".into(), format!("--dir cleo --peer {}", ada.place)] {
         let said = run.succeed(&format!("export model.safetensors {source} --seal {seal}"));
         assert!(said.contains("outside the run's history") && run.exported_steps() == steps, "{said}");
     }
+    let mut ben = run.start("ben", &format!("--peer {}", first.place));
+    ben.program.says(warning);
+    let is_warned = || run.succeed("status --dir ben --json").contains("set_aside");
+    eventually("the warning in the status", || is_warned().then_some(()));
+    state_files(&run.path("ben")).unwrap().into_iter().for_each(|file| _ = fs::remove_file(file));
+    eventually("the warning to end with the file", || (!is_warned()).then_some(()));
     run.succeed(&format!("rollback --seal {seal} --dir office --yes --peer {}", ada.place));
     trainer.until(|it| it.rollback > 0);
     assert!(format!("{}", run.anchor("first").floor.rank.seal).starts_with(&seal));

@@ -99,6 +99,7 @@ impl Checkpoints {
         self.checks.doubted.retain(|rank, _| self.stored.get(rank).is_some_and(is_written));
         let is_needed = self.checks.unlisted.is_some()
             || self.journal.base().is_some()
+            || self.set_aside().next().is_some()
             || self.stored.values().any(|stored| stored.checkpoint);
         if is_needed && self.checks.listing.is_none() && cx.now - self.checks.listed_at >= LIST_EVERY {
             (self.checks.listing, self.checks.listed_at) = (Some(cx.run(Work::List)), cx.now);
