@@ -26,6 +26,9 @@ A running peer followed its own round's seals past `epoch_limit`, and everybody 
 - `crates/lab/tests/unanchored.rs` trains all 65,536 updates in the simulator. A newcomer joins the stopped swarm, and it goes on when its voters return.
 - `crates/protocol/tests/hostile/marks.rs`: neither a mark nor a false tally brings a swarm near the limit.
 
+Real processes would need five hours to reach the limit, so no test has them do it. With the limit set to 30 for one trial, a newcomer joined
+the stopped swarm, `export --newest` gave its last epoch, and after `recover` it trained and saved again.
+
 ## Cost
 
 A swarm with no quorum trains for 65,536 epochs, and no longer. A hostile proposer's skip is believed four times as far as before.

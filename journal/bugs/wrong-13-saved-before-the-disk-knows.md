@@ -21,7 +21,8 @@ word to its user, and no peer may start below its own.
 
 ## Tests
 
-`a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it`, in `crates/lab/tests/one_history.rs`.
+`a_leader_that_dies_as_it_calls_a_checkpoint_saved_does_not_come_back_below_it` and `a_peer_calls_nothing_saved_that_it_cannot_write_down`,
+in `crates/lab/tests/one_history.rs`.
 
 ## Cost
 

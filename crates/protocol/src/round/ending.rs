@@ -39,7 +39,8 @@ impl Round {
     /// As the swarm's proposer, proposes a seal and drives its ballot on, or gives the round up.
     fn propose(&mut self, cx: &mut Context, status: &Status, replica: &Replica) -> Option<Outcome> {
         // At the limit it waits for an anchor, just as a round does that has yet to begin.
-        let is_running = self.is_running(cx) && !cx.anchors.newest().is_at_limit(&self.parent);
+        let is_at_limit = cx.anchors.newest().is_at_limit(&self.parent);
+        let is_running = self.is_running(cx) && !is_at_limit;
         let (plan, parent, decider, host) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
         let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
@@ -58,7 +59,8 @@ impl Round {
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
-                if verdict::is_outdated(cx, host, plan) {
+                if verdict::is_outdated(cx, host, plan) || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
+                {
                     return Some(Outcome::Regroup(roster(false)));
                 }
             } else if verdict::predates_rollback(cx, host, plan, parent) {
