@@ -30,6 +30,7 @@ somebody present remembered more, which an old disk cannot.
 - `crates/cli/tests/organiser/moves.rs`: both copies of a first peer wait and name the command, and the claimed one begins.
 - `crates/lab/tests/old_disks.rs`: the lab's `restore` is the snapshot, and with `by_copy` the copy. The checker demands a new vote file after a copy.
 - The model in `ballots.rs` has voters whose copies run beside them.
+- The check from outside: `first-peer-restored-late`, `first-peer-restored-in-blackout`, `first-peer-twice` and `most-disks-old`, which now needs `recover`.
 
 ## Cost
 
