@@ -17,6 +17,7 @@ Not tried. It takes uplinks that others have measured, or a memory of failures t
 ## Tests
 
 `two_keys_that_claim_a_huge_uplink_and_propose_nothing_do_not_stall_the_run`, in `crates/protocol/tests/hostile/known_issues.rs`.
+Without the false claim some seeds still stall, so measuring the uplinks alone will not make it pass.
 
 ## Cost
 

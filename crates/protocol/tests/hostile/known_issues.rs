@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{
-    Body, BytesPerSecond, Charter, Contribution, FakeSigner, Manifest, Message, Peer, Roster, RoundId, Seal, Signer,
-    Span, Update, Voucher,
+    Body, BytesPerSecond, Charter, Contribution, FakeSigner, Manifest, Peer, Roster, RoundId, Seal, Signer, Span,
+    Update, Voucher,
 };
 use swarmstep_tensor::Hash;
 
@@ -89,8 +89,8 @@ fn after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed() {
             swarm.freeze(paused, ms(1350));
             swarm.run(MINUTE, |swarm| !swarm.is_frozen(paused), |_, _| {});
             let saved = swarm.peers().filter_map(|peer| Some(peer.anchors().saved()?.rank.epoch)).max();
-            // It has read its clock again, and is at the first of the letters that have been waiting.
-            swarm.inject(Letter { from: VISITOR, to: paused, message: Message::Addresses(Vec::new()), payload: None });
+            // Time enough to read its clock and its letters, and to judge anew whether it is backed.
+            wait(&mut swarm, ms(10));
             let told = swarm.peer(paused).snapshot();
             told.assurance.backed && told.held.is_some_and(|held| Some(held.epoch) < saved)
         })
