@@ -10,7 +10,6 @@ use std::thread;
 use std::time::Instant;
 
 use clap::Args;
-use swarmstep_lab::check::Excuse;
 use swarmstep_lab::folder::{Folder, FolderError};
 use swarmstep_lab::fuzz::{self, Case, Coverage, Extra};
 use swarmstep_lab::sim::{Options, Played, say};
@@ -38,7 +37,7 @@ pub struct Fuzz {
     #[arg(long)]
     wrong_steps: bool,
     /// Add these kinds of fault to the seed's own: empty-folders, old-disks, full-disks, hung-disks, failed-reads,
-    /// broken-pairs. A seed then fails too if a sound disk deletes a saved checkpoint that a recovery or a fork has abandoned
+    /// broken-pairs
     #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
     add: Vec<Extra>,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED
@@ -83,8 +82,6 @@ impl Fuzz {
             }
             self.add.iter().for_each(|extra| case.add(*extra));
             let (played, failure) = case.play();
-            let deleted = played.report.excuses.iter().find(|used| used.excuse == Excuse::DeletedAbandoned);
-            let failure = deleted.filter(|_| !self.add.is_empty()).cloned().map(fuzz::Failure::Unexcused).or(failure);
             let (coverage, failures, written) = &mut *totals.lock().expect("adding up cannot panic");
             coverage.add(seed, &played);
             if let Some(failure) = &failure {

@@ -1,9 +1,9 @@
-//! Checks that "saved" means three matching copies, and that they are kept until newer ones are saved (promise 5).
+//! Checks that "saved" means three matching copies, and that they are kept until a descendant is saved (promise 5).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::Promise::Checkpoints;
-use super::{Excuse, Findings, Gaps, Saves};
+use super::{Excuse, Findings, Gaps};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// Nobody can know of a loss that happened while the holder's word was on its way. So a copy still counts if it was
@@ -25,13 +25,11 @@ struct Disk {
     reached: HashMap<Checkpoint, Vec<Digest>>,
 }
 
-pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Saves, findings: &mut Findings) {
+pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) {
     let seal_of = |(epoch, state): &Checkpoint| history.checkpoint(*epoch, *state);
     let mut disks: HashMap<&Name, Disk> = HashMap::new();
-    // With how many updates lead to each, since between branches that decides which is newer.
-    let mut saved: HashMap<Checkpoint, usize> = HashMap::new();
+    let mut saved: HashSet<Checkpoint> = HashSet::new();
     let sealed_at_s = |checkpoint: &Checkpoint| Some(history.seal(seal_of(checkpoint)?)?.t);
-    let closed_at = |checkpoint: &Checkpoint| seal_of(checkpoint).map_or(0, |seal| history.closed(seal));
     let called_saved = called_saved_in_gaps(history, gaps, sealed_at_s);
     let twins = floors_with_twins(history);
     for line in lines {
@@ -107,7 +105,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                         || format!("called {state:.8} saved by {holders:?}, after losses at {losses_s:.3?} s");
                     findings.let_off(Excuse::CopyJustLost, line, epoch, evidence);
                 }
-                saved.entry(checkpoint).or_insert_with(|| closed_at(&checkpoint));
+                saved.insert(checkpoint);
             }
             Entry::Dropped { epoch, state } => {
                 let checkpoint = (epoch, state);
@@ -116,22 +114,18 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                 let Some(lost_at_s @ None) = copy else { continue };
                 *lost_at_s = Some(line.t);
                 let was_called_saved = called_saved.get(&checkpoint).is_some_and(|at_s| *at_s <= line.t);
-                let is_released = |it: &Checkpoint| seal_of(it).is_some_and(|seal| saves.is_released(seal, line.t));
-                if !saved.contains_key(&checkpoint) && !was_called_saved {
+                if !saved.contains(&checkpoint) && !was_called_saved {
                     continue;
                 }
-                let closed = closed_at(&checkpoint);
-                let is_newer = |other: &Checkpoint, other_closed: usize| *other != checkpoint && other_closed >= closed;
                 // If the first anchor that named it is in a lost log, the record has only the next.
                 let may_be_saved = |(other, called_at_s): (&Checkpoint, &f64)| {
                     let is_stored = disks.values().any(|disk| disk.copies.contains_key(other));
-                    is_stored && *called_at_s <= line.t + NEWS_S && is_newer(other, closed_at(other))
+                    is_stored && *called_at_s <= line.t + NEWS_S
                 };
-                // A holder that has not heard of an order still goes by what was saved on its own branch.
                 let follows =
                     |other| seal_of(other).zip(seal_of(&checkpoint)).is_some_and(|(a, b)| history.descends(a, b));
                 let in_gaps = called_saved.iter().filter(|it| may_be_saved(*it)).map(|(other, _)| other);
-                if saved.keys().chain(in_gaps).any(|other| *other != checkpoint && follows(other))
+                if saved.iter().chain(in_gaps).any(|other| *other != checkpoint && follows(other))
                     || seal_of(&checkpoint).is_some_and(|seal| was_rolled_back(history, seal, line.t))
                 {
                     continue;
@@ -146,14 +140,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
                 if left > 0 && own_seals.is_some_and(|own| own.iter().all(|seal| !twins[&checkpoint].contains(seal))) {
                     continue;
                 }
-                if is_released(&checkpoint)
-                    || saved.iter().any(|(other, closed)| is_newer(other, *closed) && !is_released(other))
-                    || called_saved.iter().any(may_be_saved)
-                {
-                    findings.let_off(Excuse::DeletedAbandoned, line, epoch, || evidence);
-                } else {
-                    findings.blame(Checkpoints, line, epoch, evidence);
-                }
+                findings.blame(Checkpoints, line, epoch, evidence);
             }
             _ => {}
         }

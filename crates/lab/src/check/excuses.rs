@@ -40,15 +40,12 @@ pub enum Excuse {
     VotersNotReplaced,
     /// A blackout has lost more than one epoch, which only absent or harmed disks had.
     BlackoutLoss,
-    /// A sound disk has deleted a saved checkpoint that a recovery or a fork had abandoned.
-    DeletedAbandoned,
 }
 
 impl Excuse {
     /// The open bug for which this is let pass. `None` if no system could do better, or the design orders it.
     pub fn known_issue(self) -> Option<&'static str> {
         match self {
-            Self::DeletedAbandoned => Some("LOST 2"),
             Self::AnsweredTooSoon | Self::UnbackedBelowSaved => Some("WRONG 6"),
             Self::NewcomerShutOut => Some("LATE 1"),
             Self::VotersNotReplaced => Some("HANG 4"),

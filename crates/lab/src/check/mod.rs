@@ -102,7 +102,7 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     let forks = anchors::check(lines, &history, &gaps, &mut findings);
     let saves = Saves::of(lines, &history, &forks);
     convergence::check(lines, &history, &forks, &saves, &mut findings);
-    checkpoints::check(lines, &history, &gaps, &saves, &mut findings);
+    checkpoints::check(lines, &history, &gaps, &mut findings);
     descent::check(lines, &history, &saves, &mut findings);
     answers::check(lines, &history, &gaps, &saves, &mut findings);
     blackouts::check(lines, &history, &forks, &mut findings);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::check::{self, CALM_S, Excused, Limit, Promise, Violation};
+use crate::check::{self, CALM_S, Limit, Promise, Violation};
 use crate::record::{Anchored, Entry, Exit, History, Keys, Name};
 use crate::sim::{CALM_EPOCHS, Halt, Played};
 
@@ -20,9 +20,6 @@ pub enum Failure {
     /// The first broken promise.
     #[error("{0}")]
     Violated(Violation),
-    /// The checker has used an excuse that was not to be allowed.
-    #[error("not excused: {0}")]
-    Unexcused(Excused),
     /// The swarm never got going.
     #[error("no first epoch closed")]
     NeverStarted,

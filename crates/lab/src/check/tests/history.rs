@@ -136,9 +136,8 @@ fn a_sound_disk_deletes_a_saved_checkpoint_only_for_a_saved_descendant_or_after_
         script.seal(54.0, Sealed::step(8, seal("b8"), seal("b7"), 3, Vec::new(), update("b8"), state("b8")));
         save(&mut script, 55.0, "b8");
         script.all(56.0, ALL, dropped("a2"));
-        let (_, excuses) = examine(&script.record());
-        let deleted = excuses.iter().find(|used| used.excuse == Excuse::DeletedAbandoned);
-        assert_eq!(deleted.map(|used| used.count), (!is_allowed).then_some(3), "{order:?}");
+        let deletions = check(&script.record()).into_iter().filter(|it| it.evidence.contains("deleted saved"));
+        assert_eq!(deletions.count(), if is_allowed { 0 } else { 3 }, "{order:?}");
     }
 }
 
@@ -630,7 +629,7 @@ fn a_swarm_that_stops_saving_is_caught_unless_it_has_no_quorum() {
 }
 
 #[test]
-fn a_fork_releases_only_what_was_saved_after_the_two_logs_part() {
+fn a_fork_releases_the_swarm_only_from_what_was_saved_after_the_two_logs_part_and_no_holder_from_its_copy() {
     for (rival, is_released) in [(anchor(3, "a5", "a2", FIVE), false), (anchor(2, "a1", "a0", FIVE), true)] {
         let mut script = five();
         script.lines.iter_mut().filter(|line| matches!(line.entry, Entry::Saved { .. })).for_each(|line| line.t = 11.2);
@@ -638,11 +637,14 @@ fn a_fork_releases_only_what_was_saved_after_the_two_logs_part() {
         script.all(51.0, ALL, Entry::Restored { age_s: 45.0 });
         add_anchor(&mut script, 53.0, rival);
         script.add(12.0, "s", stored("a2"));
-        script.add(54.0, "s", dropped("a2"));
+        let answer = skip(&mut script, 53.5, "c7", "a1", false);
+        script.all(53.6, FIVE, answer);
         match is_released {
             true => assert_kept(&script),
-            false => assert_only(&script, Checkpoints, "before a newer one was saved"),
+            false => assert_only(&script, Checkpoints, "has abandoned"),
         }
+        script.add(54.0, "s", dropped("a2"));
+        assert_broken(&script, Checkpoints, Some("s"), "before a newer one was saved");
     }
 }
 
