@@ -45,10 +45,11 @@ fn disks_over_their_quota_store_nothing_new_and_hold_nobody_up() {
 }
 
 #[test]
-fn a_peer_whose_disk_hangs_tells_no_epoch_until_it_works_again() {
+fn a_peer_whose_disk_hangs_tells_no_epoch_until_it_works_again_and_the_others_go_on() {
     for played in play("disk-hung") {
         assert!(played.report.passed(), "{}", played.report);
         assert_eq!(lines(&played, "hung", 5.0..34.0).find(|line| is_applied(line)), None);
+        assert!(sealed(&played, 5.0..34.0) >= 3, "{}", played.report);
         assert!(lines(&played, "hung", 34.0..65.0).any(is_applied));
     }
 }
