@@ -161,8 +161,15 @@ impl<'a> Holdings<'a> {
         let old_s =
             peers.iter().filter(|name| has_forgotten(name)).filter_map(|name| self.peers[name].forgot_s.clone());
         let old = old_s.filter_map(|lost_s| Some(self.history.anchors(f64::MIN..=*lost_s.start()).last()?.1));
+        // One whose disk hangs cannot finish starting.
+        let hangs = |name: &Name| self.peers.get(name).is_some_and(|peer| peer.writes.hang());
         let mut anchors = newest.chain(self.overruled).chain(old);
-        anchors.any(|anchor| anchor.voters.iter().any(|voter| !peers.contains(&&voter.0) || !self.keys.is_alive(voter)))
+        anchors.any(|anchor| {
+            anchor
+                .voters
+                .iter()
+                .any(|voter| !peers.contains(&&voter.0) || !self.keys.is_alive(voter) || hangs(&voter.0))
+        })
     }
 
     /// Whether these peers cannot make the next anchor. The newest may be known only to its leader, so its own voters
@@ -216,9 +223,12 @@ impl<'a> Holdings<'a> {
         self.all_states(peers).into_iter().filter(|seal| self.is_admissible(*seal)).collect()
     }
 
-    /// Everybody has the initial one.
+    /// Everybody has the initial one. Nothing can be read from a disk that hangs.
     fn all_states(&self, peers: &[&Name]) -> Vec<Digest> {
-        let states = peers.iter().filter_map(|name| self.peers.get(name)).flat_map(Holding::states);
+        let states = peers
+            .iter()
+            .filter_map(|name| self.peers.get(name))
+            .flat_map(|peer| peer.on_disk().filter(|_| !peer.writes.hang()).chain(peer.at));
         states.chain(self.history.start().map(|start| start.seal)).collect()
     }
 }

@@ -7,7 +7,8 @@ use crate::scenario::Deed;
 pub(super) struct Writes {
     is_full: bool,
     /// How many quotas and stalls are in force. They may overlap.
-    others: usize,
+    quotas: usize,
+    stalls: usize,
 }
 
 impl Writes {
@@ -15,8 +16,9 @@ impl Writes {
     pub fn follow(&mut self, entry: &Entry) -> bool {
         match *entry {
             Entry::DiskFull { on } | Entry::Disturbed { deed: Deed::Fill, on, .. } => self.is_full = on,
-            Entry::Disturbed { deed: Deed::Quota | Deed::Stall, on, .. } => {
-                self.others = if on { self.others + 1 } else { self.others.saturating_sub(1) };
+            Entry::Disturbed { deed: deed @ (Deed::Quota | Deed::Stall), on, .. } => {
+                let count = if deed == Deed::Quota { &mut self.quotas } else { &mut self.stalls };
+                *count = if on { *count + 1 } else { count.saturating_sub(1) };
             }
             _ => return false,
         }
@@ -24,6 +26,11 @@ impl Writes {
     }
 
     pub fn are_blocked(self) -> bool {
-        self.is_full || self.others > 0
+        self.is_full || self.quotas > 0 || self.hang()
+    }
+
+    /// Reads hang too then.
+    pub fn hang(self) -> bool {
+        self.stalls > 0
     }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::record::{Anchored, Line, Wait};
+use crate::scenario::Deed;
 
 pub(super) const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
 
@@ -163,6 +164,20 @@ fn a_blackouts_minute_is_owed_to_a_voter_whose_key_is_gone_and_not_to_one_that_i
         end(&mut script, 115.0);
         match how {
             Exit::Empty => assert_kept(&script),
+            _ => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_hangs_keeps_its_states_and_its_voter_out_of_reach_and_a_full_one_does_not() {
+    for (wait, deed) in [Wait::State, Wait::Voters].into_iter().flat_map(|it| [(it, Deed::Stall), (it, Deed::Quota)]) {
+        let mut script = blackout(FIVE);
+        script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
+        script.all(53.0, FIVE, Entry::Waiting { wait: Some(wait) });
+        end(&mut script, 115.0);
+        match deed {
+            Deed::Stall => assert_kept(&script),
             _ => assert_only(&script, CatchingUp, "without cause"),
         }
     }
