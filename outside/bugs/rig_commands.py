@@ -84,6 +84,8 @@ class Run:
         )
         self.command("init", "run.toml", "--dir", "run", *[f"--peer={it}" for it in self.addresses]).check_returncode()
         shutil.move(self.home / "run/first-peer", self.disk(0))
+        if 0 in on_small_disk:
+            self.command("claim", "--dir", self.disk(0)).check_returncode()
         shutil.copy(self.disk(0) / "invitation", self.home / "invitation-0")
         for peer in self.peers[1:]:
             self.invite(peer)
