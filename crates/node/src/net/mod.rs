@@ -14,6 +14,7 @@ mod reachability;
 mod route;
 mod routing;
 mod sessions;
+mod short_frames;
 mod stack;
 mod streams;
 #[cfg(test)]

@@ -7,23 +7,59 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
+use futures::future::Ready;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, FutureExt};
+use libp2p::core::UpgradeInfo;
 use libp2p::core::muxing::{StreamMuxer, StreamMuxerEvent, StreamMuxerExt};
+use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
+use libp2p_mplex::Multiplex;
+
+use super::short_frames::{MAX_FRAME_BYTES, ShortFrames};
 
 /// Ours, one each way, and Kademlia's, which keeps to 32 each way.
 const MAX_STREAMS: usize = 66;
 /// With more than this waiting on any stream, the socket is not read. A stream that is only written to never reads the
 /// two that confirm its protocol.
 const MAX_UNREAD_FRAMES: usize = 4;
-const SENT_FRAME_BYTES: usize = 16 << 10;
-/// The longest frame that mplex takes.
-const MAX_FRAME_BYTES: usize = 1 << 20;
 
-pub(super) fn config() -> libp2p_mplex::Config {
+pub(super) fn config() -> Config {
     let mut config = libp2p_mplex::Config::new();
     config.set_max_num_streams(MAX_STREAMS).set_max_buffer_size(MAX_UNREAD_FRAMES);
-    config.set_split_send_size(SENT_FRAME_BYTES);
-    config
+    config.set_split_send_size(MAX_FRAME_BYTES);
+    Config(config)
+}
+
+/// mplex, over [`ShortFrames`].
+#[derive(Clone)]
+pub(super) struct Config(libp2p_mplex::Config);
+
+impl UpgradeInfo for Config {
+    type Info = <libp2p_mplex::Config as UpgradeInfo>::Info;
+    type InfoIter = <libp2p_mplex::Config as UpgradeInfo>::InfoIter;
+
+    fn protocol_info(&self) -> Self::InfoIter {
+        self.0.protocol_info()
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> InboundConnectionUpgrade<S> for Config {
+    type Output = Multiplex<ShortFrames<S>>;
+    type Error = io::Error;
+    type Future = Ready<io::Result<Self::Output>>;
+
+    fn upgrade_inbound(self, socket: S, info: Self::Info) -> Self::Future {
+        self.0.upgrade_inbound(ShortFrames::new(socket), info)
+    }
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> OutboundConnectionUpgrade<S> for Config {
+    type Output = Multiplex<ShortFrames<S>>;
+    type Error = io::Error;
+    type Future = Ready<io::Result<Self::Output>>;
+
+    fn upgrade_outbound(self, socket: S, info: Self::Info) -> Self::Future {
+        self.0.upgrade_outbound(ShortFrames::new(socket), info)
+    }
 }
 
 /// A multiplexer that closes by letting go of its socket. It would otherwise flush, which never ends if the other side is
@@ -57,8 +93,8 @@ pub(super) struct Substream<S: AsyncRead + Unpin>(S);
 impl<S: AsyncRead + Unpin> Drop for Substream<S> {
     fn drop(&mut self) {
         // If this is the stream that the socket waits for, mplex would wait for ever unless a new frame is taken.
-        let mut scrap = [0; SENT_FRAME_BYTES];
-        for _ in 0..=MAX_FRAME_BYTES / scrap.len() {
+        let mut scrap = [0; MAX_FRAME_BYTES];
+        for _ in 0..=MAX_UNREAD_FRAMES {
             let Some(Ok(1..)) = self.0.read(&mut scrap).now_or_never() else { break };
         }
     }
@@ -90,7 +126,7 @@ mod tests {
     use std::time::Duration;
 
     use futures::AsyncWriteExt;
-    use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
+    use tokio::task::unconstrained;
     use tokio_util::compat::TokioAsyncReadCompatExt;
 
     use super::*;
@@ -101,7 +137,7 @@ mod tests {
         let mut near = Muxer(config().upgrade_outbound(near.compat(), "").await.unwrap());
         let mut far = Muxer(config().upgrade_inbound(far.compat(), "").await.unwrap());
         let mut flood = poll_fn(|cx| near.poll_outbound_unpin(cx)).await.unwrap();
-        flood.write_all(&[0; 8 * SENT_FRAME_BYTES]).await.unwrap();
+        flood.write_all(&[0; 8 * MAX_FRAME_BYTES]).await.unwrap();
         let mut second = poll_fn(|cx| near.poll_outbound_unpin(cx)).await.unwrap();
         second.flush().await.unwrap();
 
@@ -112,5 +148,36 @@ mod tests {
         drop(unread);
         let next = tokio::time::timeout(Duration::from_secs(20), poll_fn(|cx| far.poll_inbound_unpin(cx)));
         next.await.expect("the second stream arrives").unwrap();
+    }
+
+    /// How many bytes a peer with frames of this length can leave on streams that are not read.
+    async fn left_unread(frame_bytes: usize) -> usize {
+        let (near, far) = tokio::io::duplex(2 * frame_bytes);
+        let mut patched = libp2p_mplex::Config::new();
+        patched.set_split_send_size(frame_bytes);
+        let mut near = patched.upgrade_outbound(near.compat(), "").await.unwrap();
+        let mut far = config().upgrade_inbound(far.compat(), "").await.unwrap();
+        let (frame, mut bytes, mut opened_there, mut opened_here) = (vec![0; frame_bytes], 0, Vec::new(), Vec::new());
+        for _ in 0..MAX_STREAMS {
+            let mut stream = poll_fn(|cx| near.poll_outbound_unpin(cx)).await.unwrap();
+            for _ in 0..MAX_UNREAD_FRAMES {
+                stream.write_all(&frame).await.unwrap();
+                stream.flush().await.unwrap();
+                while let Some(opened) = unconstrained(poll_fn(|cx| far.poll_inbound_unpin(cx))).now_or_never() {
+                    let Ok(opened) = opened else { return bytes };
+                    opened_there.push(opened);
+                }
+                bytes += frame_bytes;
+            }
+            opened_here.push(stream);
+        }
+        bytes
+    }
+
+    #[tokio::test]
+    async fn a_connection_holds_only_a_few_megabytes_that_nobody_reads() {
+        assert_eq!(left_unread(MAX_FRAME_BYTES).await, MAX_STREAMS * MAX_UNREAD_FRAMES * MAX_FRAME_BYTES);
+        let bytes = left_unread(1 << 20).await;
+        assert!(bytes < 5 << 20, "{bytes} bytes");
     }
 }
