@@ -124,3 +124,15 @@ fn a_voter_cannot_drop_others_that_are_in_touch() {
     attack.hand_over(10, &[MEMBER, 0, 1, 2, 3, 4, 6, 7, 8]);
     assert!(attack.voters().list().len() == PEERS, "known issue HOLE 4: three voters that are in touch were dropped");
 }
+
+#[test]
+#[should_panic(expected = "known issue HOLE 4")]
+fn a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_dropping_the_others_one_by_one() {
+    let (mut attack, kept) = (Attack::new(&[10, 11]), [MEMBER, 10, 11, 0, 1, 2, 3, 4, 6, 7]);
+    for (term, size) in [(10, 10), (20, 9), (30, 8), (40, 7)] {
+        attack.hand_over(term, &kept[..size]);
+    }
+    let honest = attack.victims.iter().filter(|&&index| attack.voters().get(&id(index).key).is_some()).count();
+    let all = attack.voters().list().len();
+    assert!(honest >= attack.voters().quorum(), "known issue HOLE 4: only {honest} of {all} are honest and there");
+}
