@@ -25,6 +25,8 @@ use crate::transfer::Exchange;
 const REMIND_EVERY: Duration = ms(5000);
 /// Either side pauses a copy when the other has been silent for this long. What has arrived is kept.
 const COPY_PATIENCE: Duration = REMIND_EVERY.saturating_mul(3);
+/// How many of its checkpoints beyond the floor a holder serves when it is asked.
+const NEWEST_SERVED: usize = 2;
 
 /// A spare that has been silent for this long is forgotten.
 const SPARE_KEPT_FOR: Duration = ms(60_000);
@@ -214,8 +216,29 @@ impl Checkpoints {
         }
     }
 
+    /// Each checkpoint that is asked for stays in memory. So it serves only what is anchored, its newest, and one at a time
+    /// from before the floor, which the asker may know to be the saved one.
+    fn will_serve(&self, cx: &Context, tip: &Seal, name: &Checkpoint) -> bool {
+        let floor = cx.anchors.newest().floor.rank;
+        let mut served = self.copies.serving.keys().chain(self.copies.passing.keys());
+        is_anchored(cx, name)
+            || self.newest_and_floor(cx, tip, NEWEST_SERVED).contains(name)
+            || name.rank < floor && served.all(|&rank| rank == name.rank || rank >= floor)
+    }
+
     /// See [`Message::AskCheckpoint`].
-    pub fn on_ask(&mut self, cx: &mut Context, exchange: &Exchange, from: PeerId, name: Checkpoint, has_seal: bool) {
+    pub fn on_ask(
+        &mut self,
+        cx: &mut Context,
+        tip: &Seal,
+        exchange: &Exchange,
+        from: PeerId,
+        name: Checkpoint,
+        has_seal: bool,
+    ) {
+        if !self.will_serve(cx, tip, &name) {
+            return;
+        }
         let asker = self.holder(from).or_else(|| self.spares(cx).find(|spare| spare.id == from));
         // One that has begun may finish, even if the copy has since cost it its seat.
         let asker = asker.or((has_seal && is_anchored(cx, &name)).then(|| from.into()));
@@ -239,9 +262,9 @@ impl Checkpoints {
         if !is_current(cx, tip, &name) || !self.lacks(name.rank) {
             return;
         }
-        // Beside what is anchored it fetches only the newest.
+        // Beside what is anchored it fetches only the newest, and only while it has room.
         if !is_anchored(cx, &name) {
-            if self.copies.fetching.keys().any(|&other| other > name.rank) {
+            if !self.has_room(cx, tip) || self.copies.fetching.keys().any(|&other| other > name.rank) {
                 return;
             }
             self.copies.fetching.retain(|&rank, fetch| rank == name.rank || is_anchored(cx, &fetch.seal.checkpoint()));

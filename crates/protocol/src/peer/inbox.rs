@@ -65,7 +65,7 @@ impl Peer {
                 self.checkpoints.on_offer(cx, self.replica.tip(), &mut self.exchange, from, checkpoint);
             }
             (Message::AskCheckpoint { checkpoint, has_seal }, None) => {
-                self.checkpoints.on_ask(cx, &self.exchange, from, checkpoint, has_seal);
+                self.checkpoints.on_ask(cx, self.replica.tip(), &self.exchange, from, checkpoint, has_seal);
             }
             (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, &*cx.signer) {
                 Ok(seal) => self.checkpoints.on_copy(cx, self.replica.tip(), &mut self.exchange, from, seal),

@@ -17,6 +17,8 @@ use crate::transfer::blob::Blob;
 const QUEUE_TIME: Duration = ms(150);
 /// Deciders fetch from the few owners, and have nowhere else to go.
 const MAX_DECIDERS_ORDERS: usize = 128;
+/// However urgent they claim to be, no more of one asker's wait. An honest one has far fewer with any one donor.
+const MAX_ORDERS_PER_ASKER: usize = 256;
 /// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
 const CATCH_UP_TURN: u64 = 8;
 /// With a large state they get this many bytes for each that goes to the round's trainers, as a fraction. A download
@@ -66,7 +68,9 @@ impl Exchange {
         let Request { root, urgency, worth, catching_up, .. } = request;
         let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
         let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
-        let taken = request.chunks.drain(..room.saturating_sub(ahead).min(request.chunks.len()));
+        let theirs = queue.iter().filter(|order| order.from == from).count();
+        let room = room.saturating_sub(ahead).min(MAX_ORDERS_PER_ASKER.saturating_sub(theirs));
+        let taken = request.chunks.drain(..room.min(request.chunks.len()));
         queue.extend(taken.map(|index| Order { from, root, index, urgency, worth, catching_up, at: cx.now }));
         if !request.chunks.is_empty() {
             decline(cx, uplink, from, request);

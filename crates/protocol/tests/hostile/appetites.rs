@@ -1,0 +1,80 @@
+//! A member asks a peer for more than any honest one would. What the peer keeps for it has a bound.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use serde_json::json;
+use swarmstep_protocol::{Message, Seal, Work};
+
+use crate::swarm::{Letter, Swarm};
+use crate::{RECOVERY, STRANGER, cost_of, letter, settled, strike};
+
+#[test]
+fn orders_that_each_claim_to_be_worth_more_than_the_last_do_not_pile_up() {
+    let mut swarm = settled(0);
+    strike(&mut swarm, |swarm, sent| {
+        let Message::Chunk(..) = sent.message else { return None };
+        let root = json!(sent.message)["Chunk"][1]["Piece"].get("root")?.clone();
+        let index = json!(sent.message)["Chunk"][1]["Piece"]["index"].clone();
+        let order = |worth: u32| {
+            let request = json!({
+                "root": root, "chunks": vec![&index; 128], "urgency": "Deciding", "worth": worth,
+                "catching_up": false, "insists": false,
+            });
+            cost_of(swarm, &letter(STRANGER, sent.from, json!({ "Request": request }))).0
+        };
+        let kept: i64 = (0..500).map(order).sum();
+        assert!((1..400_000).contains(&kept), "{kept} bytes were kept");
+        Some(())
+    });
+    assert!(swarm.closes(2, RECOVERY));
+}
+
+/// The checkpoints that a peer has on its disk.
+fn stored(swarm: &mut Swarm, index: usize) -> Vec<Seal> {
+    let stored = swarm.disk(index).states.iter().filter(|(_, (stored, _))| stored.checkpoint);
+    let hashes = Vec::from_iter(stored.map(|(hash, _)| *hash));
+    hashes.iter().map(|hash| swarm.history[hash].clone()).collect()
+}
+
+/// A swarm that has gone on for a while with no quorum.
+fn unbacked(epochs: u64) -> Swarm {
+    let mut swarm = settled(0);
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| !matches!(it.message, Message::Anchoring(_))));
+    assert!(swarm.closes(epochs, RECOVERY));
+    swarm
+}
+
+#[test]
+fn a_holder_that_asks_for_every_checkpoint_has_only_a_few_read_into_memory() {
+    let mut swarm = unbacked(20);
+    let (seals, loaded) = (stored(&mut swarm, 0), Rc::new(RefCell::new(BTreeSet::new())));
+    assert!(seals.len() > 8);
+    let seen = loaded.clone();
+    swarm.meddle = Box::new(move |peer, work| {
+        if let (0, Work::Load(seal)) = (peer, work) {
+            seen.borrow_mut().insert(seal.hash());
+        }
+        None
+    });
+    for seal in &seals {
+        let message = Message::AskCheckpoint { checkpoint: seal.checkpoint(), has_seal: true };
+        swarm.inject(Letter { from: 1, to: 0, message, payload: None });
+    }
+    swarm.run(Duration::from_millis(500), |_| false, |_, _| {});
+    assert!((1..=4).contains(&loaded.borrow().len()), "{} states are in memory", loaded.borrow().len());
+}
+
+#[test]
+fn a_visitor_that_offers_every_true_checkpoint_does_not_fill_a_disk() {
+    let mut swarm = unbacked(24);
+    let before = stored(&mut swarm, 0).len();
+    for _ in 0..40 {
+        assert!(swarm.closes(1, RECOVERY));
+        let message = Message::CopyCheckpoint(swarm.peer(0).snapshot().tip.unchecked());
+        swarm.inject(Letter { from: STRANGER, to: 0, message, payload: None });
+    }
+    assert_eq!(stored(&mut swarm, 0).len(), before);
+}
