@@ -1,12 +1,13 @@
 //! A member asks a peer for more than any honest one would. What the peer keeps for it has a bound.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use serde_json::json;
-use swarmstep_protocol::{Message, Seal, Work};
+use swarmstep_protocol::{Contribution, Message, Seal, Span, Work};
 
 use crate::swarm::{Letter, Swarm};
 use crate::{RECOVERY, STRANGER, cost_of, letter, settled, strike};
@@ -77,4 +78,38 @@ fn a_visitor_that_offers_every_true_checkpoint_does_not_fill_a_disk() {
         swarm.inject(Letter { from: STRANGER, to: 0, message, payload: None });
     }
     assert_eq!(stored(&mut swarm, 0).len(), before);
+}
+
+/// A check-in whose offer is replaced by as many contributions, with as many spans, as one peer may have.
+fn swollen(sent: &Letter) -> Option<Letter> {
+    let offered = json!(sent.message)["Round"][1]["CheckIn"]["entry"]["offered"].clone();
+    let offered: Vec<Contribution> = serde_json::from_value(offered).ok()?;
+    let real = offered.first()?;
+    let spans = |nth: u64| {
+        let ids = (0..1 << 15).map(|at| (sent.from as u64) << 24 | nth << 20 | at << 1);
+        ids.map(|id| Span { samples: id..id + 1, state: real.spans[0].state }).collect()
+    };
+    let most = Vec::from_iter((0..6).map(|nth| Contribution { spans: spans(nth), ..real.clone() }));
+    // As JSON it would take half a gigabyte.
+    let [old, new] = [&offered, &most].map(|list| postcard::to_stdvec(list).expect("it is plain data"));
+    let mut bytes = sent.message.encode();
+    let at = bytes.windows(old.len()).position(|window| window == old).expect("the message has its offer");
+    bytes.splice(at..at + old.len(), new);
+    Some(Letter { message: Message::decode(&bytes).expect("it is a message"), ..sent.clone() })
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 2")]
+fn what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance() {
+    let (mut swarm, mut kept) = (settled(0), BTreeMap::new());
+    strike(&mut swarm, |swarm, sent| {
+        let Message::Round(round, _) = sent.message else { return None };
+        let senders: &mut BTreeMap<usize, i64> = kept.entry((round, sent.to)).or_default();
+        if let Entry::Vacant(place) = senders.entry(sent.from) {
+            place.insert(cost_of(swarm, &swollen(sent)?).0);
+        }
+        (senders.len() == 3).then_some(())
+    });
+    let most = kept.values().map(|senders| senders.values().sum::<i64>()).max().expect("three have checked in");
+    assert!(most < 64 << 20, "known issue HOLE 2: a host keeps {most} bytes for three machines");
 }
