@@ -35,8 +35,18 @@ somebody present remembered more, which an old disk cannot.
 ## Cost
 
 A move to another file system takes one more command, if the other voters cannot seat the peer. So does the next start of the only voter
-after a backup of its stopped folder. If a quorum's folders are all restored, the run waits for `recover`. A blackout from which a
+after a backup, `chown -R` or `chmod -R` of its folder, unless it has written its vote file since. If a quorum's folders are all restored, the run waits for `recover`. A blackout from which a
 voter does not return costs 60 s. The vote file's format has changed.
+
+## Attacks
+
+The first peer's new folder was copied by `cp -a`, `cp -al`, local `scp`, `tar` and `mv` on ext4, tmpfs (`relatime`, `strictatime` and `noatime`),
+ramfs and overlayfs. No copy had a vote. A rename, a remount, `status`, `audit`, `export --offline`, `find` and `du` took none away.
+Four real voters kept theirs through a backup and `chmod -R`. When three of the backups were copied back they waited, and `recover` lost nothing saved.
+rsync, btrfs, XFS, FAT, macOS and Windows were not tried, and the code for Windows has only been read.
+
+- The original kept its vote after `cp` within one overlayfs, as in a container, and after a copy from a read-only mount. Both are listed below.
+- A copy by hard links lost its claimed vote again when the original was deleted. A claim now makes a new witness.
 
 ## What is left
 
@@ -50,10 +60,11 @@ every voter would not even do, since all of them may be snapshots, and the only 
 
 After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover` makes it one again.
 
-These leave no more trace than a snapshot does:
+These leave no more trace than a snapshot does. The first four have expected failures in `crates/node/src/disk/tests/votes.rs`.
 
 - A false claim.
-- The only voter's original, left behind by a move that recorded no read: by reflink, by a tool that opens files with `O_NOATIME`, or (once the
-  peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
+- The only voter's original, left behind by a move that recorded no read: by reflink, by `cp` within one overlayfs, from a read-only
+  mount, by a tool that opens files with `O_NOATIME`, or (once the peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
 - Among several voters, the original of a folder that was moved and claimed is one old disk, of which the voters bear some.
 - A vote file that is put back by a hard link; or in place, on a file system that keeps no time of birth.
+- Any copy, if the file system gives a file neither a lasting number nor a time of birth, or another number when it is renamed.

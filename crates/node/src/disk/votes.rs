@@ -119,7 +119,10 @@ impl Votes {
     /// The caller holds the folder's lock.
     pub(super) fn claim(folder: &Path) -> Result<bool, FolderError> {
         let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
-        found.and_then(|file| file.claimed()).map_or(Ok(false), |file| write_here(folder, &file).map(|()| true))
+        let Some(file) = found.and_then(|file| file.claimed()) else { return Ok(false) };
+        // A copy by hard links shares its witness with the original, whose deletion would disturb it.
+        Witness::dismiss(folder);
+        write_here(folder, &file).map(|()| true)
     }
 
     fn read(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {

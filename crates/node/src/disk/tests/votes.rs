@@ -167,7 +167,8 @@ fn a_folder_that_is_started_again_renamed_or_looked_at_keeps_its_vote() {
 #[test]
 #[cfg(target_os = "linux")]
 fn once_the_founders_new_folder_is_copied_neither_it_nor_the_copy_has_the_vote() {
-    for line in ["cp -a new copy", "mkdir copy && tar --atime-preserve -cC new . | tar -xC copy"] {
+    // Some file systems record no read for a copy that they make themselves.
+    for line in ["cp -a --reflink=never new copy", "mkdir copy && tar --atime-preserve -cC new . | tar -xC copy"] {
         let shell = Shell::new(true);
         let new = shell.0.path().join("new");
         identity(&new).unwrap();
@@ -187,6 +188,62 @@ fn the_only_voters_folder_loses_its_vote_to_a_copy_that_is_as_new_as_itself() {
     shell.run("cp -a peer backup");
     shell.vote();
     assert!(shell.has_vote("peer") && !shell.has_vote("backup"));
-    shell.run("cp -a peer copy");
+    shell.run("cp -a --reflink=never peer copy");
     assert_eq!((shell.has_vote("peer"), shell.has_vote("copy")), (!records_reads, false));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_copy_by_hard_links_that_is_claimed_keeps_its_vote_when_the_original_is_deleted() {
+    let shell = Shell::new(true);
+    shell.run("sleep 0.02 && cp -al peer copy");
+    assert!(claim(&shell.0.path().join("copy")).unwrap());
+    shell.run("sleep 0.02 && rm -r peer");
+    assert!(shell.has_vote("copy"));
+}
+
+/// Whether the original and its copy both have the vote, once the copy has been made by `line`, and claimed.
+#[cfg(target_os = "linux")]
+fn both_vote(is_alone: bool, line: &str) -> bool {
+    let shell = Shell::new(is_alone);
+    shell.run(line);
+    assert!(claim(&shell.0.path().join("copy")).unwrap() && shell.has_vote("copy"));
+    shell.has_vote("peer")
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn the_only_voters_original_has_no_vote_after_a_move_that_records_no_read() {
+    let line = "mkdir copy && tar --atime-preserve=system -cC peer . | tar -xC copy";
+    assert!(!both_vote(true, line), "known issue LOST 7: the original has the vote too");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn the_original_of_one_voter_among_several_has_no_vote_after_a_move() {
+    assert!(!both_vote(false, "cp -a peer copy"), "known issue LOST 7: the original has the vote too");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn a_backup_that_is_claimed_though_its_peer_has_voted_since_has_no_vote() {
+    let shell = Shell::new(true);
+    shell.run("cp -a peer backup");
+    shell.vote();
+    claim(&shell.0.path().join("backup")).unwrap();
+    assert!(!shell.has_vote("backup"), "known issue LOST 7: a false claim is believed");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn an_old_vote_file_that_is_put_back_by_a_hard_link_has_no_vote() {
+    let shell = Shell::new(false);
+    shell.run("cp -al peer old");
+    shell.vote();
+    shell.run("ln -f old/votes peer/votes");
+    assert!(!shell.has_vote("peer"), "known issue LOST 7: the old file is taken for the true one");
 }
