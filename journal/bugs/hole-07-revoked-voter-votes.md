@@ -1,6 +1,6 @@
 # HOLE 7: a voter that is revoked and invited again with `--no-vote` goes on voting
 
-**Fixed.** A revocation ends a vote at every peer that has heard of it, whatever its holder sends.
+**Narrowed.** A revocation ends a vote at every peer that has heard of it, unless the revoked voters are a quorum by themselves and run patched peers.
 
 ## How it showed
 
@@ -30,3 +30,16 @@ Anchors that were made before still count, since every newcomer must be able to 
 
 Each revocation of a voter makes a handover, and anchors pause for the moment that it takes to spread. To revoke one of three voters or fewer
 stops the saving until it is invited again with a vote, or the organiser recovers.
+
+## Attacks
+
+Three of four voters were revoked, came back, and went on voting with each other. The fourth had heard of the revocation, and believed 152
+anchors that they made alone. A false invitation in a consent, and a lock from before the revocation, were followed through the code and do no harm.
+
+## What is left
+
+**Revoked voters who are a quorum can go on making anchors,** if the organiser invites them again without a vote and they patch their peers. An anchor
+does not show whether it was made before or after a revocation, and the earlier ones must count. One volunteer's machines can be a quorum in a run that
+has never had four invitations. The expected failure is `a_peer_believes_no_new_anchor_of_a_quorum_that_is_revoked`.
+
+After revoking so many voters, run `swarmstep recover` before inviting them again. It names only voters whose invitations may vote.

@@ -10,9 +10,9 @@ use crate::{RECOVERY, leader};
 
 const NEW_INVITATION: InvitationId = InvitationId(7);
 
-/// What a peer knows once the first invitation of `revoked` is. `own` is its pass: empty for its first invitation.
+/// What a peer knows once the first invitations of `revoked` are. `own` is its pass: empty for its first invitation.
 struct Revoked {
-    revoked: PeerKey,
+    revoked: Vec<PeerKey>,
     own: Vec<u8>,
 }
 
@@ -24,28 +24,33 @@ impl Passes for Revoked {
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
         match pass {
             b"vote" => Some(NEW_INVITATION),
-            _ => FakePasses.invitation(peer, pass).filter(|_| *peer != self.revoked),
+            _ => FakePasses.invitation(peer, pass).filter(|_| !self.revoked.contains(peer)),
         }
     }
 
     fn knows_revoked(&self, invitation: InvitationId) -> bool {
-        FakePasses.invitation(&self.revoked, &[]) == Some(invitation)
+        self.revoked.iter().any(|peer| FakePasses.invitation(peer, &[]) == Some(invitation))
     }
 }
 
-/// A swarm of voters, all of which have restarted since one was revoked. That one has `pass`, or else pretends that
-/// nothing has happened. Gives its key too.
-fn after_revoking(peers: usize, leads: bool, pass: Option<&[u8]>) -> (Swarm, PeerKey) {
+fn of_voters(peers: usize) -> Swarm {
     let mut swarm = Swarm::of(1, charter(), peers, |_| Box::new(Steady));
     let is_settled = |swarm: &Swarm| {
         swarm.peers().all(|peer| peer.anchors().voters().list().len() == peers && peer.anchors().saved().is_some())
     };
     assert!(swarm.run(RECOVERY, is_settled, |_, _| {}));
+    swarm
+}
+
+/// A swarm of voters, all of which have restarted since one was revoked. That one has `pass`, or else pretends that
+/// nothing has happened. Gives its key too.
+fn after_revoking(peers: usize, leads: bool, pass: Option<&[u8]>) -> (Swarm, PeerKey) {
+    let mut swarm = of_voters(peers);
     let member = (leader(&swarm) + usize::from(!leads)) % peers;
     let revoked = id(member).key;
     for index in 0..peers {
         let own = if index == member { pass } else { Some(&[][..]) };
-        swarm.disk(index).passes = own.map(|own| Arc::new(Revoked { revoked, own: own.into() }) as _);
+        swarm.disk(index).passes = own.map(|own| Arc::new(Revoked { revoked: vec![revoked], own: own.into() }) as _);
         swarm.reboot(index);
     }
     swarm.notes.clear();
@@ -81,4 +86,18 @@ fn one_that_is_invited_again_with_a_vote_keeps_its_place_under_the_new_invitatio
     let (swarm, revoked) = after_revoking(3, false, Some(b"vote"));
     assert!(signers(&swarm).len() > 10);
     assert_eq!(swarm.peer(0).anchors().voters().get(&revoked).map(|voter| voter.invitation), Some(NEW_INVITATION));
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 7")]
+fn a_peer_believes_no_new_anchor_of_a_quorum_that_is_revoked() {
+    let mut swarm = of_voters(4);
+    let revoked = Vec::from_iter((1..4).map(|index| id(index).key));
+    swarm.disk(0).passes = Some(Arc::new(Revoked { revoked, own: Vec::new() }));
+    (0..4).for_each(|index| swarm.reboot(index));
+    let before = swarm.peers().map(|peer| peer.anchors().id().number).max().unwrap();
+    swarm.run(Duration::from_secs(150), |_| false, |_, _| {});
+    // One may have been decided before the revocation.
+    let since = swarm.peer(0).anchors().id().number.saturating_sub(before);
+    assert!(since <= 1, "known issue HOLE 7: it has believed {since} anchors that revoked voters made alone");
 }
