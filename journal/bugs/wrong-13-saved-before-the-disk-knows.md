@@ -27,3 +27,9 @@ in `crates/lab/tests/one_history.rs`.
 ## Cost
 
 `saved` is told one sync later. On a full disk it stays where it was.
+
+## Attacks
+
+Every reader of the log's `saved` in memory was traced, and none tells a peer's user. A visitor is told it, and `export` calls a checkpoint saved
+on the strength of an anchor or two voters. Real peers whose folders were copied back told the old `saved` of their own files, and the new one
+once they had met a sound voter. Nothing was found.

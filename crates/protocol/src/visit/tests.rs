@@ -383,6 +383,24 @@ fn a_recovery_gives_up_the_floor_only_if_no_peer_in_reach_says_that_it_has_what_
 }
 
 #[test]
+fn a_branch_that_has_stopped_at_its_limit_is_exported_and_recovered_from_its_last_epoch() {
+    let mut peer = honest(4, &[1]);
+    let anchor = peer.anchors[1].body.clone();
+    // As far as marks and updates together can take it.
+    let (closed, epoch) = (anchor.head.closed + 65_535, Epoch(anchor.reached.0 + 2 * 65_536 - 1));
+    let before = sealed(Body { closed, ..skipping(&peer.seals[4], 0, epoch) });
+    let last = sealed(closing(&before, 0, &chunks(epoch.next().0 as f32)));
+    assert!(!anchor.is_at_limit(&before) && anchor.is_at_limit(&last));
+    peer.seals.push(last.clone());
+
+    let peers = vec![honest(4, &[1]), peer];
+    assert_eq!(visit(Wish::Newest, peers.clone()).0, Ok((last.epoch.0, false)));
+    let order = draft(Wish::Best, peers).unwrap();
+    assert_eq!((order.floor, order.head), (anchor.floor, last.rank()));
+    assert!(!order.is_at_limit(&last));
+}
+
+#[test]
 fn no_rollback_is_drafted_to_a_checkpoint_that_a_peer_only_says_that_it_holds() {
     let rollback = |conduct| draft(Wish::Epoch(Epoch(1)), vec![saving(&[1, 3], script(4, &[1], conduct))]);
     assert!(
