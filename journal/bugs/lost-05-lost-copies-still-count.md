@@ -31,3 +31,11 @@ In `crates/protocol/tests/hostile/disks.rs`: `copies_that_are_removed_get_no_rec
 A holder reads 1 MB/s on average for each of those files. Rot in a state of 4.8 GB can count for 80 minutes. Listing waits behind a
 state that is being written or read. Older checkpoints, kept for rollbacks, are verified only when they are used. Briefs and notices
 are a few bytes longer.
+
+## Attacks
+
+The first reproductions pass. Two holes were found, and mended with tests that failed before:
+
+- A file that was away for some seconds on every holder, as on a shared drive that is unplugged, stayed hidden until a restart. A holder now looks out for
+  it, and reads it through when it is back: `a_checkpoint_that_was_missing_from_every_disk_counts_again_once_it_is_back`.
+- Once the whole `states` folder had been removed, nothing could be stored until a restart. It is now made again: `a_peer_whose_folder_of_states_is_removed_makes_it_again`.

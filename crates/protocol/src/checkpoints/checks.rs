@@ -23,6 +23,8 @@ const REREAD_PACE: BytesPerSecond = BytesPerSecond(1_000_000);
 const MIN_REREAD_GAP: Duration = ms(20_000);
 /// The pause after a first failed read. Each further one doubles it, up to the gap between two rereadings.
 const FIRST_PAUSE: Duration = ms(500);
+/// So many states whose files have gone are looked out for.
+const MAX_MISSING: usize = 32;
 
 /// When a file is next to be read, and how many reads of it in a row have failed.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +58,8 @@ pub(super) struct Checks {
     /// The states that are being written over an earlier file, which a failed write leaves in place, and whether that
     /// file is a checkpoint.
     pub rewritten: BTreeMap<Rank, bool>,
+    /// The states whose files were not found. Their disk may be about to be plugged in again.
+    missing: BTreeMap<Rank, Stored>,
     /// See [`Start::unreadable`](crate::Start::unreadable).
     pub unlisted: Option<Epoch>,
 }
@@ -73,6 +77,14 @@ impl Checks {
     /// A state has just been read through, or is being written anew.
     pub fn clear(&mut self, rank: Rank) {
         self.doubted.remove(&rank);
+        self.missing.remove(&rank);
+    }
+
+    pub fn look_out_for(&mut self, missing: Stored) {
+        self.missing.insert(missing.seal.rank(), Stored { condition: Condition::Unread, ..missing });
+        if self.missing.len() > MAX_MISSING {
+            self.missing.pop_first();
+        }
     }
 }
 
@@ -98,6 +110,7 @@ impl Checkpoints {
         let is_written = |stored: &Stored| !matches!(stored.condition, Condition::Writing(_));
         self.checks.doubted.retain(|rank, _| self.stored.get(rank).is_some_and(is_written));
         let is_needed = self.checks.unlisted.is_some()
+            || !self.checks.missing.is_empty()
             || self.journal.base().is_some()
             || self.set_aside().next().is_some()
             || self.stored.values().any(|stored| stored.checkpoint);
@@ -107,8 +120,14 @@ impl Checkpoints {
     }
 
     /// Takes a job's result if the job is the listing. A state that is not in it stops counting, until a read decides.
-    pub(super) fn on_listed(&mut self, job: JobId, output: Option<&[Payload]>) {
+    pub(super) fn on_listed(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         let Some(listed) = self.checks.listing.take_if(|ours| *ours == job).and(output) else { return };
+        for (rank, back) in self.checks.missing.extract_if(.., |rank, _| listed.iter().any(|it| it.hash() == rank.seal))
+        {
+            self.stored.entry(rank).or_insert(back);
+            // A copy that is being fetched goes on until this one has been read.
+            self.checks.doubted.entry(rank).or_default().fail(cx);
+        }
         for (&rank, stored) in &mut self.stored {
             if !matches!(stored.condition, Condition::Writing(_)) && listed.iter().all(|it| it.hash() != rank.seal) {
                 stored.condition = Condition::Unread;

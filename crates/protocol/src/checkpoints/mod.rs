@@ -177,9 +177,9 @@ impl Checkpoints {
             self.journal.on_lost(rank);
             self.attended = None;
             cx.refuse(None, Refusal::DamagedState);
-            // A file that was not found may be on a disk that is about to be plugged in again.
-            if has_file {
-                cx.act(Action::Delete(rank.seal));
+            match has_file {
+                true => cx.act(Action::Delete(rank.seal)),
+                false => self.checks.look_out_for(lost),
             }
         }
     }
@@ -319,7 +319,7 @@ impl Checkpoints {
         if let Some((_, rank)) = self.loading.take_if(|(ours, _)| *ours == job) {
             return self.on_loaded(cx, replica, exchange, rank, output);
         }
-        self.on_listed(job, output);
+        self.on_listed(cx, job, output);
         self.stride.on_finished(job);
         self.on_replayed(cx, replica, job, output);
         self.on_update_stored(cx, job, output.is_some());

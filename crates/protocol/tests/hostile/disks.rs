@@ -126,6 +126,22 @@ fn a_state_that_was_missing_for_a_moment_is_not_deleted_as_damaged() {
     assert!(!swarm.disk(1).deleted.contains(&file.0.seal.proposal.hash()));
 }
 
+#[test]
+fn a_checkpoint_that_was_missing_from_every_disk_counts_again_once_it_is_back() {
+    let (mut swarm, saved) = ended(1);
+    // A restart leaves only the newest state in memory.
+    let closed = swarm.closed();
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}));
+    pass(&mut swarm, MINUTE);
+    let count = |swarm: &Swarm| swarm.peer(0).snapshot().round?.saved_copies;
+    let files: Vec<_> = (0..PEERS).map(|index| swarm.disk(index).states.remove(&saved.rank.seal).unwrap()).collect();
+    pass(&mut swarm, MINUTE);
+    assert_eq!(count(&swarm), Some(0));
+    (0..).zip(files).for_each(|(index, file)| _ = swarm.disk(index).states.insert(saved.rank.seal, file));
+    assert!(swarm.run(MINUTE, |swarm| count(swarm) == Some(4), |_, _| {}), "it stays hidden");
+}
+
 /// After a blackout the files of this seal cannot be read for five minutes, on any disk.
 fn assert_nothing_is_lost_to_failed_reads(mut swarm: Swarm, seal: Hash, saved: Checkpoint) {
     let closed = swarm.closed();
