@@ -26,3 +26,9 @@ added to that month's count, and a month that is not remembered takes over the w
 
 What is moved while the clock is wrongly in the next month counts in both. A clock that stays in a wrong month is believed, and has
 that month's cap. The file `traffic` has a new format.
+
+## Attacks
+
+Both first reproductions pass. What was moved while the clock was years behind, as on a machine that starts in 1970, was dropped when the clock was set. It now counts:
+`what_is_moved_while_the_clock_is_years_behind_counts_in_the_true_month`, which failed before. From reading: a clock that goes back to a month that is remembered
+adds to that month's old count, so a peer may leave before its true cap. It starts again once the clock is right.

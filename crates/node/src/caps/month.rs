@@ -57,8 +57,9 @@ impl Usage {
         let known = self.others.iter().flatten().find(|(other, _)| *other == month).map(|&(_, bytes)| bytes);
         let bytes = match known {
             _ if month == self.month => return self,
-            _ if month > self.month => known.unwrap_or(0),
+            _ if month == next_month(self.month) => known.unwrap_or(0),
             Some(bytes) => bytes + self.bytes.saturating_sub(self.bytes_at_turn),
+            None if month > self.month => 0,
             None if next_month(month) == self.month => return self,
             None => self.bytes,
         };
@@ -170,6 +171,13 @@ mod tests {
             assert_eq!((usage.month, usage.bytes), (date(2027, 1, 1), 500), "after {wrong}");
             assert_eq!(after_seeing(&[wrong, today, date(2027, 2, 1)]).usage().bytes, 0, "after {wrong}");
         }
+    }
+
+    #[test]
+    fn what_is_moved_while_the_clock_is_years_behind_counts_in_the_true_month() {
+        let (today, unset) = (date(2027, 1, 5), date(1970, 1, 1));
+        let behind = Usage::new(date(2027, 1, 1), 500).on(unset);
+        assert_eq!(Usage { bytes: behind.bytes + 300, ..behind }.on(today).bytes, 800);
     }
 
     #[test]
