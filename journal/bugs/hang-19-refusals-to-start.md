@@ -23,3 +23,9 @@ seals until its next start. The log is left as it is.
 ## Cost
 
 `swarmstep status` does not find a peer that started on a full disk, and shows what its folder last had. The peer says so.
+
+## Attacks
+
+The first reproduction passes. "No epoch is told before both have it" had a hole. After a crash between the two copies, a start on a full disk could not bring
+the older one up, as that took a new file, and the peer could then tell the newer one's epoch. The copy is now overwritten in place:
+`a_copy_of_the_mark_that_a_crash_left_behind_is_brought_up_though_no_new_file_can_be_made` (`crates/node/src/disk/tests/mod.rs`), which failed before.

@@ -33,3 +33,10 @@ weights are not deleted, and are read again at the next start.
 
 A peer whose best file never reads again, and is the only one of its kind, waits until its user moves the file away. If the quorum needs
 that peer, so does the run. A holder whose read has failed is the last to be chosen for a minute.
+
+## Attacks
+
+The four first reproductions pass, and so do simulated swarms in which every peer's next read fails every 7 s.
+
+`export --offline` still took a failed read for damage. It gave an older state, or said that the folder held no sound one, and with the vote file unread it knew of no
+rollback. It now names the file and stops: `an_offline_export_names_a_file_that_it_cannot_read_and_takes_no_older_state`, which failed before.

@@ -1,6 +1,6 @@
 # LOST 12: on full disks peers tell backed epochs that are on no disk
 
-**Fixed.** A peer marks, and so tells, an epoch only while its disk has room for a state.
+**Fixed.** A peer marks, and so tells, an epoch only while its disk has room for a state and takes writes.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ write failing. The lab's full disk failed every write, so its test passed.
 
 `Room::check` (`crates/node/src/disk/room.rs`) comes before each mark. Room for an update would not be enough: a holder whose state
 does not fit has nothing to put updates on. A quota does not show in a file system's free space, so after any failed write of a
-state or an update the room is claimed for a moment, until that succeeds. The peer then does as 1b says, and warns.
+state or an update the room is claimed for a moment and a byte is synced, in the folders of both, until that succeeds. The peer then does as 1b says, and warns.
 
 ## Tests
 
@@ -26,3 +26,10 @@ for half a state. The branch for quotas has no test, since the tests' file syste
 
 A volunteer with less free space than one state (4.8 GB at 400M with AdamW) stops training until it has room, whether or not it is a
 holder. A holder pauses while it writes a state, unless it has room for two. One more dependency, `fs4`.
+
+## Attacks
+
+The same loss came by another path. With every write of a state or an update failing with EIO, and the mark still working, three real peers told 25 backed
+epochs, with no warning, and lost them. The trial write after a failure was made in the peer's own folder, and only a lack of room failed it. Now any error does, where
+the states and updates lie: `a_peer_tells_no_epochs_while_its_states_and_updates_cannot_be_written` (`crates/node/tests/node/reads.rs`), which failed before.
+With those writes hung instead, three real peers lost no more than the one epoch of a blackout.

@@ -19,7 +19,7 @@ use tokio::time::{MissedTickBehavior, interval};
 
 use crate::admission::Admission;
 use crate::clock::Clock;
-use crate::disk::{self, Addresses, Dossier};
+use crate::disk::{self, Addresses, Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
 use crate::tuning::OPENING_SECONDS;
@@ -92,6 +92,8 @@ pub enum FetchError {
         "{0} holds no sound state that its anchors allow: a peer stores one when it holds a checkpoint, and when it leaves"
     )]
     NothingStored(PathBuf),
+    #[error("{0}. It may be sound: try again, or move it away to do without it")]
+    Unreadable(FolderError),
 }
 
 impl Visit {
@@ -122,7 +124,8 @@ impl Visit {
         }
         let network = runtime.block_on(undialable_network(&charter, &identity, &admission, clock))?;
         let arrival = Arrival {
-            disk: own_disk(folder, &charter),
+            // Whatever cannot be read is left out, since the swarm may have it.
+            disk: own_disk(folder, &charter).0,
             charter,
             organiser: PeerKey(signed.run().organiser.0),
             verifier: Arc::new(identity),
@@ -168,7 +171,7 @@ impl Visit {
                         |index| chunks.get(&index).map_or(Chunk::from_values(Vec::new()), |it| it.coded().decode());
                     Some((0..charter.model.state_chunks()).map(chunk).collect())
                 }
-                None => disk::read_state(&self.folder, &charter, &seal),
+                None => disk::read_state(&self.folder, &charter, &seal).ok().flatten(),
             };
             if let Some(state) = state {
                 self.finish_progress();
@@ -271,11 +274,14 @@ impl Drop for Visit {
     }
 }
 
-/// Whatever cannot be read is left out, since the swarm may have it.
-fn own_disk(folder: &Path, charter: &Charter) -> OwnDisk {
-    let (file, mut anchors) = disk::read_votes(folder).unwrap_or_default();
+/// What can be read, and the errors for what cannot.
+fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
+    let mut errors = Vec::new();
+    let (file, mut anchors) = disk::read_votes(folder).map_err(|error| errors.push(error)).unwrap_or_default();
     anchors.extend(file.as_ref().and_then(|file| file.newest()).cloned());
-    OwnDisk { anchors, saved: file.and_then(|file| file.saved()), states: disk::stored_seals(folder, charter) }
+    let seals = disk::stored_seals(folder, charter).into_iter();
+    let states = seals.filter_map(|seal| seal.map_err(|error| errors.push(error)).ok()).collect();
+    (OwnDisk { anchors, saved: file.and_then(|file| file.saved()), states }, errors)
 }
 
 async fn undialable_network(
@@ -326,7 +332,12 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let nothing = || FetchError::NothingStored(folder.into());
     let signed = disk::read_signed_charter(folder).map_err(StartError::from)?.ok_or_else(nothing)?;
     let charter = signed.charter().clone();
-    let OwnDisk { anchors, saved, mut states } = own_disk(folder, &charter);
+    let (OwnDisk { anchors, saved, mut states }, mut errors) = own_disk(folder, &charter);
+    // What cannot be read may be a better state, or the order that has undone this one.
+    let is_found = states.iter().any(|seal| Some(SealName::of(seal.hash())) == named);
+    if let Some(error) = errors.pop().filter(|_| !is_found) {
+        return Err(FetchError::Unreadable(error));
+    }
     let mut log = AnchorLog::new(&charter, PeerKey(signed.run().organiser.0));
     anchors.into_iter().for_each(|anchor| _ = log.accept(anchor, &Ed25519Verifier));
     // A past floor is old, but unlike a state that an anchor has left behind it is in the run's history.
@@ -336,10 +347,10 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         None => anchor.tier(seal) > Tier::BelowFloor || anchor.past.iter().any(|past| past.seal == seal.hash()),
     });
     states.sort_by_key(|seal| anchor.merit(seal));
-    let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| (seal, state));
-    let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?;
+    let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| Some(seal).zip(state)).transpose();
+    let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?.map_err(FetchError::Unreadable)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
-    // The journal may be further on, and so may a state that could not be read.
+    // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
     Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current: false, has_conflict: false, run_epoch })
 }

@@ -80,6 +80,11 @@ pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
     fs::create_dir_all(path).and_then(|()| missing.into_iter().try_for_each(sync_name)).map_err(FolderError::at(path))
 }
 
+/// Makes a folder again that has been removed. Those above it are not made: their disk may only be unplugged.
+pub(super) fn restore_folder(path: &Path) -> io::Result<()> {
+    fs::create_dir(path).map_or(Ok(()), |()| sync_name(path))
+}
+
 /// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     match std::path::absolute(path)?.parent() {

@@ -38,7 +38,7 @@ impl Mark {
         let bytes = encode(epoch);
         for path in &self.0 {
             if file::read(path).ok().flatten().as_ref() != Some(&bytes) {
-                file::write(path, &bytes)?;
+                file::overwrite(path, &bytes)?;
             }
         }
         Ok(())

@@ -3,13 +3,16 @@
 //! The mark itself is overwritten in place, which even a full disk allows. Peers whose disks are all full would otherwise
 //! go on telling epochs that are on none of them.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use fs4::FileExt;
 
 use super::error::FolderError;
+use super::file;
+use super::states::STATES_FOLDER;
+use super::updates::UPDATES_FOLDER;
 
 pub(crate) struct Room {
     folder: PathBuf,
@@ -28,20 +31,33 @@ impl Room {
         self.is_doubted.store(true, Relaxed);
     }
 
-    /// Fails if a state would not fit. A file system that does not say is taken to have room.
+    /// Fails if a state would not fit, or if writes still fail. A file system that does not say is taken to have room.
     pub(crate) fn check(&self) -> Result<(), FolderError> {
         let is_short = |stats: fs4::FsStats| stats.total_space() > 0 && stats.available_space() < self.state_bytes;
         if fs4::statvfs(&self.folder).is_ok_and(is_short) {
             return Err(FolderError::at(&self.folder)(ErrorKind::StorageFull.into()));
         }
-        // A quota shows only when the room is asked for. That takes it from other writes for a moment, so it is not routine.
-        if self.is_doubted.swap(false, Relaxed)
-            && let Err(error) = tempfile::tempfile_in(&self.folder).and_then(|file| file.allocate(self.state_bytes))
-            && matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-        {
-            self.doubt();
-            return Err(FolderError::at(&self.folder)(error));
+        // A quota or a failing disk shows only in a write. That takes the room from others for a moment, so it is not routine.
+        if self.is_doubted.swap(false, Relaxed) {
+            for (name, bytes) in [(STATES_FOLDER, self.state_bytes), (UPDATES_FOLDER, 1)] {
+                let folder = self.folder.join(name);
+                try_writing(&folder, bytes).map_err(FolderError::at(&folder)).inspect_err(|_| self.doubt())?;
+            }
         }
         Ok(())
     }
+}
+
+/// Claims room in `folder` for a file that has no name, and writes and syncs its first byte.
+fn try_writing(folder: &Path, bytes: u64) -> io::Result<()> {
+    file::restore_folder(folder)?;
+    let mut file = tempfile::tempfile_in(folder)?;
+    // Not every file system can be asked for room ahead.
+    if let Err(error) = file.allocate(bytes)
+        && matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+    {
+        return Err(error);
+    }
+    file.write_all(&[0])?;
+    file.sync_data()
 }

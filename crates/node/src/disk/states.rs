@@ -15,7 +15,7 @@ use super::file::{self, files, is_of};
 use super::page::{Page, Spot};
 use crate::Ed25519Verifier;
 
-const FOLDER: &str = "states";
+pub(super) const STATES_FOLDER: &str = "states";
 const EXTENSION: &str = "safetensors";
 const EPOCH_KEY: &str = "swarmstep.epoch";
 /// The seal and the checkpoint flag, checksummed, in hex.
@@ -23,7 +23,7 @@ const SEAL_KEY: &str = "swarmstep.seal";
 
 /// The files in `folder` that hold states, oldest epoch first.
 pub fn state_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    files(&folder.join(FOLDER), EXTENSION)
+    files(&folder.join(STATES_FOLDER), EXTENSION)
 }
 
 /// The highest epoch that a state or an update in `folder` is named after, whether or not it can be read.
@@ -33,15 +33,33 @@ pub(crate) fn last_stored_epoch(folder: &Path) -> io::Result<Epoch> {
     Ok(Epoch(paths.iter().filter(|path| file::is_of_a_seal(path)).filter_map(epoch).max().unwrap_or(0)))
 }
 
-/// The seals of the states in `folder`. Nothing is changed, so its peer may be running.
-pub(crate) fn stored_seals(folder: &Path, charter: &Charter) -> Vec<Seal> {
-    let seal = |path: PathBuf| read_header(File::open(path).ok()?).ok()??.seal.check(charter, &Ed25519Verifier).ok();
-    state_files(folder).unwrap_or_default().into_iter().filter_map(seal).collect()
+/// The seals of the states in `folder`, and what could not be read. Nothing is changed, so its peer may be running.
+pub(crate) fn stored_seals(folder: &Path, charter: &Charter) -> Vec<Result<Seal, FolderError>> {
+    let seal = |path: PathBuf| {
+        let header = if_sound(&path, File::open(&path).map_err(checkpoint::Error::Io).and_then(read_header));
+        header.map(|header| header??.seal.check(charter, &Ed25519Verifier).ok()).transpose()
+    };
+    match state_files(folder) {
+        Ok(paths) => paths.into_iter().filter_map(seal).collect(),
+        Err(error) => vec![Err(FolderError::at(&folder.join(STATES_FOLDER))(error))],
+    }
 }
 
 /// One of those states, if it is still there and matches its seal.
-pub(crate) fn read_state(folder: &Path, charter: &Charter, seal: &Seal) -> Option<Vec<Chunk>> {
-    States::of(folder).load(&charter.model, seal).ok().filter(|state| Chunk::root(state) == seal.state_root())
+pub(crate) fn read_state(folder: &Path, charter: &Charter, seal: &Seal) -> Result<Option<Vec<Chunk>>, FolderError> {
+    let states = States::of(folder);
+    let state = if_sound(&states.path(seal), states.load(&charter.model, seal))?;
+    Ok(state.filter(|state| Chunk::root(state) == seal.state_root()))
+}
+
+/// `None` for a file that is gone or damaged, and an error for one that could not be read.
+fn if_sound<T>(path: &Path, read: Result<T, checkpoint::Error>) -> Result<Option<T>, FolderError> {
+    match read {
+        Err(checkpoint::Error::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
+            Err(FolderError::at(path)(error))
+        }
+        read => Ok(read.ok()),
+    }
 }
 
 pub(crate) struct States {
@@ -50,7 +68,7 @@ pub(crate) struct States {
 
 impl States {
     fn of(folder: &Path) -> Self {
-        Self { folder: folder.join(FOLDER) }
+        Self { folder: folder.join(STATES_FOLDER) }
     }
 
     /// Lists the stored states, and clears away files that were never finished or whose headers are damaged.
@@ -102,6 +120,7 @@ impl States {
         ]);
         let root = Hash::root(&state.iter().map(Contents::hash).collect::<Vec<_>>());
         let chunks = state.into_iter().map(|page| Ok(page.read()?.decode()));
+        file::restore_folder(&self.folder)?;
         file::replace(&self.path(seal), |file| checkpoint::write_each(file, model, root, chunks, &metadata))
     }
 

@@ -115,6 +115,19 @@ fn a_mark_survives_damage_to_either_copy_and_never_falls_to_zero() {
 }
 
 #[test]
+fn a_copy_of_the_mark_that_a_crash_left_behind_is_brought_up_though_no_new_file_can_be_made() {
+    let home = tempdir().unwrap();
+    let [first, second] = MARK_FILES.map(|name| home.path().join(name));
+    open(home.path()).unwrap().mark.write(Epoch(7)).unwrap();
+    let old = fs::read(&second).unwrap();
+    open(home.path()).unwrap().mark.write(Epoch(8)).unwrap();
+    fs::write(&second, old).unwrap();
+    fs::create_dir(second.with_extension(UNFINISHED)).unwrap();
+    drop(open(home.path()).unwrap());
+    assert_eq!(fs::read(first).unwrap(), fs::read(second).unwrap());
+}
+
+#[test]
 fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
     let home = tempdir().unwrap();
     let path = home.path().join("seals.log");
