@@ -24,6 +24,11 @@ The swarm's proposer also begins the round again when an eighth of the voters ar
 More handovers and more branches where epochs take minutes. A swarm that is switched off one machine at a time after its training
 has ended now shrinks its voters to the last four, as one that trains always did.
 
+## Attacks
+
+Twelve voters were switched off in good order, and eight came back, in the simulator. If all had quit at once, any eight went on. If they had quit 20 s apart,
+only three of the last four would do, whether or not the swarm was training. And voters whose disks filled one by one were not replaced. Neither is mended: see below.
+
 ## What is left
 
 A quorum is still lost if two fifths of the voters go within some 15 s, or if one of three or fewer quits or is emptied. The peers warn,
@@ -42,3 +47,11 @@ A voter is its peer key (`anchor/voters.rs`), an empty folder has a new key, and
 - A new key under a voter's invitation casts that voter's marked vote. That is unsound if the old machine was only off, so it needs the models.
 
 Until then, keep four or more voters online from the start, and stop them one at a time. Voters that vanish without a word are [LIMIT 3](no-complete-fix.md).
+
+Two more have expected failures in `crates/lab/tests/copies.rs`:
+
+- **A swarm that is switched off slowly needs three of its last four machines to restart,** or else `swarmstep recover`:
+  `a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first`. While the last few can save by themselves, those who left first must not
+  be able to. So either the voters shrink, or saving ends when two fifths have left with no successor. To switch a swarm off, stop all its machines together.
+- **A voter that is online and cannot write its votes keeps its place:** `voters_whose_disks_fill_one_by_one_are_replaced`. With two fifths of the disks full, however slowly
+  they filled, nothing is saved until some have room. Stopping such a peer while there is still a quorum frees its place.

@@ -22,3 +22,7 @@ have each lasted two checkpoints, or one has lasted four (`checkpoints/stride.rs
 ## Cost
 
 A slow holder skips checkpoints. [HANG 10](hang-10-one-slow-disk-stops-saving.md) says which.
+
+## Attacks
+
+The first reproduction passes, with the slow disk on a holder. Nothing else was tried.

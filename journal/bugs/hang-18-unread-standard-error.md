@@ -23,3 +23,7 @@ last is out before the process ends. Beyond 1,024 waiting lines the rest are dro
 ## Cost
 
 One more thread. The thread that first meets the blocked stream loses two seconds, and so may leaving.
+
+## Attacks
+
+The first reproduction passes. A search of the node, the bar, `join` and the Python module found no other line that is printed directly.

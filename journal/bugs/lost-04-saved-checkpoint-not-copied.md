@@ -30,6 +30,14 @@ In `crates/lab/tests/copies.rs`: `…a_swarm_that_closes_no_epochs`, `…a_swarm
 Two new messages, and a third checkpoint on a card. A round that is far from closing may be begun again every 15 s. What has been computed
 is kept, but the epoch's seal then begins a branch. A straggler in a small swarm with no quorum catches up later by one state's download.
 
+## Attacks
+
+The first reproduction passes. In the simulator, with three seeds each, the holders of an idle swarm left one by one while five or ten other
+peers' disks were full, over quota or hung; while only one heir could be dialled, or none; while reads kept failing; and in a swarm of 100. Holders also fell
+asleep, and one came back alone after a blackout, to newcomers only. Each time five or more of the peers that stayed had the checkpoint, but for one run
+in which the holder that came back was none that the invitation names (LATE 1). From reading: a card that falsely lists a newer checkpoint
+puts off only the offer at a round's start, and not the one that comes every 5 s.
+
 ## What is left
 
 If all five holders go within the time that it takes to notice (up to 15 s, or an epoch) and to send a state, no peer online has the

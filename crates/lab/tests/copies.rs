@@ -113,3 +113,59 @@ fn three_voters_go_on_saving_when_only_one_disk_is_slower_than_the_checkpoints()
         assert!(report.violations.is_empty(), "seed {seed}: {report}");
     }
 }
+
+/// Twelve voters quit, the eight `early` ones first, and so many of each class come back. Says whether they save again.
+fn saves_after_being_switched_off(seed: u64, quits: &str, early: usize, late: usize) -> bool {
+    let link = "samples_per_s = 5, up_mbit = 50, latency_ms = 10";
+    let joins = [("early", early), ("late", late)].into_iter().filter(|&(_, count)| count > 0);
+    let joins =
+        joins.map(|(class, count)| format!(", {{ at_s = 300, do = 'join', class = '{class}', count = {count} }}"));
+    let text = format!(
+        "duration_s = 480
+        run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2 }}
+        class = [{{ name = 'early', count = 8, {link} }}, {{ name = 'late', count = 4, {link} }}]
+        event = [{quits}{}]",
+        joins.collect::<String>()
+    );
+    saves(&play(seed, &text, &Options::default())).any(|(t, _)| t > 300.0)
+}
+
+const ONE_BY_ONE: &str = "{ at_s = 50, do = 'quit', class = 'early', every_s = 20, until_s = 195 },
+    { at_s = 210, do = 'quit', class = 'late', every_s = 20, until_s = 275 }";
+
+#[test]
+fn a_swarm_that_is_switched_off_at_once_restarts_with_any_quorum_of_its_voters() {
+    for (seed, early) in [(1, 8), (2, 6), (3, 4)] {
+        let quits = "{ at_s = 50, do = 'quit', share = 1.0 }";
+        assert!(saves_after_being_switched_off(seed, quits, early, 8 - early), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_swarm_that_is_switched_off_one_by_one_restarts_with_three_of_the_last_four() {
+    (1..=3).for_each(|seed| assert!(saves_after_being_switched_off(seed, ONE_BY_ONE, 0, 3), "seed {seed}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first() {
+    assert!(saves_after_being_switched_off(1, ONE_BY_ONE, 8, 0), "known issue HANG 4: only the last four are voters");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn voters_whose_disks_fill_one_by_one_are_replaced() {
+    let link = "samples_per_s = 5, up_mbit = 50, latency_ms = 10";
+    let fills = (0..5).map(|index| format!("{{ at_s = {}, do = 'quota', class = 'full{index}' }}", 50 + 40 * index));
+    let full = (0..5).map(|index| format!("{{ name = 'full{index}', count = 1, {link} }}"));
+    let text = format!(
+        "duration_s = 360
+        run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2 }}
+        class = [{{ name = 'sound', count = 7, {link} }}, {}]
+        event = [{}]",
+        full.collect::<Vec<_>>().join(", "),
+        fills.collect::<Vec<_>>().join(", ")
+    );
+    let played = play(1, &text, &Options::default());
+    assert!(saves(&played).any(|(t, _)| t > 260.0), "known issue HANG 4: voters who cannot vote keep their places");
+}
