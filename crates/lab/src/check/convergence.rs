@@ -373,6 +373,8 @@ impl<'a> Swarm<'a> {
         let began_s = earlier.next()?.t;
         if began_s < self.able_since_s(members) + ROSTERED_S
             || self.saves.newest(t, since_s).is_some_and(|it| it.epoch >= due.sealed.epoch)
+            // Peers whom an order has yet to reach go on saving what it has undone.
+            || self.saves.has_saved(members, due.sealed.seal, t)
         {
             return None;
         }

@@ -53,6 +53,12 @@ impl<'a> Saves<'a> {
             .max_by_key(|saved| (saved.era, saved.epoch))
     }
 
+    /// Whether one of `peers` has called a checkpoint saved by `t` that is `seal` or descends from it, binding or not.
+    pub fn has_saved(&self, peers: &[&Name], seal: Digest, t: f64) -> bool {
+        let is_theirs = |saved: &&Saved| saved.line.peer.as_ref().is_some_and(|peer| peers.contains(&peer));
+        self.all.iter().filter(is_theirs).any(|saved| saved.line.t <= t && self.history.descends(saved.seal, seal))
+    }
+
     /// Whether a checkpoint was saved, but an order or a fork has released the swarm from it.
     pub fn is_released(&self, seal: Digest, t: f64) -> bool {
         if self.history.orders(t).next().is_none() && !self.forks.has(0, t) {

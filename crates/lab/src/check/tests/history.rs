@@ -644,6 +644,25 @@ fn a_swarm_that_stops_saving_is_caught_unless_it_has_no_quorum() {
 }
 
 #[test]
+fn a_swarm_is_not_said_to_save_nothing_while_it_saves_what_an_order_has_undone() {
+    for saves in [true, false] {
+        let mut script = five();
+        script.sealed("a0").checkpoint_every = Some(2);
+        add_order(&mut script, 55.0, "a2", true);
+        for n in 7..=19 {
+            let (t, label) = (10.0 * (n - 1) as f64, format!("a{n}"));
+            script.seal_epoch(t, &label, &format!("a{}", n - 1), FIVE);
+            script.all(t, FIVE, unbacked(&label));
+            if saves && n % 2 == 0 {
+                save(&mut script, t + 1.0, &label);
+            }
+        }
+        let violations = check(&script.record());
+        assert_eq!(violations.iter().any(|it| it.evidence.contains("nothing was saved within a minute")), !saves);
+    }
+}
+
+#[test]
 fn a_fork_releases_the_swarm_only_from_what_was_saved_after_the_two_logs_part_and_no_holder_from_its_copy() {
     for (rival, is_released) in [(anchor(3, "a5", "a2", FIVE), false), (anchor(2, "a1", "a0", FIVE), true)] {
         let mut script = five();
