@@ -50,6 +50,8 @@ pub struct AnchorLog {
     /// When that was made, if this peer has been told.
     made_at: Option<Time>,
     saved: Option<Checkpoint>,
+    /// What the newest anchor said when the last order came.
+    overruled: Option<Arc<AnchorBody>>,
 }
 
 impl AnchorLog {
@@ -57,7 +59,7 @@ impl AnchorLog {
     pub fn new(charter: &Charter, organiser: PeerKey) -> Self {
         let newest = Anchor { body: Arc::new(AnchorBody::genesis(charter)), proof: Proof::Charter };
         let (handovers, handover) = (vec![newest.clone()], newest.body.hash());
-        Self { run: charter.id(), organiser, handovers, handover, newest, made_at: None, saved: None }
+        Self { run: charter.id(), organiser, handovers, handover, newest, made_at: None, saved: None, overruled: None }
     }
 
     /// The newest anchor, with its proof.
@@ -73,6 +75,11 @@ impl AnchorLog {
     /// The first anchor of this era: the organiser's last order, or else the charter's.
     pub(crate) fn first(&self) -> &AnchorBody {
         &self.handovers[0].body
+    }
+
+    /// The anchor that was the newest when the last order came. It is not stored, so after a start it may be an older one.
+    pub(crate) fn overruled(&self) -> Option<&AnchorBody> {
+        self.overruled.as_deref()
     }
 
     /// The newest anchor's place.
@@ -138,7 +145,9 @@ impl AnchorLog {
     /// this one earlier. `None` if there is nothing earlier.
     pub(crate) fn further_back(&self, after: AnchorId) -> Option<AnchorId> {
         let known = self.handovers.len() - self.handovers_after(after).len();
-        Some(self.handovers[known.saturating_sub(MAX_ANCHORS_SENT - 1)].body.id).filter(|&id| id < after)
+        // The last that is asked for is the order with which its log begins, since two orders can have one era.
+        let earlier = known.checked_sub(MAX_ANCHORS_SENT).map(|at| self.handovers[at + 1].body.id);
+        Some(earlier.unwrap_or_default()).filter(|&id| id < after)
     }
 
     /// The anchor of this log that shows the conflict to a peer that has the [conflicting](AnchorError::Conflicting) one.
@@ -172,6 +181,7 @@ impl AnchorLog {
     fn push(&mut self, anchor: Anchor) {
         if anchor.body.is_order() {
             self.handovers.clear();
+            self.overruled = Some(self.newest.body.clone());
             self.saved.take_if(|saved| *saved != anchor.body.floor);
         }
         if anchor.body.voters.is_some() {

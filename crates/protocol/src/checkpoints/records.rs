@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::{Checkpoints, Condition, Stored, is_due};
-use crate::anchor::{AnchorLog, Tier};
+use crate::anchor::{AnchorBody, AnchorLog, Tier};
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::context::Context;
 use crate::note::Note;
@@ -27,7 +27,7 @@ pub(crate) enum Record {
         /// Whether this peer has been in a round with a quorum, on a seal that descends from it.
         had_quorum: bool,
     },
-    /// An anchor or a lock has named it, or voters whom an order has overruled may have.
+    /// An anchor or a lock has named it, or voters whom an order has overruled may have, or those of another log.
     MaybeSaved,
     /// The same, and a quorum has gone on from a state that is not known to descend from it. Only its user deletes it.
     SetAside,
@@ -63,7 +63,19 @@ impl Record {
         };
         let is_undone = || {
             let is_later = seal.rollback < order.rollback && seal.epoch > order.floor.rank.epoch;
-            order.is_rollback() && is_later && seal.descent_from(&order.floor) != Some(false)
+            // Where its lineage has forgotten the order's floor, the anchors from before the order may still tell.
+            let by_anchor = |old: &AnchorBody| {
+                let is_on_log = old.has_passed(name.rank) == Some(true) || seal.descent_from(&old.floor) == Some(true);
+                is_on_log && old.has_passed(order.floor.rank) == Some(true)
+            };
+            let descends = || seal.descent_from(&order.floor).or(log.overruled().map(by_anchor)) == Some(true);
+            order.is_rollback() && is_later && descends()
+        };
+        // Those who sealed it went by anchors that this log lacks, and the next of those may have saved it.
+        let is_of_other_log = || {
+            seal.floor.epoch.0 > 0
+                && anchor.tier(seal) == Tier::BelowFloor
+                && anchor.has_passed(seal.floor) == Some(false)
         };
         let is_ruled_out = || anchor.tier(seal) == Tier::BelowFloor && anchor.tier(tip) > Tier::BelowFloor;
         // The tip may still be on its way to it.
@@ -78,7 +90,7 @@ impl Record {
             Self::SetAside if backed && in_tip == Some(true) => Self::MaybeSaved,
             Self::SetAside | Self::Undone => self,
             _ if is_undone() => Self::Undone,
-            Self::Unnamed { era, had_quorum } if era == anchor.id.era => Self::Unnamed {
+            Self::Unnamed { era, had_quorum } if era == anchor.id.era && !is_of_other_log() => Self::Unnamed {
                 era,
                 had_quorum: had_quorum || in_tip == Some(true) && log.voters().have_quorum_in(plan),
             },

@@ -134,6 +134,79 @@ fn a_holder_that_was_long_away_deletes_its_old_floor_unless_the_anchors_have_for
     }
 }
 
+/// The organiser's next order goes on from `floor`, or rolls back to it.
+fn overrule(cx: &mut Context, floor: &Seal, is_rollback: bool) {
+    let (era, head) = (cx.anchors.id().era + 2, Some(floor.rank()).filter(|_| !is_rollback));
+    let order = Order { era, floor: floor.checkpoint(), head, reached: Epoch(0), voters: cx.anchors.voters().clone() };
+    let body = cx.anchors.newest().overruled(&CHARTER, order);
+    let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash()));
+    cx.anchors.accept(Anchor { body: body.into(), proof }, VERIFIER).unwrap();
+}
+
+#[test]
+fn a_rollback_to_long_ago_undoes_a_saved_checkpoint_only_if_that_is_known_to_descend_from_its_target() {
+    let seals = history(10);
+    let (ours, theirs) = (branches(&seals[10], 2..42), branches(&seals[10], 50..51));
+    let newest = &ours[ours.len() - 1];
+    for (target, set_aside) in [(&ours[0], 0), (&theirs[0], 1)] {
+        assert_eq!(newest.descent_from(&target.checkpoint()), None);
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([newest], 0));
+        ours.iter().for_each(|floor| save(&mut cx, floor, 3));
+        follow(&mut checkpoints, &mut cx, newest);
+        overrule(&mut cx, target, true);
+        let rollback = cx.anchors.id().era;
+        let next = |parent: Seal, term| sealed(Body { rollback, ..closing(&parent, term, &chunks(-2.0)) });
+        let tip = [60].into_iter().chain([0; 9]).fold(target.clone(), next);
+        save(&mut cx, &tip, 3);
+        follow(&mut checkpoints, &mut cx, &tip);
+        assert_eq!((epochs(&checkpoints).len(), checkpoints.set_aside().count()), (set_aside, set_aside));
+    }
+}
+
+#[test]
+fn a_checkpoint_whose_seal_names_a_floor_of_another_log_is_set_aside_though_it_was_copied_after_the_order() {
+    let seals = history(10);
+    let (ours, theirs) = (branches(&seals[10], 2..5), branches(&seals[10], 50..51));
+    for (floor, set_aside) in [(&seals[10], 0), (&theirs[0], 1)] {
+        let next = |parent: Seal, _| sealed(Body { floor: floor.rank(), ..closing(&parent, 0, &chunks(-2.0)) });
+        let copied = (0..10).fold(theirs[0].clone(), next);
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([&copied], 0));
+        for floor in &ours {
+            save(&mut cx, floor, 3);
+            follow(&mut checkpoints, &mut cx, floor);
+        }
+        assert_eq!((epochs(&checkpoints).len(), checkpoints.set_aside().count()), (set_aside, set_aside));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 2")]
+fn a_holder_that_is_short_of_room_keeps_a_checkpoint_that_others_have_just_saved() {
+    let seals = history(110);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding(seals[..=100].iter().step_by(10).skip(1), 0));
+    checkpoints.make_room(&mut cx, &seals[110], None);
+    // Only now does the anchor arrive, which three others have signed as holders.
+    save(&mut cx, &seals[20], 3);
+    assert!(checkpoints.holds(&seals[20].checkpoint()), "known issue LOST 2: it is saved, and was deleted for room");
+}
+
+#[test]
+fn the_oldest_of_three_rollback_targets_stays_far_back_however_unevenly_floors_come() {
+    let seals = history(3000);
+    for gaps in [&[1, 3, 1, 1, 7, 2][..], &[3], &[1, 1, 1, 1, 1, 1, 1, 1, 1, 12], &[5, 1]] {
+        let (mut cx, mut checkpoints, mut now) = (anchored(&[], 3), holding([], 3), 0);
+        for gap in gaps.iter().cycle() {
+            now += 10 * gap;
+            let Some(floor) = seals.get(now) else { break };
+            checkpoints.stored.append(&mut holding([floor], 0).stored);
+            save(&mut cx, floor, 3);
+            follow(&mut checkpoints, &mut cx, floor);
+            let kept = epochs(&checkpoints);
+            assert!(now < 500 || kept.len() == 4 && now - kept[0] as usize >= now / 4, "{gaps:?}: {kept:?}");
+        }
+    }
+}
+
 #[test]
 fn a_checkpoint_that_may_have_been_saved_is_not_given_up_for_room_and_takes_none() {
     let seals = history(110);

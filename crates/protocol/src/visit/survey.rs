@@ -308,7 +308,7 @@ impl Survey {
         }
         let ours = self.anchors.id();
         let Some(source) = self.sources.get_mut(&peer) else { return };
-        let is_news = newest.era >= ours.era && newest.number > 0;
+        let is_news = newest.era >= ours.era && newest > AnchorId::default();
         source.is_compared =
             self.has_conflict || outcome.is_ok() && (source.is_compared || !is_news || last == Some(newest));
         let asked = source.ask_after;
@@ -316,6 +316,7 @@ impl Survey {
             _ if source.is_compared => None,
             Err(_) => self.anchors.further_back(asked.unwrap_or(ours)).or(asked),
             Ok(()) if last.is_some() => None,
+            Ok(()) if newest.number == 0 => asked.or(Some(AnchorId::default())),
             Ok(()) => asked.or(Some(AnchorId { number: newest.number - 1, ..newest })),
         };
         if source.ask_after.is_some() && source.ask_after != asked {

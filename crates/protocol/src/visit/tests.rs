@@ -286,6 +286,25 @@ fn two_logs_are_found_that_parted_more_handovers_ago_than_go_in_a_message() {
 }
 
 #[test]
+fn two_logs_are_found_that_begin_with_two_orders_of_one_era() {
+    // Two copies of the organiser's folder know nothing of each other's orders.
+    let peer = |reached, anchors_since| {
+        let (floor, voters) = (history()[1].checkpoint(), Voters::new((0..3).map(voter)));
+        let order = crate::anchor::Order { era: 1, floor, head: Some(floor.rank), reached, voters: voters.clone() };
+        let order = AnchorBody::genesis(&CHARTER).overruled(&CHARTER, order);
+        let id = AnchorId { era: 1, number: anchors_since };
+        let newest = certified(AnchorBody { id, handover: order.hash(), voters: None, ..order.clone() }, &voters);
+        let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash()));
+        let anchors = [Anchor { body: order.into(), proof }].into_iter().chain((anchors_since > 0).then_some(newest));
+        Script { anchors: anchors.collect(), ..honest(4, &[]) }
+    };
+    for (one, other) in [(3, 5), (0, 5), (0, 0)] {
+        assert_eq!(finds_two_logs(peer(Epoch(1), one), peer(Epoch(1), other)), [false; 2]);
+        assert_eq!(finds_two_logs(peer(Epoch(1), one), peer(Epoch(2), other)), [true; 2]);
+    }
+}
+
+#[test]
 fn anchors_that_no_quorum_has_signed_are_not_a_second_log() {
     for handover in [None, Some(swarmstep_tensor::Hash::of(b"unknown"))] {
         let mut liar = saving(&[1, 2], honest(4, &[]));

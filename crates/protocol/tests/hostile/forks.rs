@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
-use swarmstep_protocol::{Anchor, AnchorBody, AnchorId, Epoch, Message, Note};
+use swarmstep_protocol::{
+    Anchor, AnchorBody, AnchorId, Epoch, FakeSigner, Message, Note, Order, Proof, Signer, Voters,
+};
 use swarmstep_tensor::Hash;
 
-use crate::swarm::{Letter, PEERS, Swarm, id};
-use crate::{STRANGER, others, settled};
+use crate::swarm::{Letter, ORGANISER, PEERS, Swarm, id};
+use crate::{RECOVERY, STRANGER, others, settled};
 
 #[test]
 fn anchors_that_no_quorum_has_signed_raise_no_warning_of_a_conflict() {
@@ -22,6 +24,29 @@ fn anchors_that_no_quorum_has_signed_raise_no_warning_of_a_conflict() {
         swarm.inject(Letter { from: 1, to: 0, message, payload: None });
     }
     assert!(!swarm.notes.iter().any(|(_, note)| matches!(note, Note::Conflict(_))));
+}
+
+#[test]
+fn peers_warn_of_two_logs_that_begin_with_two_orders_of_one_era() {
+    let mut swarm = settled(0);
+    let newest = swarm.peer(0).anchors().newest().clone();
+    swarm.tamper = Box::new(|letter| (letter.from / 2 == letter.to / 2).then_some(letter));
+    // Each side of a cut is recovered from its own copy of the organiser's folder. The first has longer to make anchors.
+    for side in [[2, 3], [0, 1]] {
+        let voters = Voters::new(side.iter().filter_map(|&index| swarm.peer(index).voter()));
+        let order = Order { era: 1, floor: newest.floor, head: Some(newest.head), reached: Epoch(0), voters };
+        let body = newest.overruled(&crate::charter(), order);
+        let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash()));
+        let message = Message::order(Anchor { body: Arc::new(body), proof });
+        side.iter()
+            .for_each(|&to| swarm.inject(Letter { from: STRANGER, to, message: message.clone(), payload: None }));
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(side[0]).anchors().id().number > 2, |_, _| {}));
+    }
+    swarm.tamper = Box::new(Some);
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    let has_warned =
+        |swarm: &Swarm, side| swarm.notes.iter().any(|(by, note)| by / 2 == side && matches!(note, Note::Conflict(_)));
+    assert!(swarm.run(RECOVERY, |swarm| has_warned(swarm, 0) && has_warned(swarm, 1), |_, _| {}));
 }
 
 /// How many seconds a restarted swarm takes to close two epochs while a stranger says that it is ahead, if under a minute.

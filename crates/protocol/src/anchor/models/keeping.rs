@@ -91,6 +91,10 @@ enum Step {
 enum Rules {
     Real,
     OrdersChangeNoRecord,
+    /// The real rules, held to the promise also while an order that takes up a lost branch has yet to reach the holder.
+    BeforeAnOrderArrives,
+    /// The same, for a copy that is made after an order has given the checkpoint up.
+    AfterAnOrder,
 }
 
 struct Holder {
@@ -123,7 +127,8 @@ impl Holder {
                 let is_superseded = (0..SEALS.len()).any(|other| state.saved[other].is_some() && is_after(other, name));
                 let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].rollback == 0;
                 // No holder can know that an order which has yet to reach it takes up a branch that had lost.
-                let is_saved = state.saved[name].is_some_and(|era| era <= cx.anchors.id().era);
+                let can_know = |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives;
+                let is_saved = state.saved[name].is_some_and(can_know);
                 state.has_lost |= is_saved && !is_superseded && !is_undone;
             } else if let (Rules::OrdersChangeNoRecord, Record::Unnamed { had_quorum, .. }) = (self.rules, old) {
                 state.disk.insert(name, Record::Unnamed { era: cx.anchors.id().era, had_quorum });
@@ -159,7 +164,8 @@ impl Model for Holder {
             let is_next = |log: &AnchorLog| log.newest().tier(seal) > Tier::BelowFloor;
             let has_room = state.disk.len() < 2 && !state.disk.contains_key(&name);
             // The promise is made for the copies that were there when an order gave a checkpoint up.
-            let is_given_up = state.saved[name].is_some_and(|era| era < ours.id().era);
+            let is_given_up =
+                state.saved[name].is_some_and(|era| era < ours.id().era && self.rules != Rules::AfterAnOrder);
             steps.extend((has_room && !is_given_up && is_next(&ours)).then_some(Step::Store(name)));
             if state.left > 0 {
                 steps.extend(
@@ -227,12 +233,27 @@ fn an_order_must_put_every_stored_checkpoint_in_doubt() {
     refute(Holder { rules: Rules::OrdersChangeNoRecord, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
 }
 
-#[test]
-#[should_panic(expected = "known issue LOST 2")]
-fn a_holder_keeps_what_it_stored_with_no_quorum_though_that_is_saved_behind_its_back_and_the_log_forks() {
+fn explore_known_issue(model: Holder) {
     use stateright::{Checker, HasDiscoveries};
-    let model = Holder { rules: Rules::Real, anchors: 2, may_fork: true, has_quorum: false };
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let path = checker.discovery(KEPT).map(|path| path.into_actions());
     assert!(path.is_none(), "known issue LOST 2: {path:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 2")]
+fn a_holder_keeps_what_it_stored_with_no_quorum_though_that_is_saved_behind_its_back_and_the_log_forks() {
+    explore_known_issue(Holder { rules: Rules::Real, anchors: 2, may_fork: true, has_quorum: false });
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 2")]
+fn a_holder_keeps_what_is_saved_under_an_order_that_has_yet_to_reach_it() {
+    explore_known_issue(Holder { rules: Rules::BeforeAnOrderArrives, anchors: 3, may_fork: false, has_quorum: false });
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 2")]
+fn a_holder_keeps_a_saved_checkpoint_that_it_copied_after_an_order_gave_it_up() {
+    explore_known_issue(Holder { rules: Rules::AfterAnOrder, anchors: 3, may_fork: false, has_quorum: false });
 }
