@@ -38,6 +38,9 @@ Each rule now goes by what the record shows, and by no more than that:
 One for each in `crates/lab/src/check/tests`, with the true breach beside it, which is still caught. The ten records were made with the old
 protocol and checked again with the new rules.
 
+A seventh was found later, in seed 14072562: peers whom a rollback had yet to reach were said to save nothing, since what they saved
+no longer bound the swarm. Their own saves now count (`a_swarm_is_not_said_to_save_nothing…`).
+
 ## Cost
 
 None.

@@ -22,3 +22,8 @@ The two tests on hails in `crates/protocol/tests/hostile/forks.rs`.
 ## Cost
 
 A peer that cannot get into a round that really runs now musters another after that time, and leaves it once it gets the papers.
+
+## Attacks
+
+With the refusal taken out, its test fails. Reading found two ways round the refusal, to send no anchors or to claim another era, and the
+limit of 20 s covers both. It found no way to have a sound peer refused.

@@ -16,7 +16,7 @@ the warning of a conflict needed no signature, while an `export` that had the lo
 
 - A holder keeps a record of each checkpoint in its vote file (`checkpoints/records.rs`). One that an anchor or a lock has named,
   that was on the disk when an order came, or that has no record, is deleted only once a newer saved one is proved to descend from it,
-  or a rollback has undone it. That holds for `delete_superseded`, `make_room` and `on_state_stored`. The table is in docs/history.md.
+  or a rollback is proved to have undone it. So is one whose seal names a floor that the holder's log lacks. That holds for `delete_superseded`, `make_room` and `on_state_stored`. The table is in docs/history.md.
 - When the run goes on without such a checkpoint it is set aside, outside `--history`. The status, the terminal and Python say so
   until its file is deleted. `export --seal` and `rollback --seal` take it.
 - The model showed that a backed holder could delete a checkpoint of a rival branch just as the voters turned to that. It now
@@ -40,11 +40,38 @@ the warning of a conflict needed no signature, while an `export` that had the lo
   once, on one disk. Nothing was set aside in any storm that had no order.
 - A sound voter stays out of a forked log, and waits, until the organiser recovers.
 
+## Attacks
+
+Three attacks broke the fix. Each is mended, and has a test that failed first.
+
+- Voters who were cut off from a recovery and then from a rollback took their own saved checkpoints for undone, once 16 musters had made
+  their seals forget the rollback's target. All of them would have deleted their copies, unwarned. Now the seal or the anchors from before the order
+  must prove the descent (`a_rollback_to_long_ago…`). A holder that can prove neither sets its checkpoint aside, though it may be undone.
+- A copy that was made after an order was deleted, although its seal named a floor that the overruled voters had saved
+  (`a_checkpoint_whose_seal_names_a_floor_of_another_log…`).
+- Two copies of the organiser's folder can give two orders of one era. No peer or `export` warned of those two logs, since none asked
+  for the order itself (`two_logs_are_found_that_begin_with_two_orders…`, and `peers_warn_of_two_logs…` in `tests/hostile/forks.rs`).
+
+The two seeds of the first report:
+
+- 14048097 loses no bytes. All four who knew that epoch 5 was saved are wiped 0.15 s later, and a recovery goes on from another branch. The fifth
+  holder, which never heard of the save, sets its copy aside and warns. The fuzzer still reports the seed as "given up", which is true,
+  but nobody was left who could have told the organiser.
+- 14072562 was the checker's mistake. A rollback reached only a peer that was cut off, and the checker did not count what the others went on saving. It passes now.
+
+The three larger anchor models pass, in 85 s together.
+
 ## What is left
 
-A holder deletes a checkpoint that its own log has ruled out, if it never signed for it, never heard it named, and was never in a round
-with a quorum after it. That may be saved all the same: in a log that old disks have forked, or under an order that took up the losing branch and
-has not reached this holder, or before an order that came before this copy was made. A backed holder with eight unsaved checkpoints also gives up the oldest, which
-others may be saving at that moment. In each case the three who signed keep their copies, so the checkpoint is lost only if their disks are lost too.
-To keep these as well, a holder would have to keep every checkpoint of every cut for good. The expected failure is
-`a_holder_keeps_what_it_stored_with_no_quorum…` in the model.
+A holder that never signed for a checkpoint and never heard it named can delete its own copy of one that is saved. In each case the three
+who signed keep theirs, so the checkpoint is lost only if their disks are lost too.
+
+| the holder deletes a checkpoint | expected failure |
+| --- | --- |
+| that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_stored_with_no_quorum…` in the model |
+| that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_is_saved_under_an_order…` in the model |
+| that it copied after an order, and that was the first to be saved since the two histories parted | `a_holder_keeps_a_saved_checkpoint_that_it_copied_after…` in the model |
+| that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `checkpoints/tests.rs` |
+
+In the first three, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
+checkpoint of every cut for good. In the last, holders that filled up at different times and only declined new checkpoints would never again have one in common.

@@ -25,3 +25,8 @@ highest levels. With room for three, the oldest is at least a quarter of the run
 
 A holder with little room has no recent target, so a rollback can give up a large part of the run even if the damage is noticed at once. A larger `--history`
 on one holder adds the recent ones. With room for only one, that one is sometimes new. A peer that became a holder late has only what it has stored since.
+
+## Attacks
+
+Floors that come unevenly, with gaps of one to twelve checkpoints in four patterns, did not break it: the oldest of three targets
+stayed a quarter of the run back (`the_oldest_of_three_rollback_targets…`).

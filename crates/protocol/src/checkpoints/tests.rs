@@ -76,9 +76,10 @@ fn an_old_checkpoint_stays_while_the_floor_has_fewer_than_three_holders() {
 fn an_unsaved_checkpoint_of_another_branch_is_deleted_once_no_anchor_can_name_it() {
     let seals = history(20);
     let rival = sealed(closing(&seals[19], 5, &chunks(-1.0)));
-    for (floors, stays) in [(&[&seals[10]][..], true), (&[&seals[10], &seals[20]], false)] {
+    let (allowed, passed, lock) = (&[&seals[10]][..], &[&seals[10], &seals[20]][..], Some(rival.checkpoint()));
+    for (floors, pinned, stays) in [(allowed, None, true), (passed, None, false), (passed, lock, true)] {
         let mut checkpoints = holding([&seals[20], &rival], 0);
-        checkpoints.delete_superseded(&mut anchored(floors, 3), &seals[20], None, true);
+        checkpoints.delete_superseded(&mut anchored(floors, 3), &seals[20], pinned, true);
         assert!(checkpoints.holds(&seals[20].checkpoint()));
         assert_eq!(checkpoints.holds(&rival.checkpoint()), stays);
     }
