@@ -17,7 +17,8 @@ pub type Metadata = BTreeMap<String, String>;
 
 const ROOT_KEY: &str = "swarmstep.root";
 const CHUNK_LEN_KEY: &str = "swarmstep.chunk_len";
-const MAX_HEADER_BYTES: u64 = 16 << 20;
+/// The most that the safetensors library reads. A peer keeps a seal in the header, and any that can travel must fit.
+const MAX_HEADER_BYTES: u64 = 100_000_000;
 
 /// What a checkpoint file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -153,8 +154,10 @@ impl Header {
         if len > MAX_HEADER_BYTES {
             return Err(Error::Header);
         }
-        let mut json = vec![0; len as usize];
-        reader.read_exact(&mut json)?;
+        let mut json = Vec::new();
+        if reader.take(len).read_to_end(&mut json)? as u64 != len {
+            return Err(Error::Torn);
+        }
         serde_json::from_slice(&json).map_err(|_| Error::Header)
     }
 

@@ -102,3 +102,12 @@ proptest! {
         prop_assert_eq!(checkpoint::read(&bytes[..], &model).unwrap(), expected);
     }
 }
+
+/// A peer keeps the seal there, in hex. One with 200,000 gaps between its samples has 10 MB.
+#[test]
+fn the_header_has_room_for_the_largest_seal() {
+    let (metadata, mut bytes) = (Metadata::from([("seal".into(), "0".repeat(80_000_000))]), Vec::new());
+    checkpoint::write(&mut bytes, &small(), &trained(&small(), 2), &metadata).unwrap();
+    assert!(checkpoint::read(&bytes[..], &small()).unwrap().metadata["seal"] == metadata["seal"]);
+    assert!(SafeTensors::deserialize(&bytes).is_ok());
+}
