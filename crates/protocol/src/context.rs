@@ -31,6 +31,8 @@ pub(crate) const HEARTBEAT: Duration = ms(1000);
 pub(crate) const SILENCE: Duration = ms(3000);
 /// Bytes alone excuse a missing word for this long.
 const PATIENCE: Duration = ms(10_000);
+/// A job that took longer than this allows for was held up, and says nothing of the next.
+const MAX_SLOWNESS: Duration = ms(600_000);
 /// A connection that has answered nothing for this long is closed, so that the next message dials afresh.
 const HANG_UP: Duration = ms(6000);
 /// Peers are forgotten after this long without a sign.
@@ -42,6 +44,14 @@ const REFUSAL_GAP: Duration = ms(100);
 pub(crate) fn work_patience(bytes: u64) -> Duration {
     const SLOWEST_BYTES_PER_S: f64 = 25e6;
     PATIENCE + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S)
+}
+
+/// How long jobs of one kind take on this machine.
+#[derive(Default)]
+struct Timings {
+    /// When each that is still running was begun.
+    running: BTreeMap<JobId, Time>,
+    last: Duration,
 }
 
 #[derive(Default)]
@@ -79,8 +89,8 @@ pub(crate) struct Context {
     swept_at: Time,
     refused_at: Option<Time>,
     jobs: u64,
-    /// When each sum that is still running was begun.
-    sums: BTreeMap<JobId, Time>,
+    sums: Timings,
+    steps: Timings,
 }
 
 impl Context {
@@ -104,7 +114,8 @@ impl Context {
             swept_at: now,
             refused_at: None,
             jobs: 0,
-            sums: BTreeMap::new(),
+            sums: Timings::default(),
+            steps: Timings::default(),
         }
     }
 
@@ -212,20 +223,31 @@ impl Context {
 
     pub fn run(&mut self, work: Work) -> JobId {
         self.jobs += 1;
-        if matches!(work, Work::Sum { .. }) {
-            self.sums.insert(JobId(self.jobs), self.now);
+        match work {
+            Work::Sum { .. } => _ = self.sums.running.insert(JobId(self.jobs), self.now),
+            Work::Step { .. } | Work::Rehearse { .. } => _ = self.steps.running.insert(JobId(self.jobs), self.now),
+            _ => {}
         }
         self.act(Action::Run(JobId(self.jobs), work));
         JobId(self.jobs)
     }
 
     pub fn finished(&mut self, job: JobId) {
-        self.sums.remove(&job);
+        if let Some(began) = self.sums.running.remove(&job) {
+            self.sums.last = self.since(began);
+        } else if let Some(began) = self.steps.running.remove(&job) {
+            self.steps.last = self.since(began);
+        }
+    }
+
+    /// How much longer than any machine is given this one would work on a close: two sums and two steps like its last.
+    pub fn slowness(&self) -> Duration {
+        (2 * (self.sums.last + self.steps.last)).saturating_sub(PATIENCE).min(MAX_SLOWNESS)
     }
 
     /// Whether a sum that was begun before `then` has run for too long. Any new one would wait behind it.
     pub fn owes_sum_from_before(&self, then: Time) -> bool {
-        self.sums.values().next().is_some_and(|&began| began < then && self.since(began) > work_patience(0))
+        self.sums.running.values().next().is_some_and(|&began| began < then && self.since(began) > work_patience(0))
     }
 
     pub fn note(&mut self, note: Note) {

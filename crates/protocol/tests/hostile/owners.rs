@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use serde_json::json;
 use swarmstep_protocol::Work;
 
-use crate::swarm::{CHUNK_LEN, Mishap, PEERS, charter, filled};
-use crate::{RECOVERY, settled};
+use crate::swarm::{CHUNK_LEN, Mishap, PEERS, Steady, Swarm, charter, filled};
+use crate::{RECOVERY, edited, settled};
 
 #[test]
 fn an_owner_whose_chunks_of_the_update_are_unsound_is_replaced() {
@@ -55,4 +56,39 @@ fn owners_that_all_sum_slowly_close_epochs() {
         swarm.meddle = Box::new(move |_, work| matches!(work, Work::Sum { .. }).then_some(Mishap::Takes(time)));
         assert!(swarm.closes(4, RECOVERY), "with sums of {seconds} s");
     }
+}
+
+#[test]
+fn machines_that_all_take_a_minute_for_a_sum_or_a_step_close_epochs() {
+    let kinds: [fn(&Work) -> bool; 2] =
+        [|work| matches!(work, Work::Sum { .. }), |work| matches!(work, Work::Step { .. } | Work::Rehearse { .. })];
+    for (kind, is_slow) in kinds.into_iter().enumerate() {
+        for peers in [1, PEERS] {
+            let mut swarm = Swarm::of(1, charter(), peers, |_| Box::new(Steady));
+            swarm.meddle = Box::new(move |_, work| is_slow(work).then_some(Mishap::Takes(Duration::from_secs(60))));
+            assert!(swarm.closes(2, Duration::from_secs(600)), "{peers} peers, kind {kind}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2")]
+fn an_owner_that_takes_parts_and_never_reports_them_is_replaced() {
+    let mut swarm = settled(0);
+    swarm.tamper = Box::new(|sent| {
+        let silent = edited(&sent, "/Round/1/CheckIn/entry/holding/inputs", |inputs| *inputs = json!([]));
+        Some(silent.filter(|_| sent.from == 0).unwrap_or(sent))
+    });
+    assert!(swarm.closes(10, RECOVERY), "known issue HANG 2: nobody is blamed for an input that is never complete");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2")]
+fn the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end() {
+    let mut swarm = Swarm::new(0);
+    (1..PEERS).for_each(|peer| swarm.hide(peer));
+    assert!(swarm.closes(3, RECOVERY));
+    swarm.meddle =
+        Box::new(|peer, work| (peer == 0 && matches!(work, Work::Sum { .. })).then_some(Mishap::Takes(Duration::MAX)));
+    assert!(swarm.closes(3, RECOVERY), "known issue HANG 2: only a dialable peer can own chunks");
 }

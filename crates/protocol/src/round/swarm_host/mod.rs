@@ -44,8 +44,8 @@ use crate::seal::Seal;
 use crate::time::{Time, ms};
 use crate::transfer::{Exchange, Uplink};
 
-/// A round that has been about to close for this long, and a few transfers besides, is no longer called working. Its
-/// peers then muster, which deals every role anew.
+/// A round that has been about to close for this long, and a few transfers and jobs besides, is no longer called
+/// working. Its peers then muster, which deals every role anew.
 const CLOSING_PATIENCE: Duration = ms(25_000);
 /// How many who are next in line are given a draft's evidence.
 const HEIRS: usize = 2;
@@ -213,7 +213,7 @@ impl SwarmHost {
         let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
         let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
         let upload = uplink.time_for(bytes).max(middle.unwrap_or_default());
-        let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * upload;
+        let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * upload + cx.slowness();
         let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();
         let quorate = 2 * deciders > plan.deciders.len() && self.entries.groups().next().is_some();
         if quorate {
@@ -234,7 +234,8 @@ impl SwarmHost {
         self.sum.draft.as_ref()
     }
 
-    /// The state that the draft leads to, if a majority of the deciders are present and have said the same.
+    /// The state that the draft leads to, if a majority of the deciders are present and have said the same. It is
+    /// empty if their steps failed.
     pub fn rehearsed(&self, plan: &Plan) -> Option<&Manifest> {
         let root = self.draft()?.root;
         let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
