@@ -32,7 +32,8 @@ pub enum RoundMessage {
     Draft(Manifest),
     /// The draft's evidence, to those who are next in line to propose.
     Bequest(Update),
-    /// A decider's word to a proposer that is slow to fetch the draft: this update leads to this state.
+    /// A decider's word to a proposer that is slow to fetch the draft: this update leads to this state, which is
+    /// empty if the step failed.
     Rehearsed(Hash, Manifest),
     /// Between deciders.
     Paxos(Paxos),

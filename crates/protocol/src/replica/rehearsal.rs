@@ -76,9 +76,8 @@ impl Replica {
 
     /// Whether the step with this update gave no state in `round`, as when it overflows.
     pub fn has_failed(&self, round: RoundId, update: Hash) -> bool {
-        self.step
-            .as_ref()
-            .is_some_and(|step| (step.round, step.update) == (Some(round), update) && matches!(step.result, Some(None)))
+        let step = self.step.as_ref().filter(|step| (step.round, step.update) == (Some(round), update));
+        step.is_some_and(|step| matches!(step.result, Some(None)) && step.check == Check::Passed)
     }
 
     /// Takes the step from the state that is held, which is the parent of the round.

@@ -5,6 +5,7 @@ use swarmstep_tensor::Stage;
 use super::verdict::{self, Ending};
 use super::{Outcome, Round, Status, decider};
 use crate::context::Context;
+use crate::payload::Manifest;
 use crate::replica::{Rehearsal, Replica};
 use crate::seal::UncheckedProposal;
 use crate::transfer::Exchange;
@@ -29,7 +30,9 @@ impl Round {
         if let Some(seal) = decider.seal(plan) {
             return Some(Outcome::Sealed(seal));
         }
-        let rehearsed = self.draft.as_ref().and_then(|(root, _)| Some((*root, outcome(Some(*root))?)));
+        let no_state = Manifest::of(&[]);
+        let result = |root| outcome(Some(root)).or(replica.has_failed(plan.id, root).then_some(&no_state));
+        let rehearsed = self.draft.as_ref().and_then(|&(root, _)| Some((root, result(root)?)));
         if let Some(delegate) = &self.delegate {
             decider.prompt(cx, plan, delegate.follower.host(plan), rehearsed);
         }
@@ -51,11 +54,12 @@ impl Round {
         if decider.is_free() {
             let draft = host.draft().filter(|_| !host.awaits_stragglers());
             let update = draft.and_then(|draft| {
-                match replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| host.rehearsed(plan)) {
-                    Some(state) => Some(Ending::Update(draft.update.clone(), state.clone())),
-                    // The same contributions would be offered for as long as their tag is open.
-                    None => replica.has_failed(plan.id, draft.root).then(|| Ending::Skip(parent.epoch.next())),
-                }
+                let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| host.rehearsed(plan))?;
+                // If most cannot take the step, the same contributions would be offered for as long as their tag is open.
+                Some(match state.0.is_empty() {
+                    true => Ending::Skip(parent.epoch.next()),
+                    false => Ending::Update(draft.update.clone(), state.clone()),
+                })
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {

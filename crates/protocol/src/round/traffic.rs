@@ -76,7 +76,9 @@ impl Round {
                 }
             }
             RoundMessage::Bequest(_) => {}
-            RoundMessage::Rehearsed(update, state) if state.0.len() == cx.charter.model.state_chunks() as usize => {
+            RoundMessage::Rehearsed(update, state)
+                if [0, cx.charter.model.state_chunks() as usize].contains(&state.0.len()) =>
+            {
                 let decider = plan.seat_of(from).filter(|seat| plan.deciders.contains(seat));
                 if let Some((host, seat)) = self.swarm_host.as_mut().zip(decider) {
                     host.rehearsals.insert(seat, (update, state));
