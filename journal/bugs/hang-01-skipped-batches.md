@@ -13,7 +13,7 @@ was never cut.
 
 ## Fix
 
-A contribution may have 32,768 spans, and a pile is cut when it has half of that. So that this cannot swell a seal, a sum
+A contribution may have 32,768 spans, and a pile is cut when it has half of that. To keep seals small, a sum
 that has the target takes no input that would bring it over 65,536 spans, in either round. Ids from fingerprints still take at most 128.
 
 ## Tests
@@ -25,6 +25,12 @@ that has the target takes no input that would bring it over 65,536 spans, in eit
 
 Nothing for loops that skip nothing. A gap costs about 40 bytes in the stored seal, and in each check-in from the cut until the seal. For a
 sole trainer that skips every other batch at a target of 32,768, that is 160 kB with batches of 8, and 1.3 MB with batches of 1.
+
+## Attacks
+
+Four trainers with a gap after every sample, at a target of 200,000, sealed 10 MB. In hex that is more than a checkpoint's header could hold, so such a state could not be saved,
+as in HOLE 8. One member with made-up gaps could do the same. The header may now have 100 MB (`the_header_has_room_for_the_largest_seal` in `crates/tensor/tests/checkpoint.rs`).
+Large check-ins on thin links were not tried, since the simulator's trainers leave no gaps.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # HANG 2: one owner whose disk stalled stopped the whole swarm
 
-**Fixed.** An owner that does not finish its sum loses its chunks, and owns none until it has.
+**Narrowed.** An owner that does not finish its sum loses its chunks, if another peer can take them.
 
 ## How it showed
 
@@ -14,16 +14,20 @@ Owners were barred if they were gone, forged, or took parts slowly, but never if
 ## Fix
 
 Once one owner has vouched for a set, the others have 10 s, and a second for each 25 MB that they must add up
-(`Reducer::bar_overdue`). Where none has vouched nobody is barred, so a swarm of slow machines goes on as before. A peer with an overdue
+(`Reducer::bar_overdue`). Where none has vouched nobody is barred, since all may be slow. A peer with an overdue
 sum from an earlier round says that it may not own. That spares later epochs the wait, and covers a round that was given up first.
+
+A closing round's 25 s grow by twice the host's last sum and last step, less 10 s, and by ten minutes at most (`Context::slowness`).
 
 ## Tests
 
 `crates/protocol/tests/hostile/owners.rs`: `an_owner_whose_sums_never_end_holds_the_others_up_only_once`, and the control `owners_that_all_sum_slowly_close_epochs`.
+For slow machines, `machines_that_all_take_a_minute_for_a_sum_or_a_step_close_epochs`.
 
 ## Cost
 
 A stalled owner costs one epoch that wait. A slow owner beside quick ones loses its chunks for the round, and its parts are sent again.
+A slow host gives a wedged round up later.
 
 One simulation of each scenario, at b89677d and with the fixes of WRONG 4, HOLE 5 and 8, HANG 1 to 3, 5, 11 to 14, 16 and 17, and
 LATE 4 and 8. The second build also had the first fixes to checkpoints and votes.
@@ -34,3 +38,17 @@ LATE 4 and 8. The second build also had the first fixes to checkpoints and votes
 | `scenarios/cable-town.toml` | 72.8, then 69.6 | 45.2 s, then 46.6 s | 66.5 s, then 61.0 s | 47.3 s, then 24.5 s |
 
 Single runs of a dozen epochs cannot tell a difference of 4% from chance.
+
+## Attacks
+
+Sums and steps of 15, 30 and 60 s, at all, one, all but one, or a random half of 1, 2, 4 and 8 peers, at both stalenesses. No state was wrong.
+But with sums of 30 s or steps of 60 s everywhere no epoch ever closed, since each round was given up first. The allowance for slowness was added for that.
+An owner that hides what it holds, and a sole dialable peer whose sums hang, each stopped the run.
+
+## What is left
+
+- If only one peer can be dialled and its sums hang, nobody can take its chunks, and no epoch closes. Restart it, or have a second dialable peer.
+- An owner with changed code that acknowledges parts and never reports them stops the run, in either round. The host cannot tell it from a contributor that
+  did not send them. Nothing is lost. The organiser can revoke the member, but no warning names it.
+
+The expected failures, in `owners.rs`, are `the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end` and `an_owner_that_takes_parts_and_never_reports_them_is_replaced`.

@@ -23,3 +23,7 @@ each 25 MB, reports no pace.
 ## Cost
 
 A peer whose disk suddenly takes over 10 s for a sync may miss a roster, and follows one epoch as a guest.
+
+## Attacks
+
+Marks and encodings of 15, 30 and 60 s, at all, one, all but one, or a random half of 1, 2, 4 and 8 peers, at both stalenesses. Epochs closed in every case, and none was skipped.

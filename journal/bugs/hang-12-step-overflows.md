@@ -12,8 +12,8 @@ A round with a draft never skipped, and each muster kept the contributions, whic
 
 ## Fix
 
-If the proposer's own step fails, and no majority of the deciders has told it of a result, it proposes a skip. A sole decider
-whose two steps both fail no longer blames its machine.
+A decider whose step fails tells the proposer so. Once a majority has, the proposer proposes a skip. A sole decider's step
+counts as failed if both of its tries fail.
 
 ## Tests
 
@@ -21,4 +21,9 @@ whose two steps both fail no longer blames its machine.
 
 ## Cost
 
-That epoch's samples. A proposer whose step fails for a reason of its own, such as a failed read, costs them too.
+That epoch's samples.
+
+## Attacks
+
+The first fix skipped as soon as the proposer's own step failed. One faulty machine of four so had nearly a quarter of the epochs skipped, as many as it proposed.
+A sole decider skipped after one failed try. Both are mended, and tested in `overflow.rs`.

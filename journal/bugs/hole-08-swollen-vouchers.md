@@ -22,3 +22,7 @@ its own chunks, so the epoch closes without it.
 ## Cost
 
 None.
+
+## Attacks
+
+Vouchers are also bounded in number. But gaps between samples swelled a seal to 10 MB after the fix of [HANG 1](hang-01-skipped-batches.md#attacks). A checkpoint now has room for that.

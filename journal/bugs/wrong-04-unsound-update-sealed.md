@@ -27,3 +27,8 @@ its samples too, so second-round owners hold it to its true count, and no honest
 The second round's set has another id, so older seals do not verify. The limit allows for each encoding's `peak_slack`: 3% over
 `gradient_limit` in `f32`, 9% in `bf16` and `int8`, and 64 times for each of the three stages with a rotating codec, whose peaks are only
 estimates. A lie within that is HOLE 11. The [cost of all the changes to rounds](hang-02-owner-never-sums.md#cost) was measured together.
+
+## Attacks
+
+By reading only: whether a sum of sound chunks can be unsound in any codec, which would get an honest owner barred, and whether a false count can loosen a limit. Neither can.
+With a rotating codec an owner of the update may so sign 64³ times `gradient_limit`, and the limit does little more than keep the update finite.
