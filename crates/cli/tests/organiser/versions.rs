@@ -33,6 +33,7 @@ fn a_folder_in_an_earlier_or_a_later_format_is_refused_and_left_as_it_is() {
             "export --dir first model.safetensors",
             "export --dir first --offline model.safetensors",
             "audit first",
+            "claim --dir first",
             "invite --dir office ada",
             "recover --dir office",
         ] {

@@ -60,6 +60,8 @@ fn identity_or(folder: &Path, fresh: &Identity) -> Result<PeerKey, FolderError> 
 /// Gives a folder that was taken for a copy its vote back, on its user's word that it was moved. False if it has lost none.
 pub fn claim(folder: &Path) -> Result<bool, FolderError> {
     let _lock = lock(folder, folder.join(IDENTITY_FILE).exists())?;
+    // This refuses a folder of another version.
+    read_signed_charter(folder)?;
     Votes::claim(folder)
 }
 
