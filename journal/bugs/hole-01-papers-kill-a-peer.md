@@ -26,3 +26,8 @@ A message with more addresses than an honest peer tells does not decode.
 
 A relay that already has the news no longer passes it on. Those behind it are then hailed, and ask for it, which takes half a second
 and two round trips.
+
+## Attacks
+
+The other messages' handlers were read for more that is copied or passed on unchecked, and none was found. What is *kept* without a bound is under
+[HOLE 2](hole-02-unread-answers-fill-memory.md). By their types, some lists still take several times their 16 MB while one message is decoded.

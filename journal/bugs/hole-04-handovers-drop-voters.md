@@ -1,6 +1,6 @@
 # HOLE 4: honest voters signed handovers that dropped voters who were in touch
 
-**Narrowed.** No voter signs its own place away, so a handover keeps a quorum of the old voters that was there to vote; it can still drop the others.
+**Narrowed.** No voter signs its own place away, so a handover keeps a quorum of the old voters that was there to vote; it can still drop the others, until a hostile voter is needed for every anchor.
 
 ## How it showed
 
@@ -24,9 +24,16 @@ quorum does, so its handovers are not held up.
 
 None that was seen.
 
+## Attacks
+
+The harm that first showed can still be done, in more steps. Of twelve voters two were gone. A member kept those two, and dropped the others a few at a time, each time with
+a quorum of those that stayed. After four handovers there were seven voters, of whom four were honest and there, and the quorum was five.
+
 ## What is left
 
 A hostile member that hosts a round (HOLE 3) can drop up to two fifths of the voters with each handover, down to four, though they are in
 touch. Voters talk only to their leader, so one cannot tell that another is there. The trial in which they all knock at each other brought a new hang.
-An honest leader seats the dropped again. The organiser can revoke the member, and `recover` names new voters.
-The expected failure is `a_voter_cannot_drop_others_that_are_in_touch`.
+An honest leader seats the dropped again, if it has a quorum. Where some voters are gone, the member can keep those and drop the others until no anchor can be
+made without it. The organiser can revoke the member, and `recover` names new voters.
+The expected failures are `a_voter_cannot_drop_others_that_are_in_touch` and
+`a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_dropping_the_others_one_by_one`.

@@ -37,3 +37,13 @@ A member that gets the swarm to follow a history of its own has that history's c
 - A stored seal grows by about 550 bytes, and by up to 4.5 kB while nothing is saved. Within a branch the list is not sent.
 - With over 128 unsaved checkpoints, most of those in the middle cannot be saved. Newer ones can.
 - If the newest anchor lacks receipts and only one voter is in reach, `export` calls a saved checkpoint unconfirmed.
+
+## Attacks
+
+No way was found to have a checkpoint stored or saved that is not in the history which the peer follows. On 40 random trees of 700 seals, no seal named
+one that was not its ancestor. The first reproductions, with real nodes and `export`, pass. The test of `write_each` fails without its check, and the test of
+versions does not end without its check, since `join` then runs. Real folders of b89677d were left untouched by every command that was tried.
+
+- A visitor that offered each *true* checkpoint while there was no quorum could still fill a disk: 28 were stored, where a holder stops at 9. A copy that
+  is not anchored now needs room like any other (`crates/protocol/tests/hostile/appetites.rs`).
+- `claim` did not look at the folder's format. Now it does.

@@ -29,6 +29,11 @@ floor through 300.
 
 A stored seal grows by up to 4.5 kB after many musters with no quorum, until the first muster after one is back.
 
+## Attacks
+
+On 40 random trees of 700 seals, with skips, forks, and anchors that were rare or frequent, every seal had the head that its proposer knew behind it. None
+claimed an ancestor that it lacked, and none was wrong about an epoch that it said it remembered. Nothing new was found.
+
 ## What is left
 
 After about fifty musters with no quorum, let a quorum meet for one anchor, and let its leader vanish before it has told anybody. If

@@ -30,6 +30,11 @@ From outside: `python -m outside --case sleeper-and-last-update`.
 
 An anchor grows by 32 bytes. A sleeper's own unbacked work yields to a shorter branch that is near the head.
 
+## Attacks
+
+The first test passes on 60 seeds. On 40 random trees of 700 seals, no history was `NearHead` that lacked the update before the head's last, and those close to the head that
+had only that were. Nothing new was found.
+
 ## What is left
 
 An epoch is told as backed before an anchor has reached it (WRONG 5). If a peer falls asleep at the anchored head, and the power fails before the next anchor, then the
