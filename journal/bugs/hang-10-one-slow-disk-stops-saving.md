@@ -22,3 +22,8 @@ A holder measures how many checkpoints come due during a write. If that is two o
 ## Cost
 
 While the saving depends on a slow disk, saves are up to four of its writes apart. A report names up to eight checkpoints, and not four.
+
+## Attacks
+
+In the simulator: one, two and three slow disks of three, two of four and five of seven, at two speeds of training and with two seeds each. No promise was broken,
+and saves were never more than 14 s apart.

@@ -34,7 +34,7 @@ are a few bytes longer.
 
 ## Attacks
 
-The first reproductions pass. Two holes were found, and mended with tests that failed before:
+The first reproductions pass, and the test of a disk that hangs fails once its rule is taken out. Two holes were found, and mended with tests that failed before:
 
 - A file that was away for some seconds on every holder, as on a shared drive that is unplugged, stayed hidden until a restart. A holder now looks out for
   it, and reads it through when it is back: `a_checkpoint_that_was_missing_from_every_disk_counts_again_once_it_is_back`.

@@ -36,7 +36,7 @@ that peer, so does the run. A holder whose read has failed is the last to be cho
 
 ## Attacks
 
-The four first reproductions pass, and so do simulated swarms in which every peer's next read fails every 7 s.
+The four first reproductions pass, and so do simulated swarms in which every peer's next read fails every 7 s. The first two tests in `reads.rs` fail once their rules are taken out.
 
 `export --offline` still took a failed read for damage. It gave an older state, or said that the folder held no sound one, and with the vote file unread it knew of no
 rollback. It now names the file and stops: `an_offline_export_names_a_file_that_it_cannot_read_and_takes_no_older_state`, which failed before.

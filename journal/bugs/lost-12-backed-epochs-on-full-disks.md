@@ -27,9 +27,12 @@ for half a state. The branch for quotas has no test, since the tests' file syste
 A volunteer with less free space than one state (4.8 GB at 400M with AdamW) stops training until it has room, whether or not it is a
 holder. A holder pauses while it writes a state, unless it has room for two. One more dependency, `fs4`.
 
+In a swarm of two, the other peer waited some 50 s for one that could not mark, as for a straggler, before it went on alone. The old code did
+the same once a mark failed, but a full disk now makes it fail.
+
 ## Attacks
 
 The same loss came by another path. With every write of a state or an update failing with EIO, and the mark still working, three real peers told 25 backed
 epochs, with no warning, and lost them. The trial write after a failure was made in the peer's own folder, and only a lack of room failed it. Now any error does, where
 the states and updates lie: `a_peer_tells_no_epochs_while_its_states_and_updates_cannot_be_written` (`crates/node/tests/node/reads.rs`), which failed before.
-With those writes hung instead, three real peers lost no more than the one epoch of a blackout.
+The three real peers now warn and lose one epoch at most. With those writes hung instead, three real peers lost no more than the one epoch of a blackout.
