@@ -23,6 +23,8 @@ struct Disk {
     exit: Option<(f64, Exit)>,
     /// The seals under which its peer has reached each state.
     reached: HashMap<Checkpoint, Vec<Digest>>,
+    /// Those that were called saved on the strength of its copy.
+    counted: HashSet<Checkpoint>,
 }
 
 pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) {
@@ -105,6 +107,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
                         || format!("called {state:.8} saved by {holders:?}, after losses at {losses_s:.3?} s");
                     findings.let_off(Excuse::CopyJustLost, line, epoch, evidence);
                 }
+                true_holders.iter().for_each(|holder| _ = disks.entry(holder).or_default().counted.insert(checkpoint));
                 saved.insert(checkpoint);
             }
             Entry::Dropped { epoch, state } => {
@@ -135,8 +138,10 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
                     "deleted saved checkpoint {state:.8} before a newer one was saved that descends from it, \
                      and left {left} sound copies"
                 );
-                // A peer that made the same bits under a seal of its own never held the one that was saved.
-                let own_seals = disks[peer].reached.get(&checkpoint);
+                // A peer that made the same bits under a seal of its own never held the one that was saved, unless
+                // it was named as a holder.
+                let disk = &disks[peer];
+                let own_seals = disk.reached.get(&checkpoint).filter(|_| !disk.counted.contains(&checkpoint));
                 if left > 0 && own_seals.is_some_and(|own| own.iter().all(|seal| !twins[&checkpoint].contains(seal))) {
                     continue;
                 }

@@ -237,6 +237,14 @@ impl<'a> Swarm<'a> {
             let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.waits_for(t) == Some(Wait::Quorum));
             waiting.filter(|(name, _)| members.contains(name)).for_each(|(_, peer)| peer.resumed_at_s = Some(t));
         }
+        // A peer cannot finish starting while its disk hangs, so to a swarm at rest it arrives only now.
+        let is_at_rest = members.iter().all(|name| self.peers[name].running_at().is_none());
+        if self.peers[name].writes.hang() && is_at_rest {
+            let waits: HashSet<Wait> = members.iter().filter_map(|name| self.peers[name].wait).collect();
+            if waits.into_iter().any(|wait| self.has_cause(wait, &members, t)) {
+                members.iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));
+            }
+        }
     }
 
     /// Judges what has held from `since_s` until `t`.
@@ -330,7 +338,7 @@ impl<'a> Swarm<'a> {
             let fault = match (wait, newest) {
                 (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => {
                     let excuse = match wait {
-                        Wait::Quorum => Excuse::NoQuorum,
+                        Wait::Quorum | Wait::Unanchored => Excuse::NoQuorum,
                         Wait::State => Excuse::NoState,
                         _ => Excuse::BlackoutsMinute,
                     };

@@ -49,7 +49,7 @@ impl Excuse {
             Self::AnsweredTooSoon | Self::UnbackedBelowSaved => Some("WRONG 6"),
             Self::NewcomerShutOut => Some("LATE 1"),
             Self::VotersNotReplaced => Some("HANG 4"),
-            Self::BlackoutLoss => Some("CHECK 2"),
+            Self::BlackoutLoss | Self::CannotMark | Self::CopyJustLost => Some("CHECK 2"),
             _ => None,
         }
     }

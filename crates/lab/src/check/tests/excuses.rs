@@ -49,6 +49,21 @@ fn blackout_whose_holder_stays_away() -> Script {
     script
 }
 
+fn behind_on_a_full_disk() -> Script {
+    let mut script = leave_r_behind(15);
+    script.add(21.0, "r", Entry::DiskFull { on: true });
+    script
+}
+
+/// Epoch 2 is called saved by p, q and r, five seconds after the disk of r was wiped.
+fn saved_just_after_a_loss() -> Script {
+    let mut script = five();
+    let saved = script.lines.iter().find(|line| matches!(line.entry, Entry::Saved { .. })).unwrap().entry.clone();
+    script.add(51.0, "r", Entry::Offline { how: Exit::Wipe });
+    script.add(56.0, "p", saved);
+    script
+}
+
 #[test]
 fn an_untroubled_record_needs_no_excuse() {
     assert_eq!(excuses(&five()), []);
@@ -102,6 +117,8 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
         (lower_epoch(&["p"]), Excuse::AnsweredTooSoon, Some("WRONG 6")),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
+        (behind_on_a_full_disk(), Excuse::CannotMark, Some("CHECK 2")),
+        (saved_just_after_a_loss(), Excuse::CopyJustLost, Some("CHECK 2")),
     ] {
         assert_eq!((excuses(&script), excuse.known_issue()), (vec![excuse], issue));
     }
@@ -116,6 +133,8 @@ fn a_record_fails_if_only_an_open_bug_excuses_it() {
         lower_epoch(&["p"]),
         newcomer_whose_invitation_leads_nowhere(),
         blackout_whose_holder_stays_away(),
+        behind_on_a_full_disk(),
+        saved_just_after_a_loss(),
     ];
     let passing = scripts.iter().filter(|script| check(&script.record()).is_empty()).count();
     assert!(passing == 0, "known issue CHECK 2: {passing} records pass that break a promise");

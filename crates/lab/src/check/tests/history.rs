@@ -1,7 +1,7 @@
 //! Nothing saved is abandoned, nobody answers from the past, and only what the record shows excuses either.
 
 use super::*;
-use crate::record::{Anchored, Line, Wait};
+use crate::record::{Anchored, Line, Name, Wait};
 use crate::scenario::Deed;
 
 pub(super) const FIVE: &[&str] = &["p", "q", "r", "s", "u"];
@@ -179,6 +179,27 @@ fn a_disk_that_hangs_keeps_its_states_and_its_voter_out_of_reach_and_a_full_one_
         match deed {
             Deed::Stall => assert_kept(&script),
             _ => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
+fn a_swarm_that_waited_for_hung_disks_has_a_minute_from_when_they_work_and_no_longer() {
+    for (wait, deed, ends_at_s, is_allowed) in [
+        (Wait::State, Deed::Stall, 174.0, true),
+        (Wait::State, Deed::Stall, 176.0, false),
+        (Wait::Voters, Deed::Stall, 174.0, true),
+        (Wait::Voters, Deed::Stall, 176.0, false),
+        (Wait::State, Deed::Quota, 174.0, false),
+    ] {
+        let mut script = blackout(FIVE);
+        script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
+        script.all(53.0, FIVE, Entry::Waiting { wait: Some(wait) });
+        script.all(115.0, ALL, Entry::Disturbed { deed, on: false, samples_per_s: None });
+        end(&mut script, ends_at_s);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "without cause"),
         }
     }
 }
@@ -426,6 +447,19 @@ fn a_peer_may_delete_the_saved_bits_that_it_made_under_another_seal_unless_they_
             false => assert_only(&script, Checkpoints, "deleted saved checkpoint"),
         }
     }
+}
+
+#[test]
+fn a_named_holder_may_not_delete_the_saved_bits_though_it_made_them_under_another_seal() {
+    let mut script = five();
+    let twin = Sealed { seal: seal("b2"), ..script.sealed("a2").clone() };
+    script.seal(9.5, twin);
+    script.add(12.0, "v", Entry::CaughtUp { epoch: 2, seal: seal("b2"), state: state("a2"), backed: false });
+    script.add(13.0, "v", stored("a2"));
+    let holders = ["p", "q", "v"].map(Name::from).into();
+    script.add(14.0, "p", Entry::Saved { epoch: 2, state: state("a2"), holders });
+    script.add(52.0, "v", dropped("a2"));
+    assert_only(&script, Checkpoints, "deleted saved checkpoint");
 }
 
 #[test]
