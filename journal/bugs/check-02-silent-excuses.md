@@ -28,6 +28,11 @@ With the protocol of b89677d the new rule finds the deletions in seeds 13007664 
 
 `report.json` has one more key.
 
+## Attacks
+
+`cannot_mark` and `copy_just_lost` were let pass as if no system could do better, which the record does not prove. They now carry this bug's id.
+With any order releasing the holders again, the test of the new rule fails.
+
 ## What is left
 
 A run still passes, with a line that says "known issue", if
@@ -35,6 +40,11 @@ A run still passes, with a line that says "known issue", if
 - a newcomer stays out because the peers that its invitation names are gone (LATE 1);
 - nothing is saved because voters that quit or came back with new keys were not replaced (HANG 4);
 - an empty or old disk answers before it has caught up (WRONG 6);
-- a blackout loses more than one epoch that only absent or harmed disks had.
+- a blackout loses more than one epoch that only absent or harmed disks had;
+- a peer whose disk is full or hangs stays behind (`cannot_mark`). It may tell no epoch that it cannot write down. The record does not show whether it warned its user;
+- a checkpoint is called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's
+  word is on its way, but the record does not show when that word was sent, so a leader that could have known passes too.
+
+Nor does any rule demand that epochs close during a storm: [HANG 21](hang-21-hung-mark-stops-the-host.md) stopped a swarm for 148 s in a run that passed.
 
 Read the "Excused" lines of a run before you trust its "Passed". The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.

@@ -44,3 +44,10 @@ no longer bound the swarm. Their own saves now count (`a_swarm_is_not_said_to_sa
 ## Cost
 
 None.
+
+## Attacks
+
+Each of the six rules was put back as it had been, one at a time, and each time its own test failed and no other.
+
+The third rule let a true breach pass: a peer that was named as a holder could delete its copy, if it had made the same bits under another seal.
+Now it cannot (`a_named_holder_may_not_delete_the_saved_bits_though_it_made_them_under_another_seal`). The two old records of that rule were not checked again.

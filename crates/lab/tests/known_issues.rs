@@ -289,6 +289,18 @@ fn no_epoch_is_sealed_twice_though_the_swarm_is_cut() {
 }
 
 #[test]
+#[should_panic(expected = "known issue LATE 11")]
+fn a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_minute() {
+    let events = "{ at_s = 30, do = 'kill', class = 'gone' },
+                  { at_s = 30, do = 'kill', class = 'sound', share = 1.0, for_s = 2 },
+                  { at_s = 30, do = 'kill', class = 'hung', share = 1.0, for_s = 2 },
+                  { at_s = 50, do = 'stall', class = 'hung', share = 1.0, for_s = 150 }";
+    let misleads = plays(RUN, &[class("sound", 4, 0), class("hung", 2, 0), class("gone", 1, 0)], events, 220)
+        .any(|played| played.report.violations.iter().any(|it| it.evidence.contains("waits for voters without cause")));
+    assert!(!misleads, "known issue LATE 11: after two minutes it still says that it waits one for a voter");
+}
+
+#[test]
 #[should_panic(expected = "known issue LIMIT 9")]
 fn samples_of_a_trainer_on_a_thin_link_count() {
     let count = with_a_thin_link().all(|played| played.report.by_class["thin"].samples_used_share > 0.0);
