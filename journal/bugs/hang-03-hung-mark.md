@@ -26,4 +26,6 @@ A peer whose disk suddenly takes over 10 s for a sync may miss a roster, and fol
 
 ## Attacks
 
+Where only two peers can be dialled, a hung mark still stopped the swarm. That is [HANG 21](hang-21-hung-mark-stops-the-host.md).
+
 Marks and encodings of 15, 30 and 60 s, at all, one, all but one, or a random half of 1, 2, 4 and 8 peers, at both stalenesses. Epochs closed in every case, and none was skipped.

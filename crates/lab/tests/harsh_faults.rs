@@ -54,6 +54,41 @@ fn a_peer_whose_disk_hangs_tells_no_epoch_until_it_works_again_and_the_others_go
     }
 }
 
+/// The longest time without a seal in a swarm of ten, of which two can be dialled, while so many of those two have hung disks.
+fn longest_stop_s(hung: usize, staleness: u8) -> f64 {
+    let classes = [("open", 2 - hung, true), ("hung", hung, true), ("nat", 8, false)];
+    let classes = classes.iter().filter(|(_, count, _)| *count > 0).map(|(name, count, reachable)| {
+        let machine = "samples_per_s = 6, up_mbit = 50, latency_ms = 10";
+        format!("{{ name = '{name}', count = {count}, reachable = {reachable}, {machine} }}")
+    });
+    let text = format!(
+        "seed = 1\nduration_s = 220\nclass = [{}]
+         run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2, staleness = {staleness} }}
+         event = [{{ at_s = 30, do = 'stall', class = 'hung', share = 1.0, for_s = 150 }}]",
+        Vec::from_iter(classes).join(", ")
+    );
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+    assert!(played.report.passed() && played.report.events_missed.is_empty(), "{}", played.report);
+    let seals = played.lines.iter().filter(|line| matches!(line.entry, Entry::Sealed(_)));
+    let times_s: Vec<f64> = seals.map(|line| line.t).chain([220.0]).collect();
+    times_s.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_host_whose_disk_hangs_stops_a_swarm_for_less_than_a_minute() {
+    for (hung, staleness) in [(1, 0), (2, 0), (2, 1)] {
+        let stop_s = longest_stop_s(hung, staleness);
+        assert!(stop_s < 60.0, "{stop_s} s, with {hung} hung at staleness {staleness}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 21")]
+fn one_hung_disk_stops_a_swarm_with_two_dialable_peers_for_less_than_half_a_minute() {
+    let stop_s = longest_stop_s(1, 1);
+    assert!(stop_s < 30.0, "known issue HANG 21: no epoch closes for {stop_s:.0} s");
+}
+
 /// With no broken pair, these two minutes have some 64 epochs.
 #[test]
 #[should_panic(expected = "known issue LATE 3")]

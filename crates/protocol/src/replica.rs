@@ -233,8 +233,9 @@ impl Replica {
             return self.announce(cx);
         }
         self.announce(cx);
-        // A state waits for its mark to be written, so that each epoch that is applied in time is also announced.
-        if self.mark.is_writing() {
+        // A state waits for its mark to be written, so that each epoch that is applied in time is also announced. If the
+        // write hangs, the peer follows in private as on a full disk, since the round may need its state.
+        if self.mark.is_writing() && !self.mark.is_failing(cx) {
             return;
         }
         let on_chain = self.held.as_ref().filter(|held| self.chain.get(held.seal.hash()).is_some());
