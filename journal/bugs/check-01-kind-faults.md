@@ -39,3 +39,5 @@ Five seeds failed with added faults, all with hung disks.
 - 2043, 30000057 and 30000280 were the checker's mistake. A swarm that had waited, with cause, for peers whose disks hung was blamed a second after those
   disks worked. It now has the minute that it has when a peer arrives.
 - 30000218 is [HANG 21](hang-21-hung-mark-stops-the-host.md), and 30000282 is [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md).
+
+The scenarios that old seeds draw were compared with those of b89677d, for about 70 seeds from the three ranges. None differs.
