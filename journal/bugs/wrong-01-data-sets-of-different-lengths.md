@@ -21,3 +21,7 @@ A sample's id is a place in a shuffle that depends on the count of rows. Without
 ## Cost
 
 A run without `rows` can be trained only by loops with data of their own. Data sets of one length but other contents still cannot be told apart.
+
+## Attacks
+
+`Peer.draw` with a count of its own is refused too, and now has a test. The examples and the README's walk-through still run.

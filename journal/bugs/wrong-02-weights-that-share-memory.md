@@ -21,3 +21,8 @@ Three tests in `python/tests/test_inputs.py`. The two that demand a refusal fail
 ## Cost
 
 Such a model must use one `Parameter` in both places, and transpose it in `forward`.
+
+## Attacks
+
+Not refused, rightly: an LSTM whose weights are views of one vector, channels-last weights, weight and spectral norms, and a tied `Parameter`.
+Memory that comes to be shared through `.data` after the `Optimizer` is made is not seen, like any change made through `.data`.

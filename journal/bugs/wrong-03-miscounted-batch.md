@@ -22,6 +22,12 @@ The lead must stay what it was at the first step, or fall at the end of a sample
 
 A prefetcher whose lead varies is refused, and so is a loop that fetches several batches and then steps for each.
 
+## Attacks
+
+Not refused, rightly: workers with several depths of prefetching, persistent workers, samplers with a length, and accumulation mixed with `skip()` and a GradScaler.
+But the gradient of a refused batch stayed in the model, and a loop that began its loader again, as it was told to, handed it in under other rows. So did
+one that had accumulated batches left over at the end of a pass. Beginning a loader now clears the gradients: `test_the_gradient_of_a_batch_that_no_step_took…`.
+
 ## What is left
 
 A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.

@@ -21,3 +21,7 @@ Any count up to 2^36 was believed.
 ## Cost
 
 A true batch of that size must be handed in as several.
+
+## Attacks
+
+NumPy's integers, tensors, floats, zero and negative counts: none gets past the limit.

@@ -21,3 +21,7 @@ The node's first thread sets the mode before it makes the others (`crates/node/s
 ## Cost
 
 One instruction of `unsafe` code for each architecture.
+
+## Attacks
+
+The threads that step a state were traced, and all descend from the node's first. The first reproduction was run again.

@@ -21,3 +21,8 @@ The last three in `python/tests/test_inputs.py`, which failed before.
 ## Cost
 
 Each step walks the model's modules. A second Ctrl-C within the same load still cuts it short, until the next step.
+
+## Attacks
+
+Not refused, rightly: `torch.compile` of the model, of one layer and of `step`, before or after the `Optimizer` is made, and a change of type.
+Assigning to a parameter's `.data` is still not seen, as docs/python.md says: that peer's gradients are of its own model until the next state is loaded.

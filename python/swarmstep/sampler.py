@@ -16,11 +16,17 @@ class Sampler:
     that number changes, the loop's batch is no longer the oldest.
     """
 
-    def __init__(self, draw: Callable[[int], Batch], batch_size: int | Sequence[int], batches: int | None) -> None:
+    def __init__(
+        self,
+        draw: Callable[[int], Batch],
+        clear_gradients: Callable[[], None],
+        batch_size: int | Sequence[int],
+        batches: int | None,
+    ) -> None:
         self._sizes = [batch_size] if isinstance(batch_size, int) else list(batch_size)
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
-        self._draw, self._batches = draw, batches
+        self._draw, self._clear_gradients, self._batches = draw, clear_gradients, batches
         self._restart()
 
     def _restart(self) -> None:
@@ -32,6 +38,8 @@ class Sampler:
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
         self._restart()
+        # Any that are there came from rows that no step will name.
+        self._clear_gradients()
         drawn = self._drawn
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:

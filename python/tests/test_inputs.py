@@ -28,6 +28,14 @@ def test_rows_are_not_drawn_in_a_run_that_does_not_say_how_many_there_are(office
         office.first(model).sampler(DATA, 4)
 
 
+def test_nor_does_a_peer_draw_them_by_a_count_of_its_own(office):
+    office.init(1)
+    peer = office.first()
+    for rows in (None, 64):
+        with pytest.raises(swarmstep.DataSetError, match="`rows`"):
+            peer.draw(4, rows=rows)
+
+
 def two_layers(first, second):
     return nn.ParameterDict({"first": nn.Parameter(first), "second": nn.Parameter(second)})
 
@@ -72,6 +80,24 @@ def test_the_step_after_a_batch_that_was_left_out_unsaid_is_refused_until_the_lo
     batches = iter(loader)
     while optimizer.epoch < 1:
         train(batches)
+
+
+@pytest.mark.parametrize("is_refused", [True, False])
+def test_the_gradient_of_a_batch_that_no_step_took_is_not_handed_in_with_the_next_pass(office, is_refused):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16, batches=3))
+    for index, _ in enumerate(loader):
+        if index == 0:
+            optimizer.skip()
+        else:
+            model["second"].sum().backward()
+    if is_refused:
+        with pytest.raises(swarmstep.DataSetError):
+            optimizer.step()
+    next(iter(loader))
+    model["first"].sum().backward()
+    optimizer.step()
+    assert (model["first"].item(), model["second"].item()) == (-1, 0)
 
 
 def test_two_steps_for_one_batch_are_refused(office):
