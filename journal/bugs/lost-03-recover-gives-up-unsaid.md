@@ -32,3 +32,10 @@ The three tests of drafts in `crates/protocol/src/visit/tests/in_time.rs`. In `c
 Up to 3 s more for an order, and two fields in a catalogue. An order that was signed and never delivered makes the next one need `--force`,
 and so does a member who lies about what is saved. The voters' word is believed: a voter that lies, or is on a snapshot that cannot be told from
 its disk, can make a survey seem complete.
+
+## Attacks
+
+With real processes: a recovery from a sleeper alone; a peer with a later floor that turns up during the prompt; a voter whose folder was
+restored over itself; and rollbacks and recoveries one after another, with a sleeper that had missed one. Each said what was true, and none asked
+for `--force` without cause. Each test in `in_time.rs` was seen to fail with its rule taken out. Tests were added for a peer that has long been off,
+and for the warning of `rollback --seal`.

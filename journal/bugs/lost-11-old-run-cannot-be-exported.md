@@ -27,3 +27,7 @@ In `crates/protocol/src/visit/tests/in_time.rs`, in virtual time: `a_run_that_is
 
 None in a young run. The whole log is still fetched and checked, which takes about a minute at 10 Mbit/s for each half year. A peer that
 falsely says that it has more holds the visit up for 30 s.
+
+## Attacks
+
+Each part of the fix was taken out in turn, and each time a test failed. A long log was not tried with real processes.

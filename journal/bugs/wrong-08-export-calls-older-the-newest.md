@@ -25,3 +25,8 @@ peer in reach is further on. `--offline` says so only if no state or update on t
 ## Cost
 
 Up to 16 s more for an export that reaches too few of the voters.
+
+## Attacks
+
+Exports from a sleeper alone, with the quorum gone, just after a rollback, and from a folder that had missed one: none said "the newest" falsely.
+The tests fail without the voters' word, without the anchor's age, and without the allowance for its delay.

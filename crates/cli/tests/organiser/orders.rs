@@ -110,7 +110,8 @@ fn a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_a
     eventually("the warning in the status", || is_warned().then_some(()));
     state_files(&run.path("ben")).unwrap().into_iter().for_each(|file| _ = fs::remove_file(file));
     eventually("the warning to end with the file", || (!is_warned()).then_some(()));
-    run.succeed(&format!("rollback --seal {seal} --dir office --yes --peer {}", ada.place));
+    let said = run.succeed(&format!("rollback --seal {seal} --dir office --yes --peer {}", ada.place));
+    assert!(said.contains("SINCE THE TWO PARTED IS UNDONE"), "{said}");
     trainer.until(|it| it.rollback > 0);
     assert!(format!("{}", run.anchor("first").floor.rank.seal).starts_with(&seal));
 }

@@ -203,3 +203,22 @@ fn a_draft_gives_up_a_checkpoint_that_a_peer_calls_saved_on_another_branch() {
     let mut scene = Scene::new(vec![saving(&[1, 3], honest(4, &[3])), loner()]);
     assert_eq!(scene.draft(Wish::Best).stakes.given_up, Some(Epoch(9)));
 }
+
+#[test]
+fn a_peer_that_has_long_been_off_names_no_loss_though_the_lineage_has_forgotten_its_checkpoint() {
+    let (mut seals, sleepers) = (history(), 100);
+    for epoch in 5..=200 {
+        seals.push(sealed(closing(&seals[epoch - 1], 1, &chunks(epoch as f32))));
+    }
+    assert!(!seals[200].has_behind_it(seals[sleepers].rank()));
+    let at = |epoch: usize| {
+        let (mut log, seal) = (anchors(&[1]), &seals[epoch]);
+        let (id, last) = (AnchorId { era: 0, number: epoch as u64 }, AnchorBody::clone(&log[1].body));
+        let body = AnchorBody { id, head: seal.rank(), floor: seal.checkpoint(), ..last };
+        log.push(certified(body, &Voters::new((0..3).map(voter))));
+        let peer = script(1, &[], Conduct::CallsItsLastSaved);
+        Script { seals: seals[..=epoch].into(), stored: vec![seal.clone()], anchors: log, ..peer }
+    };
+    let draft = Scene::new(vec![at(200), at(sleepers)]).draft(Wish::Best);
+    assert!(draft.state.epoch == Epoch(200) && !draft.stakes.is_loss(), "{:?}", draft.stakes);
+}
