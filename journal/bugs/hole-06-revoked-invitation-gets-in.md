@@ -27,6 +27,11 @@ In `crates/cli/tests/invitations.rs`: `a_revocation_ends_the_earlier_invitations
 One more kind of knock, and a new form of the line that `--offline` prints. Each `revoke` uses up a number, and adds about 100 bytes to
 every peer's list and to that line, which holds about 50. Delivering one line twice now ends with an error.
 
+## Attacks
+
+An invitation without a vote, and a name that had been revoked 70 times while no peer was online: both were ended. But `--offline` then printed a line
+that `--deliver` called mistyped. It now refuses, and says to revoke without `--offline`: `a_revocation_that_is_too_long_to_be_read_back_is_not_printed`.
+
 ## What is left
 
 If a revocation never reached the peers that are asked, the name was invited again, and the folder is then restored from a backup older than

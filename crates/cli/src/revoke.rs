@@ -44,6 +44,8 @@ enum Problem {
     Old,
     #[error("a peer has taken the revocation, but none said whether it knows of later invitations: run this again")]
     Unasked,
+    #[error("that name has been revoked too often for all of it to fit in a line: run this without --offline")]
+    TooLong,
 }
 
 impl Command {
@@ -54,6 +56,7 @@ impl Command {
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,
         };
         if self.offline {
+            notice.to_string().parse::<Notice>().map_err(|_| Problem::TooLong)?;
             writeln!(io::stdout(), "{notice}")?;
             eprintln!("Not in force yet. On any machine that is online, run: swarmstep revoke --deliver <that line>");
             return Ok(ExitCode::SUCCESS);

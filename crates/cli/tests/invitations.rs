@@ -101,6 +101,17 @@ fn a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered() {
     assert!(!is_welcome(&leaked) && !is_welcome(&second));
 }
 
+#[test]
+fn a_revocation_that_is_too_long_to_be_read_back_is_not_printed() {
+    let (home, _peer) = run();
+    let ben = printed(swarmstep(home.path(), &["invite", "ben"]));
+    let list = fs::read_to_string(home.path().join("volunteers")).unwrap();
+    fs::write(home.path().join("volunteers"), list + &"revoked ben\n".repeat(70)).unwrap();
+    assert!(complaint(swarmstep(home.path(), &["revoke", "ben", "--offline"])).contains("without --offline"));
+    printed(swarmstep(home.path(), &["revoke", "ben"]));
+    assert!(!is_welcome(&ben));
+}
+
 /// Invites `name`, revokes that with these options and invites them again, twice over, and then puts back the list of
 /// volunteers as it was after the first invitation. Gives the last.
 fn forget_invitation(home: &Path, name: &str, options: &[&str]) -> String {
