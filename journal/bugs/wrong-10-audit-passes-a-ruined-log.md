@@ -24,3 +24,8 @@ cuts a damaged tail off when it starts, which would have turned it into a harmle
 
 A power cut that loses the header of a log's first record, or of one much longer than the last, but keeps its length, is called damage.
 As docs/audit.md says, damage within the last record's length cannot be told from an unfinished write, and is reported as one.
+
+## Attacks
+
+Where several of the last records were damaged but their headers were not, each start cut one more off as torn, until the audit passed.
+A record behind an unsound one is now damage too: `restarts_do_not_cut_damaged_seals_off_one_by_one`.

@@ -125,7 +125,11 @@ fn whole_records(file: &mut File) -> io::Result<(Vec<Range<u64>>, u64)> {
     let last_bytes = records.last().map_or(0, |record| HEADER_BYTES + record.end - record.start);
     // Each record is synced before the next is begun, so a write tears one at most.
     let is_torn = match (unsound, promised_end(file, &tail)?) {
-        (Some(record), _) => record.end == file_bytes,
+        // Behind an unsound one it is damage, or each start would cut one more off.
+        (Some(record), _) => match records.last() {
+            Some(before) if read_record(file, before)?.is_none() => false,
+            _ => record.end == file_bytes,
+        },
         (None, Some(end)) => end >= file_bytes,
         // Its length is lost, but a seal is about as long as the one before it.
         (None, None) => tail.end - tail.start <= HEADER_BYTES.max(last_bytes + last_bytes / 2),

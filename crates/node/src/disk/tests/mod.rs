@@ -195,6 +195,19 @@ fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cu
 }
 
 #[test]
+fn restarts_do_not_cut_damaged_seals_off_one_by_one() {
+    let home = tempdir().unwrap();
+    let mut log = open(home.path()).unwrap().seals.unwrap();
+    (1..=4).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    edit(&home.path().join(SEALS_FILE), |bytes| {
+        let record = bytes.len() / 4;
+        (1..4).for_each(|at| bytes[at * record + 50] ^= 1);
+    });
+    (0..3).for_each(|_| drop(open(home.path()).unwrap()));
+    assert!(logged(home.path()).starts_with(&[Some(1), None]));
+}
+
+#[test]
 fn a_stored_state_is_listed_loaded_and_deleted() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let seal = Seal::genesis(&charter);
