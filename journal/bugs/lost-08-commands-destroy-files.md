@@ -36,3 +36,9 @@ A file's place or extension was taken as proof that it was ours.
 An invitation's file cannot be reused for another volunteer or run without removing it. First weights from an earlier version, and a
 folder from an earlier `lab fuzz --out`, must be removed by hand before they are written again. In a folder that a peer has taken, the
 names in `crates/node/src/disk/mod.rs` are the peer's from then on.
+
+## Attacks
+
+`init` and `join` in folders with 30 planted names, and `export` at the key through a link, with and without `--force`. In a new folder, files named
+`identity.unfinished`, `charter.unfinished`, `invitation.unfinished` and `first-weights.unfinished` were still destroyed. They are now refused,
+but for an `identity.unfinished` that is empty or as long as a key, as a crash leaves it.

@@ -27,6 +27,7 @@ pub const KEY_FILE: &str = "organiser.key";
 pub const FIRST_PEER_FOLDER: &str = "first-peer";
 /// The name on the first peer's invitation, and on the one with which the organiser calls on the swarm.
 pub const OWN_NAME: &str = "organiser";
+const CHARTER_FRAGMENT: &str = "charter.unfinished";
 const ORDERS_FILE: &str = "orders";
 const PEERS_FILE: &str = "peers";
 const VOLUNTEERS_FILE: &str = "volunteers";
@@ -101,7 +102,7 @@ impl Office {
         if file::read(&folder.join(KEY_FILE))?.is_some() {
             return Err(OfficeError::Taken(folder.into()));
         }
-        let written = [KEY_FILE, PEERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE];
+        let written = [KEY_FILE, PEERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, CHARTER_FRAGMENT];
         written.iter().try_for_each(|name| file::refuse_if_there(&folder.join(name)))?;
         let organiser = Organiser::new(charter);
         disk::keep_charter(folder, organiser.charter())?;

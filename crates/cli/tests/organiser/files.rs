@@ -50,7 +50,7 @@ fn an_invitation_replaces_only_an_earlier_one_of_the_same_volunteer_and_run() {
 #[test]
 fn a_run_is_not_made_over_files_that_have_the_names_of_its_own() {
     let run = Run::describe(RECIPE);
-    for name in ["peers", "volunteers", "orders", "organiser.unfinished"] {
+    for name in ["peers", "volunteers", "orders", "organiser.unfinished", "charter.unfinished"] {
         let file = format!("in-{name}/{name}");
         plant(&run, &file);
         assert_spares(&run, &file, &format!("init run.toml --dir in-{name}"), "is there already");
@@ -61,7 +61,10 @@ fn a_run_is_not_made_over_files_that_have_the_names_of_its_own() {
 fn a_peer_takes_no_folder_in_which_it_would_write_over_the_users_files() {
     let (run, first) = Run::begin("");
     let invitation = run.invite("ada", &first);
-    for name in ["history", "seals.log", "addresses", "invitation", "first-weights.safetensors"] {
+    let fragments = ["identity.unfinished", "charter.unfinished", "invitation.unfinished", "first-weights.unfinished"];
+    for name in
+        ["history", "seals.log", "addresses", "invitation", "first-weights.safetensors"].iter().chain(&fragments)
+    {
         let file = format!("in-{name}/{name}");
         plant(&run, &file);
         assert_spares(&run, &file, &format!("join {invitation} --dir in-{name}"), "is there already");

@@ -25,6 +25,7 @@ use crate::keys::Identity;
 pub const IDENTITY_FILE: &str = "identity.key";
 /// The file that holds its invitation.
 pub const INVITATION_FILE: &str = "invitation";
+const KEY_BYTES: u64 = 64;
 const CHARTER_FILE: &str = "charter";
 const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
@@ -196,8 +197,12 @@ fn refuse_users_files(folder: &Path) -> Result<(), FolderError> {
     let invitation = Some(INVITATION_FILE).filter(|_| read_invitation(folder).is_err());
     let mut paths = CHECKSUMMED_FILES.into_iter().chain(OTHER_FILES).chain(invitation).map(|name| folder.join(name));
     paths.try_for_each(|path| file::refuse_if_there(&path))?;
-    let weights = folder.join(first_weights::FILE);
-    if weights.exists() { Err(FolderError::Foreign(weights)) } else { Ok(()) }
+    file::refuse_if_there(&folder.join(first_weights::FILE))?;
+    let fragment = |name| folder.join(name).with_extension(file::UNFINISHED);
+    // The key is written first, so a crash in a new folder can have left only its fragment, empty or whole.
+    let is_keys = std::fs::metadata(fragment(IDENTITY_FILE)).is_ok_and(|it| [0, KEY_BYTES].contains(&it.len()));
+    let mut names = [CHARTER_FILE, INVITATION_FILE].into_iter().chain((!is_keys).then_some(IDENTITY_FILE));
+    names.try_for_each(|name| file::refuse_if_there(&fragment(name)))
 }
 
 /// The operating system lets go of this lock when the process dies, however it dies.

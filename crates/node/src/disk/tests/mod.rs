@@ -252,6 +252,7 @@ fn an_intact_state_that_another_version_wrote_or_a_user_renamed_is_left_alone() 
 #[test]
 fn first_weights_that_a_crash_left_unfinished_are_cleared_away() {
     let home = tempdir().unwrap();
+    drop(open(home.path()).unwrap());
     let fragment = home.path().join("first-weights").with_extension(UNFINISHED);
     fs::write(&fragment, b"half").unwrap();
     open(home.path()).unwrap();
