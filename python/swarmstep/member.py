@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 import warnings
 import weakref
 from collections.abc import Iterable, Sequence
@@ -24,6 +25,10 @@ Invitation = str | os.PathLike[str] | None
 MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
+
+_UNANCHORED_S = 5.0
+_ANCHOR_WAIT_S = 2.0
+"""See `Member.backed`."""
 
 _Member = TypeVar("_Member", bound="Member")
 
@@ -60,6 +65,8 @@ class Member:
     """What the run's charter says."""
     _STEP_DEPTH = 1
     """How many frames a call of `step` takes, so that a warning names the user's line."""
+    _unanchored_since: float | None = None
+    """Since when each read of `backed` has come before its epoch's anchor."""
 
     def _join(self, invitation: Invitation, keep_parameters: bool, **settings: "Unpack[Settings]") -> None:
         if unknown := sorted(settings.keys() - Settings.__annotations__.keys()):
@@ -150,11 +157,25 @@ class Member:
 
     @property
     def backed(self) -> bool:
-        """Whether a quorum of the voters is on `epoch`'s branch, and has been since this peer was at that epoch.
+        """Whether a quorum of the voters has reached `epoch`, and has been on its branch since this peer was there.
 
-        If not, the swarm may be further on, or on another branch. It is often false for a moment after a start.
+        It is false for about a second after each new epoch, and often for a moment after a start. A loop whose epochs
+        are quicker than that would never see it true. So after five seconds of that, one read waits for up to two.
         """
-        return self._node.is_backed(self._last_turn)
+        now = time.monotonic()
+        if not self._awaits_anchor():
+            self._unanchored_since = None
+        elif self._unanchored_since is None:
+            self._unanchored_since = now
+        elif now - self._unanchored_since > _UNANCHORED_S:
+            while self._awaits_anchor() and time.monotonic() - now < _ANCHOR_WAIT_S:
+                time.sleep(0.01)
+            self._unanchored_since = None
+        return self._node.backed_up_to(self._last_turn) == self.epoch
+
+    def _awaits_anchor(self) -> bool:
+        """Whether a quorum is on `epoch`'s branch, and has yet to sign that it has got so far."""
+        return self._node.backed_up_to(self._last_turn) not in (None, self.epoch)
 
     @property
     def saved(self) -> int | None:

@@ -3,8 +3,9 @@
 import signal
 import socket
 import subprocess
+import time
 
-from runs import wait_until
+from runs import PATIENCE_S, wait_until
 
 
 def train(peer, until):
@@ -55,6 +56,16 @@ def test_saved_takes_three_voters_and_is_never_beyond_the_epoch_that_the_loop_ha
     assert first.seals()[-1].saved >= saved
     wait_until(lambda: idle.status()["saved"])
     assert (idle.epoch, idle.saved) == (0, None)
+
+
+def test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed(office):
+    office.init(1)
+    first = office.first()
+    train(first, lambda: first.epoch >= 5)
+    deadline = time.monotonic() + PATIENCE_S
+    while first.step([1.0], 16) is None or not first.backed:
+        assert time.monotonic() < deadline
+    assert first.status()["backed_epoch"] >= first.epoch
 
 
 def test_an_epoch_from_before_a_freeze_is_not_backed_after_it(office):

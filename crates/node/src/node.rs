@@ -108,10 +108,10 @@ impl Handle {
         Status { cpu: self.counters.cpu(), ..self.board.status() }
     }
 
-    /// Whether a quorum backs an epoch that this peer has announced, and has done so since the peer was at that epoch.
+    /// The newest backed epoch that an announced one is, or descends from, if the peer has had a quorum since it was there.
     /// Like the next two, this needs [`Config::keeps_status`].
-    pub fn is_backed(&self, seal: &Seal) -> bool {
-        self.board.is_backed(seal)
+    pub fn backed_up_to(&self, seal: &Seal) -> Option<u64> {
+        self.board.backed_up_to(seal)
     }
 
     /// The epoch of the newest saved checkpoint that an announced epoch is, or descends from.

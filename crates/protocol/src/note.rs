@@ -161,7 +161,7 @@ pub enum Note {
         update: Hash,
         /// The root of the chunks that it has now.
         state: Hash,
-        /// See [`Assurance::backed`](crate::Assurance::backed).
+        /// See [`Assurance::has_quorum`](crate::Assurance::has_quorum).
         backed: bool,
     },
     /// The peer has loaded, replayed and verified a state at or above its mark, or taken a skip seal.
@@ -172,7 +172,7 @@ pub enum Note {
         seal: Hash,
         /// The root of the chunks that it has now.
         state: Hash,
-        /// See [`Assurance::backed`](crate::Assurance::backed).
+        /// See [`Assurance::has_quorum`](crate::Assurance::has_quorum).
         backed: bool,
     },
     /// This peer, as a key's host, has taken an owner's chunks from it.

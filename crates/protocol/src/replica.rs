@@ -326,7 +326,7 @@ impl Replica {
             self.recall.get_or_insert_with(|| cx.run(Work::Recall(state.clone())));
             return;
         }
-        let (epoch, root, backed) = (seal.epoch, Manifest::of(state).root(), self.assurance.backed);
+        let (epoch, root, backed) = (seal.epoch, Manifest::of(state).root(), self.assurance.has_quorum);
         match applied.filter(|_| self.shown == Some(seal.parent)) {
             Some(update) => cx.note(Note::Applied { epoch, seal: seal.hash(), update, state: root, backed }),
             None => cx.note(Note::CaughtUp { epoch, seal: seal.hash(), state: root, backed }),

@@ -106,8 +106,8 @@ impl PyNode {
         Ok(serde_json::to_string(&self.life()?.handle.status()).expect("a status is plain data"))
     }
 
-    fn is_backed(&self, turn: &Turn) -> PyResult<bool> {
-        Ok(self.life()?.handle.is_backed(&turn.seal))
+    fn backed_up_to(&self, turn: &Turn) -> PyResult<Option<u64>> {
+        Ok(self.life()?.handle.backed_up_to(&turn.seal))
     }
 
     fn saved_before(&self, turn: &Turn) -> PyResult<Option<u64>> {

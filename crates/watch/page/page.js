@@ -97,8 +97,10 @@ function showTiles(status) {
   const losses = history.filter((record) => record.loss !== null);
   const running = status.phase !== "stopped";
   say("epoch", status.epoch === null ? "–" : number(status.epoch));
-  say("backed", status.epoch === null || !running ? "" : status.backed ? "backed" : "not backed");
-  byId("backed").className = status.backed ? "well" : "";
+  const backedTo = status.backed_epoch ?? null;
+  const backing = status.backed ? "backed" : backedTo === null ? "not backed" : `backed to ${number(backedTo)}`;
+  say("backed", status.epoch === null || !running ? "" : backing);
+  byId("backed").className = backedTo === null ? "" : "well";
   showProgress(status);
   say("saved", status.saved === null ? "–" : number(status.saved));
   say("saved-note", status.saved === null ? "no checkpoint yet" : "only later epochs can be lost");

@@ -44,7 +44,8 @@ fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static s
     [
         ("up", "Whether the peer is running", number((status.phase != Phase::Stopped).into())),
         ("epoch", "The last epoch that the peer announced", status.epoch.and_then(number)),
-        ("backed", "Whether a quorum of the voters backs that epoch's branch", number(status.backed.into())),
+        ("backed", "Whether a quorum of the voters has reached that epoch", number(status.backed.into())),
+        ("backed_epoch", "The newest epoch that a quorum backs", status.backed_epoch.and_then(number)),
         (
             "waiting",
             "Whether the peer waits for other peers before it may go on",

@@ -107,7 +107,7 @@ impl Narrator {
 
     fn backing(&mut self, status: &Status) -> Option<String> {
         self.told_unbacked |= status.warnings.iter().any(|warning| matches!(warning, Warning::NotBacked { .. }));
-        (status.backed && std::mem::take(&mut self.told_unbacked))
+        (status.backed_epoch.is_some() && std::mem::take(&mut self.told_unbacked))
             .then(|| "A quorum backs this peer's epochs now.".into())
     }
 
@@ -153,7 +153,8 @@ fn download(status: &Status, catch_up: CatchUp) -> String {
 pub(crate) fn headline(status: &Status) -> String {
     let mut parts = vec![status.epoch.map_or("no epoch yet".into(), |epoch| format!("epoch {epoch}"))];
     if status.epoch.is_some() {
-        parts.extend((!status.backed && status.phase != Phase::Stopped).then(|| "not backed".into()));
+        let backing = || status.backed_epoch.map_or("not backed".into(), |epoch| format!("backed to {epoch}"));
+        parts.extend((!status.backed && status.phase != Phase::Stopped).then(backing));
         parts.push(status.saved.map_or("none saved".into(), |saved| format!("saved {saved}")));
     }
     parts.extend(status.waiting.is_some().then(|| "waiting".into()));
@@ -225,6 +226,7 @@ mod tests {
     fn an_epoch_is_told_with_what_is_saved_and_whether_it_is_backed() {
         let status = Status { epoch: Some(12), saved: Some(10), ..Status::default() };
         assert!(headline(&status).starts_with("epoch 12, not backed, saved 10,"));
+        assert!(headline(&Status { backed_epoch: Some(11), ..status.clone() }).starts_with("epoch 12, backed to 11,"));
         assert!(headline(&Status { backed: true, saved: None, ..status }).starts_with("epoch 12, none saved,"));
     }
 
@@ -232,7 +234,7 @@ mod tests {
     fn the_return_of_a_quorum_is_told_only_after_a_warning() {
         let mut narrator = Narrator::new(true, false);
         let status = |second| Status {
-            backed: !matches!(second, 10..20 | 100..200),
+            backed_epoch: (!matches!(second, 10..20 | 100..200)).then_some(0),
             warnings: Vec::from_iter((130..200).contains(&second).then_some(Warning::NotBacked {
                 present: 1,
                 needed: 2,

@@ -61,7 +61,10 @@ fn epoch(status: &Status) -> String {
         None => "none is announced".into(),
         Some(epoch) if status.phase == Phase::Stopped => epoch.to_string(),
         Some(epoch) if status.backed => format!("{epoch}, backed by a quorum"),
-        Some(epoch) => format!("{epoch}, not backed by a quorum"),
+        Some(epoch) => match status.backed_epoch {
+            Some(backed) => format!("{epoch}, and {backed} is backed by a quorum"),
+            None => format!("{epoch}, not backed by a quorum"),
+        },
     }
 }
 

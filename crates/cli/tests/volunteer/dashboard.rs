@@ -94,7 +94,7 @@ fn the_page_follows_a_running_swarm_and_says_what_this_member_has_missed() {
     let first = browser.page_when("three peers and a checkpoint", |page| {
         let named = |name: &str| page["contributors"].as_array().unwrap().iter().any(|row| row[1] == name);
         page["peers"] == "3"
-            && page["backed"] == "backed"
+            && page["backed"].as_str().unwrap().starts_with("backed")
             && page["checkpoints"][0][2] == "3 peers"
             && ["ada", "ben", "cy (you)"].into_iter().all(named)
     });
@@ -108,13 +108,14 @@ fn the_page_follows_a_running_swarm_and_says_what_this_member_has_missed() {
     assert!(drawn(0, "down") && drawn(1, "across") && drawn(2, "across"), "{}", later["lines"]);
 
     let metrics = || ureq::Agent::config_builder().proxy(None).build().new_agent().get(format!("{url}metrics")).call();
-    let metric = |name: &str| {
+    let shown = |name: &str| {
         let text = metrics().unwrap().body_mut().read_to_string().unwrap();
-        let line = text.lines().find(|line| line.starts_with(&format!("swarmstep_{name}{{"))).unwrap();
-        line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()
+        let line = text.lines().find(|line| line.starts_with(&format!("swarmstep_{name}{{")))?;
+        Some(line.rsplit(' ').next().unwrap().parse::<f64>().unwrap())
     };
+    let metric = |name: &str| shown(name).unwrap();
     assert!(metric("up") == 1.0 && metric("epoch") >= number(&later["epoch"]) && metric("sent_bytes_total") > 0.0);
-    eventually("a backed epoch", || (metric("backed") == 1.0 && metric("waiting") == 0.0).then_some(()));
+    eventually("a backed epoch", || shown("backed_epoch").filter(|&epoch| epoch > 0.0 && metric("waiting") == 0.0));
     assert!(metric("saved_checkpoint_epoch") >= number(&first["saved"]));
 
     // Once the peer is gone the page stands still, and can be held against its last status.

@@ -17,8 +17,9 @@ const MAX_SAVED: usize = 1024;
 #[derive(Default)]
 pub(super) struct Backing {
     announced: Option<Seal>,
-    /// While it is backed: the epoch at which that began, and when it was last seen to be so.
+    /// While it has a quorum: the epoch at which that began, and when it was last seen to be so.
     backed: Option<(Epoch, Instant)>,
+    assurance: Assurance,
     saved: VecDeque<Checkpoint>,
 }
 
@@ -35,7 +36,8 @@ impl Backing {
             Some((since, _)) => Some(since),
             None => self.announced.as_ref().map(|seal| seal.epoch),
         };
-        self.backed = since.filter(|_| assurance.backed).map(|since| (since, now));
+        self.backed = since.filter(|_| assurance.has_quorum).map(|since| (since, now));
+        self.assurance = assurance;
         // Only the organiser takes one back.
         while self.saved.pop_back_if(|known| Some(*known) > assurance.saved).is_some() {}
         self.saved.extend(assurance.saved.filter(|saved| self.saved.back() != Some(saved)));
@@ -50,10 +52,11 @@ impl Backing {
         self.announced.as_ref()
     }
 
-    /// Whether the peer has been backed ever since it was at `seal`.
-    pub(super) fn backs(&self, now: Instant, seal: &Seal) -> bool {
-        self.backed.is_some_and(|(since, at)| seal.epoch >= since && !is_old(at, now))
-            && self.announced.as_ref().is_some_and(|newest| newest.has_behind_it(seal.rank()))
+    /// The newest backed epoch up to `seal`, if the peer has had a quorum ever since it was at `seal`.
+    pub(super) fn backed_up_to(&self, now: Instant, seal: &Seal) -> Option<Epoch> {
+        let has_quorum = self.backed.is_some_and(|(since, at)| seal.epoch >= since && !is_old(at, now));
+        let newest = self.announced.as_ref().filter(|newest| has_quorum && newest.has_behind_it(seal.rank()))?;
+        self.assurance.backed_in(newest).map(|epoch| epoch.min(seal.epoch))
     }
 
     /// The newest saved checkpoint that is `seal`'s state, or comes before it in its history.

@@ -49,8 +49,8 @@ impl Board {
         self.backing.lock().expect("comparing cannot panic")
     }
 
-    pub(crate) fn is_backed(&self, seal: &Seal) -> bool {
-        self.backing().backs(Instant::now(), seal)
+    pub(crate) fn backed_up_to(&self, seal: &Seal) -> Option<u64> {
+        self.backing().backed_up_to(Instant::now(), seal).map(|epoch| epoch.0)
     }
 
     pub(crate) fn saved_before(&self, seal: &Seal) -> Option<u64> {
@@ -68,11 +68,14 @@ impl Board {
     pub(crate) fn status(&self) -> Status {
         let Some((present, ledger)) = self.lock().clone() else { return Status::default() };
         let (past, announced) = (ledger.status(), self.backing().announced().cloned());
+        let epoch = announced.as_ref().map(|seal| seal.epoch.0);
+        let backed_epoch = announced.and_then(|seal| self.backed_up_to(&seal));
         Status {
             phase: present.phase,
             trains: present.trains,
-            epoch: announced.as_ref().map(|seal| seal.epoch.0),
-            backed: announced.is_some_and(|seal| self.is_backed(&seal)),
+            epoch,
+            backed: epoch.is_some() && backed_epoch == epoch,
+            backed_epoch,
             waiting: present.waits_for.map(|wait| wait.to_string()),
             waits_for: present.waits_for,
             swarm_epoch: present.swarm_epoch.max(past.swarm_epoch),

@@ -25,8 +25,10 @@ pub struct Status {
     /// The last epoch that it announced, which never goes down (promise 1). There is none from a start until the first
     /// announcement, nor in the folder of a peer that was killed.
     pub epoch: Option<u64>,
-    /// Whether a quorum of the voters is on that epoch's branch. If not, the swarm may be further on, or elsewhere.
+    /// Whether a quorum of the voters has reached that epoch, and is on its branch. A new epoch is not, for about a second.
     pub backed: bool,
+    /// The newest epoch up to that one of which this is so. With none, the swarm may be further on, or elsewhere.
+    pub backed_epoch: Option<u64>,
     /// The epoch of the newest checkpoint that it knows to be saved. Only this is confirmed: later epochs can be lost.
     pub saved: Option<u64>,
     /// Why it announces no new epoch, and what can be done, as a sentence. The first seconds of a wait do not count.

@@ -321,7 +321,7 @@ impl Watcher {
             closed: peer.tip.closed,
             saved_closed: peer.assurance.saved.map_or(0, |saved| saved.rank.closed),
             // A peer that is catching up, or cannot announce its epoch, is not backed whatever the voters do.
-            backed: peer.assurance.backed || peer.doing.contains(&Activity::CatchingUp) || peer.cannot_mark,
+            backed: peer.assurance.has_quorum || peer.doing.contains(&Activity::CatchingUp) || peer.cannot_mark,
             // A roster lists those who have left until the next epoch closes.
             present: round.voters.min(round.heads),
             needed: voters.quorum() as u32,

@@ -99,7 +99,7 @@ fn one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked() 
     let (resumed, _) = ben.until(|seal| seal.closed >= before.closed);
     ben.until(|seal| seal.closed > resumed.closed);
     let alone = ben.node.handle().status();
-    assert!(!alone.backed && alone.waiting.is_none(), "{alone:?}");
+    assert!(alone.backed_epoch.is_none() && alone.waiting.is_none(), "{alone:?}");
     ben.leave();
 }
 

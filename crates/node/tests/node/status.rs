@@ -92,7 +92,7 @@ fn a_peer_whose_branch_loses_shows_how_many_epochs_it_discarded() {
     let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let first = Volunteer::start(founder(folders[0].path()));
     let mut loser = Volunteer::start(non_voter(folders[1].path(), first.node.listen_address()));
-    status_when(&loser.node.handle(), |status| status.backed);
+    status_when(&loser.node.handle(), |status| status.backed_epoch.is_some());
     let handle = first.node.handle();
     first.leave();
     let parted_at = handle.status().swarm_epoch;
@@ -121,7 +121,7 @@ fn a_peer_without_a_vote_waits_for_the_only_voter_says_so_and_is_backed_once_tha
     let first = Volunteer::start(founder(folders[0].path()));
     let (folder, swarm) = (folders[1].path(), first.node.listen_address());
     let mut second = Volunteer::start(non_voter(folder, swarm));
-    status_when(&second.node.handle(), |status| status.backed && status.samples_counted > 0);
+    status_when(&second.node.handle(), |status| status.backed_epoch.is_some() && status.samples_counted > 0);
     let epoch = second.until(|_| true).0.epoch;
     second.until(|seal| seal.epoch.0 > epoch.0 + 8);
     [second, first].into_iter().for_each(Volunteer::leave);
@@ -131,10 +131,10 @@ fn a_peer_without_a_vote_waits_for_the_only_voter_says_so_and_is_backed_once_tha
     assert_eq!(status_when(&second.node.handle(), |status| status.waiting.is_some()).waits_for, Some(Wait::Swarm));
     let waiting = status_when(&second.node.handle(), |status| status.waits_for != Some(Wait::Swarm));
     assert_eq!(waiting.waits_for, Some(Wait::Quorum { present: 0, needed: 1, voters: 1, goes_on: false }));
-    assert_eq!((waiting.phase, waiting.epoch, waiting.backed), (Phase::Waiting, None, false));
+    assert_eq!((waiting.phase, waiting.epoch, waiting.backed_epoch), (Phase::Waiting, None, None));
 
     let first = Volunteer::start(Config { listen: swarm, public_address: Some(swarm), ..founder(folders[0].path()) });
-    let back = status_when(&second.node.handle(), |status| status.backed);
+    let back = status_when(&second.node.handle(), |status| status.backed_epoch.is_some());
     assert!(back.waiting.is_none() && back.epoch > Some(epoch.0 + 8), "{back:?}");
     [second, first].into_iter().for_each(Volunteer::leave);
 }
@@ -150,7 +150,7 @@ fn what_is_saved_is_shown_also_by_a_peer_that_has_left_and_never_for_an_epoch_be
     assert_eq!((handle.saved_before(&start), handle.saved_before(&later)), (None, saved));
     others.into_iter().chain([first]).for_each(Volunteer::leave);
     let (left, kept) = (handle.status(), Status::from_folder(folders[0].path()).unwrap());
-    assert!(kept.saved >= saved && kept.saved == left.saved && !left.backed, "{kept:?}, {left:?}");
+    assert!(kept.saved >= saved && kept.saved == left.saved && left.backed_epoch.is_none(), "{kept:?}, {left:?}");
 }
 
 #[test]

@@ -224,7 +224,7 @@ impl Checkpoints {
         pinned: Option<Checkpoint>,
         exchange: &mut Exchange,
     ) {
-        let outlook = Outlook { tip: replica.tip(), plan, pinned, backed: replica.assurance.backed };
+        let outlook = Outlook { tip: replica.tip(), plan, pinned, backed: replica.assurance.has_quorum };
         self.review(cx, &outlook);
         let has_new_holders = self.choose_holders(cx, plan);
         let is_holder = self.holders.iter().flat_map(|(_, holders)| holders).any(|holder| holder.id == cx.me.id);
@@ -234,7 +234,7 @@ impl Checkpoints {
                 if is_new && is_due(cx, &held.seal) {
                     self.stride.on_due();
                 }
-                if replica.assurance.backed && is_due(cx, &held.seal) {
+                if replica.assurance.has_quorum && is_due(cx, &held.seal) {
                     self.make_room(cx, &held.seal, pinned);
                 }
                 self.keep(cx, held, exchange);
@@ -243,7 +243,7 @@ impl Checkpoints {
         if has_new_holders {
             self.recruit(cx, replica.tip(), plan);
         }
-        if replica.assurance.backed && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
+        if replica.assurance.has_quorum && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
             self.delete_superseded(cx, replica.tip(), pinned, is_holder);
         }
         self.advance_checks(cx, replica.tip());

@@ -105,7 +105,7 @@ fn three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows() {
 /// The holder is backed on `tip`.
 fn follow(checkpoints: &mut Checkpoints, cx: &mut Context, tip: &Seal) {
     let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
-    replica.assurance.backed = true;
+    replica.assurance.has_quorum = true;
     checkpoints.advance(cx, &replica, tip.plan(), None, &mut Exchange::default());
 }
 

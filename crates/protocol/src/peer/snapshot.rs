@@ -50,6 +50,13 @@ pub struct Snapshot {
     pub leaving: bool,
 }
 
+impl Snapshot {
+    /// Whether the epoch whose state it has is backed.
+    pub fn is_backed(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| self.assurance.backed_in(held) == Some(held.epoch))
+    }
+}
+
 /// A working round, as one peer sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct RoundSnapshot {

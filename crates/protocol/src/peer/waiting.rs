@@ -23,9 +23,19 @@ pub struct Assurance {
     /// The newest checkpoint that its disk knows to be saved. Only this is confirmed: later epochs can be lost.
     pub saved: Option<Checkpoint>,
     /// Whether a quorum is on its branch, by a fresh anchor whose roster was made since it last started or woke.
-    pub backed: bool,
+    /// Checkpoints go by this. The newest epochs on that branch may be known to a minority only.
+    pub has_quorum: bool,
+    /// The newest seal that is *backed*: the peer has a quorum, has got that far itself, and an anchor's head has too.
+    pub backed: Option<Rank>,
     /// Why it tells no epoch, if it is not just catching up.
     pub waits: Option<Wait>,
+}
+
+impl Assurance {
+    /// The newest epoch of `seal`'s history that is backed.
+    pub fn backed_in(&self, seal: &Seal) -> Option<Epoch> {
+        self.backed.filter(|&backed| seal.has_behind_it(backed)).map(|backed| backed.epoch)
+    }
 }
 
 /// How long a peer that has just started has waited.
@@ -36,7 +46,7 @@ pub(super) struct Clearance {
     quorate_since: Option<Time>,
     /// What the roster of its round says, and of which round and anchor that is.
     lack: Option<((RoundId, AnchorId), Option<Wait>)>,
-    /// The anchored head when a quorum came to back its tip. The epoch that its user sees is backed once it has got there.
+    /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
     /// Whether its last roster had a quorum of the voters.
     was_quorate: bool,
@@ -60,19 +70,28 @@ impl Peer {
         let is_quorate = self.cx.anchors.voters().have_quorum_in(plan);
         // What arrives when a cut heals may be as old as the cut, so losing the quorum counts as falling asleep.
         self.cx.wakes += u32::from(std::mem::replace(&mut self.clearance.was_quorate, is_quorate) && !is_quorate);
-        let has_quorum = is_listed && is_quorate;
-        let (is_vouched, replica) = (has_quorum && self.tier(true) == Tier::Vouched, &self.replica);
+        let (is_vouched, replica) = (is_listed && is_quorate && self.tier(true) == Tier::Vouched, &self.replica);
         let head = is_vouched.then(|| self.clearance.backed_from.unwrap_or(self.cx.anchors.newest().head));
         self.clearance.backed_from = head;
         let told = if replica.has_announced() { replica.shown().map(|held| &held.seal) } else { replica.position() };
-        let backed = head.is_some_and(|head| replica.assurance.backed || told.is_some_and(|it| it.has_behind_it(head)));
+        let has_quorum =
+            head.is_some_and(|head| replica.assurance.has_quorum || told.is_some_and(|it| it.has_behind_it(head)));
+        // The deciders may be cut off with a seal that the quorum never hears of. Only an anchor shows that it has heard.
+        let anchored = self.cx.anchors.newest().head;
+        let backed = match told {
+            _ if !has_quorum => None,
+            None => replica.assurance.backed,
+            Some(told) if told.has_behind_it(anchored) => Some(anchored),
+            // The tip has the head, so an earlier seal that leads to the tip leads to the head.
+            Some(told) => Some(told.rank()).filter(|&it| it.epoch < anchored.epoch && replica.tip().has_behind_it(it)),
+        };
         let saved = self.anchoring.saved(&self.cx);
-        let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, backed, waits });
+        let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
             self.cx.note(Note::ToldSaved { epoch: saved.rank.epoch, state: saved.state });
         }
-        if before.backed != backed {
-            self.cx.note(Note::Backed(backed));
+        if before.has_quorum != has_quorum {
+            self.cx.note(Note::Backed(has_quorum));
         }
         if before.waits != waits {
             self.cx.note(Note::Waiting(waits));

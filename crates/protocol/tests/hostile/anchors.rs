@@ -247,7 +247,7 @@ fn an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_o
     let is_anchoring = |letter: &Letter| kind(&letter.message).starts_with("Anchoring");
     (0..PEERS).for_each(|index| swarm.set_trainer(index, Stuck));
     run(&mut swarm, 10);
-    assert!(swarm.peer(VICTIM).snapshot().assurance.backed);
+    assert!(swarm.peer(VICTIM).snapshot().assurance.has_quorum);
     swarm.tamper = Box::new(move |letter| Some(letter).filter(|it| !is_anchoring(it) || it.to != VICTIM));
     run(&mut swarm, 20);
     swarm.tamper = Box::new(move |letter| Some(letter).filter(|it| !is_anchoring(it)));
@@ -259,7 +259,7 @@ fn an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_o
     swarm.inject(letter(MEMBER, VICTIM, news));
     run(&mut swarm, 1);
     assert_eq!(swarm.peer(VICTIM).anchors().anchor(), &missed);
-    assert!(!swarm.peer(VICTIM).snapshot().assurance.backed);
+    assert!(!swarm.peer(VICTIM).snapshot().assurance.has_quorum);
 }
 
 #[test]

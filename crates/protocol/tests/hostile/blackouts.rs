@@ -15,7 +15,8 @@ const NAP: Duration = Duration::from_secs(30);
 /// Everybody votes, and the run's start is the floor.
 fn settled(seed: u64) -> Swarm {
     let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
-    let is_settled = |peer: &Peer| peer.anchors().voters().list().len() == PEERS && peer.snapshot().assurance.backed;
+    let is_settled =
+        |peer: &Peer| peer.anchors().voters().list().len() == PEERS && peer.snapshot().assurance.has_quorum;
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled) && swarm.closed() > 2, |_, _| {}));
     swarm
 }
@@ -30,7 +31,7 @@ fn lost_in_a_blackout(mut swarm: Swarm, told: &Seal) -> usize {
     assert!(swarm.run(RECOVERY, is_longer, |_, _| {}));
 
     swarm.tamper = Box::new(Some);
-    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.backed);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
     assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
     let tip = swarm.peer(0).snapshot().tip;
     let before = std::iter::successors(Some(told), |seal| swarm.history.get(&seal.parent));
@@ -58,8 +59,7 @@ fn a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update(
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 13")]
-fn a_sleepers_branch_yields_to_backed_epochs_that_no_anchor_had_reached() {
+fn no_backed_epochs_are_lost_to_a_sleepers_branch_though_anchors_were_held_up() {
     let mut swarm = settled(0);
     swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
     swarm.freeze(SLEEPER, Duration::from_secs(15));
@@ -68,7 +68,7 @@ fn a_sleepers_branch_yields_to_backed_epochs_that_no_anchor_had_reached() {
     swarm.run(Duration::from_secs(14), |_| false, |_, _| {});
     let snapshot = swarm.peer(0).snapshot();
     let head = &swarm.history[&swarm.peer(0).anchors().newest().head.seal];
-    let told = snapshot.held.filter(|_| snapshot.assurance.backed).unwrap_or(head.clone());
+    let told = snapshot.held.clone().filter(|_| snapshot.is_backed()).unwrap_or(head.clone());
     let lost = lost_in_a_blackout(swarm, &told);
-    assert!(lost <= 1, "known issue LOST 13: {lost} backed epochs are lost");
+    assert!(lost <= 1, "{lost} backed epochs are lost");
 }

@@ -133,6 +133,6 @@ fn a_copy_that_a_visitor_offers_does_not_stop_the_anchors() {
     assert!(swarm.closes(2, RECOVERY));
     let real = swarm.history[&swarm.peer(0).anchors().newest().floor.rank.seal].clone();
     poison(&mut swarm, &real, real.closed);
-    let is_unbacked = |swarm: &Swarm| !swarm.peers().any(|peer| peer.snapshot().assurance.backed);
+    let is_unbacked = |swarm: &Swarm| !swarm.peers().any(|peer| peer.snapshot().assurance.has_quorum);
     assert!(!swarm.run(Duration::from_secs(40), is_unbacked, |_, _| {}), "no anchor is fresh");
 }

@@ -12,7 +12,7 @@ use swarmstep_protocol::{
 use swarmstep_tensor::Hash;
 
 use crate::forger::kind;
-use crate::histories::{Paced, descends, papers, signed};
+use crate::histories::{Paced, papers, signed};
 use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
 use crate::{RECOVERY, edited, letter, others, settled};
 
@@ -28,15 +28,15 @@ fn ms(count: u64) -> Duration {
 }
 
 fn is_backed(peer: &Peer) -> bool {
-    peer.snapshot().assurance.backed
+    peer.snapshot().assurance.has_quorum
 }
 
-fn wait(swarm: &mut Swarm, time: Duration) {
+pub fn wait(swarm: &mut Swarm, time: Duration) {
     swarm.run(time, |_| false, |_, _| {});
 }
 
 /// A swarm in which everybody is backed, and a checkpoint has been saved.
-fn crowd(seed: u64, charter: Charter, peers: usize, batch_time: Duration) -> Swarm {
+pub fn crowd(seed: u64, charter: Charter, peers: usize, batch_time: Duration) -> Swarm {
     let mut swarm = Swarm::of(seed, charter, peers, |_| Box::new(Paced(batch_time)));
     let is_settled = |peer: &Peer| {
         8 * peer.anchors().voters().list().len() > 7 * peers && peer.anchors().saved().is_some() && is_backed(peer)
@@ -49,33 +49,6 @@ fn crowd(seed: u64, charter: Charter, peers: usize, batch_time: Duration) -> Swa
 fn is_harmed(play: impl FnOnce()) -> bool {
     let Err(panic) = catch_unwind(AssertUnwindSafe(play)) else { return false };
     panic.downcast_ref::<String>().is_some_and(|it| it.contains("the model is harmed")) || resume_unwind(panic)
-}
-
-#[test]
-#[should_panic(expected = "known issue WRONG 5")]
-fn an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders() {
-    const PEERS: usize = 20;
-    let is_discarded = |seed| {
-        let mut swarm = crowd(seed, charter(), PEERS, ms(2000));
-        let (known, mut cut) = (swarm.history.len(), BTreeSet::new());
-        // The cut comes as a seal is made, before any word of it has left.
-        let sever = |swarm: &mut Swarm, _: &Letter| {
-            if cut.is_empty() && swarm.history.len() > known {
-                let seal = swarm.history.values().max_by_key(|seal| seal.epoch).expect("there is one");
-                cut.extend((0..PEERS).filter(|&index| seal.deciders.contains(&id(index))));
-                let cut = cut.clone();
-                swarm.tamper = Box::new(move |it| (cut.contains(&it.from) == cut.contains(&it.to)).then_some(it));
-            }
-        };
-        assert!(swarm.run(RECOVERY, |swarm| swarm.history.len() > known, sever));
-        wait(&mut swarm, ms(500));
-        let told = Vec::from_iter(swarm.peers().filter(|it| is_backed(it)).filter_map(|it| it.snapshot().held));
-        wait(&mut swarm, MINUTE);
-        let outside = (0..PEERS).find(|index| !cut.contains(index)).expect("not everybody decides");
-        let saved = &swarm.history[&swarm.peer(outside).anchors().saved().expect("it was before").rank.seal];
-        told.iter().any(|seal| seal.epoch <= saved.epoch && !descends(&swarm, saved, seal))
-    };
-    assert!(!(0..6).any(is_discarded), "known issue WRONG 5: what is saved does not descend from a backed epoch");
 }
 
 #[test]
@@ -92,7 +65,7 @@ fn after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed() {
             // Time enough to read its clock and its letters, and to judge anew whether it is backed.
             wait(&mut swarm, ms(10));
             let told = swarm.peer(paused).snapshot();
-            told.assurance.backed && told.held.is_some_and(|held| Some(held.epoch) < saved)
+            told.is_backed() && told.held.is_some_and(|held| Some(held.epoch) < saved)
         })
     };
     assert!(!(0..6).any(is_stale), "known issue WRONG 9: an epoch below the saved one is told as backed");

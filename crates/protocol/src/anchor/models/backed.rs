@@ -1,4 +1,5 @@
-//! A peer that calls its epoch backed is not behind what was anchored before it started or woke (promise 6).
+//! A peer that calls its epoch backed is not behind what was anchored before it started or woke (promise 6). Nor is it
+//! ahead of the quorum, which would seal that epoch again if the peer were cut off.
 //!
 //! This is a model of the rule alone: one branch, four voters, and one peer that wakes twice. Its anchors arrive however
 //! late and count as fresh, as they would for a peer that reads them from its socket after a sleep.
@@ -16,6 +17,7 @@ const WAKINGS: u8 = 2;
 
 const SINCE_WAKING: &str = "a backed peer has every head that was anchored before it woke";
 const SINCE_SEEING: &str = "a backed peer has every head that it has seen anchored";
+const IS_KEPT: &str = "every quorum has a voter that has caught up to a backed epoch";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Round {
@@ -55,6 +57,7 @@ enum Rules {
     AnyWakingWillDo,
     NeedNotHaveTheHead,
     HeadMayGoBack,
+    MayBeBeyondTheHead,
 }
 
 struct Backing {
@@ -65,6 +68,11 @@ struct Backing {
 
 impl Backing {
     fn is_backed(&self, state: &State) -> bool {
+        let is_anchored = state.newest.is_some_and(|place| state.epoch <= state.anchors[place].head);
+        self.has_quorum(state) && (is_anchored || self.rules == Rules::MayBeBeyondTheHead)
+    }
+
+    fn has_quorum(&self, state: &State) -> bool {
         state.newest.map(|place| state.anchors[place]).is_some_and(|Round { head, lists }| {
             lists.is_some_and(|waking| waking == state.waking || self.rules == Rules::AnyWakingWillDo)
                 && (state.epoch >= head || self.rules == Rules::NeedNotHaveTheHead)
@@ -128,9 +136,12 @@ impl Model for Backing {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(SINCE_WAKING, |model: &Self, it| {
-                !model.is_backed(it) || it.epoch >= it.anchored_before_waking
+                !model.has_quorum(it) || it.epoch >= it.anchored_before_waking
             }),
-            Property::always(SINCE_SEEING, |model: &Self, it| !model.is_backed(it) || it.epoch >= it.seen_anchored),
+            Property::always(SINCE_SEEING, |model: &Self, it| !model.has_quorum(it) || it.epoch >= it.seen_anchored),
+            Property::always(IS_KEPT, |model: &Self, it| {
+                !model.is_backed(it) || it.voters.iter().filter(|&&epoch| epoch < it.epoch).count() < QUORUM
+            }),
             Property::sometimes("it is backed again", |model: &Self, it| {
                 model.is_backed(it) && it.anchored_before_waking > 0
             }),
@@ -148,4 +159,5 @@ fn each_condition_for_being_backed_is_needed() {
     refute(Backing { rules: Rules::AnyWakingWillDo, bound: 2 }, SINCE_WAKING);
     refute(Backing { rules: Rules::NeedNotHaveTheHead, bound: 2 }, SINCE_WAKING);
     refute(Backing { rules: Rules::HeadMayGoBack, bound: 2 }, SINCE_SEEING);
+    refute(Backing { rules: Rules::MayBeBeyondTheHead, bound: 2 }, IS_KEPT);
 }

@@ -119,7 +119,7 @@ impl Holder {
         let floor = SEALS.iter().find(|seal| seal.checkpoint() == cx.anchors.newest().floor);
         let tip = floor.filter(|_| backed).unwrap_or(&genesis);
         let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
-        replica.assurance.backed = backed && floor.is_some();
+        replica.assurance.has_quorum = backed && floor.is_some();
         checkpoints.advance(&mut cx, &replica, tip.plan(), None, &mut Exchange::default());
         for (name, old) in std::mem::take(&mut state.disk) {
             let hash = SEALS[name].hash();

@@ -73,7 +73,7 @@ fn deleted(log: AnchorLog, floor: Name, pinned: Option<Name>) -> u8 {
     let records = SEALS.iter().map(|seal| (seal.hash(), Record::Unnamed { era: 1, had_quorum: false })).collect();
     checkpoints.recall(&mut cx, records, tip, None);
     let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
-    replica.assurance.backed = true;
+    replica.assurance.has_quorum = true;
     let pinned = pinned.map(|name| SEALS[name].checkpoint());
     checkpoints.advance(&mut cx, &replica, tip.plan(), pinned, &mut Exchange::default());
     let is_deleted =
