@@ -77,7 +77,9 @@ impl Round {
                     Err(error) => cx.refuse(None, error),
                 }
             } else if !decider.is_engaged()
-                && (verdict::should_regroup(cx, host, plan, upload) || verdict::needs_upkeep(cx, host, plan, upload))
+                && (verdict::should_regroup(cx, host, plan, upload)
+                    || verdict::needs_upkeep(cx, host, plan, upload)
+                    || verdict::needs_new_cards(cx, host, plan, upload))
             {
                 return Some(Outcome::Regroup(roster(false)));
             }

@@ -20,6 +20,9 @@ const DISTANT: Duration = ms(12_000);
 const HOPELESS: Duration = ms(40_000);
 /// A round is begun again for the sake of its holders and voters no oftener than this.
 const UPKEEP_GAP: Duration = ms(15_000);
+/// A round that has contributions is begun again for a member that has woken no oftener than this. It is over [`HOPELESS`],
+/// so that a member that keeps pausing cannot put off a skip.
+const WAKING_GAP: Duration = ms(60_000);
 /// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
 const QUORUM_PATIENCE: Duration = ms(7000);
 
@@ -59,9 +62,7 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
 /// Whether the round should begin again so that holders or voters who have gone are replaced, which only a new roster
 /// does. It should not if the next seal will soon bring one anyway.
 pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
-    let uploads = if host.offered() == Samples(0) { Duration::ZERO } else { 16 * upload };
-    let is_distant = host.outlook().within().is_none_or(|within| within > 2 * DISTANT + uploads);
-    if host.age(cx) < UPKEEP_GAP || !is_distant || !is_gathered(cx, host, plan) {
+    if !is_time_for_upkeep(cx, host, plan, upload) {
         return false;
     }
     let voters = cx.anchors.voters();
@@ -72,6 +73,25 @@ pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: 
     let rostered = voters.list().iter().filter_map(|voter| plan.card_of(&voter.peer));
     let gone = rostered.filter(|card| !host.register.has(card.contact.id)).count();
     voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
+}
+
+/// Whether the round should begin again for a member that has woken since its roster was made, and so is not backed
+/// until there is another. That is so only if no seal will soon bring one, and there is a quorum to anchor it.
+pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
+    let gap = if host.offered() == Samples(0) { UPKEEP_GAP } else { WAKING_GAP };
+    let has_woken = |card: &Card| {
+        plan.card_of(&card.contact.id.key).is_some_and(|it| it.contact.id == card.contact.id && it.wakes < card.wakes)
+    };
+    host.age(cx) >= gap
+        && is_time_for_upkeep(cx, host, plan, upload)
+        && host.register.present().any(has_woken)
+        && cx.anchors.voters().have_quorum_in(plan)
+}
+
+fn is_time_for_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
+    let uploads = if host.offered() == Samples(0) { Duration::ZERO } else { 16 * upload };
+    let is_distant = host.outlook().within().is_none_or(|within| within > 2 * DISTANT + uploads);
+    host.age(cx) >= UPKEEP_GAP && is_distant && is_gathered(cx, host, plan)
 }
 
 /// A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.
