@@ -1,4 +1,4 @@
-//! The account of a calendar month's data. This is the one thing in a node that reads the wall clock.
+//! The account of a calendar month's data. It goes by the wall clock.
 //!
 //! Under a cap, the count on the disk runs a little ahead of the true one. So a kill costs a sliver of the month's data
 //! rather than winning some back, unless the peer moves that sliver faster than the disk writes.

@@ -26,7 +26,7 @@ pub use self::cores::threads_for;
 use self::storage::Storage;
 use self::worker::{Reports, Worker};
 use crate::admission::Admission;
-use crate::clock::Clock;
+use crate::clock::{Clock, Moment};
 use crate::disk::{self, Dossier, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
 use crate::status::{self, Board, Watcher};
@@ -37,6 +37,8 @@ use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Traine
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// A tick that is later than this means that the process was frozen or starved.
 const LATE: Duration = Duration::from_millis(250);
+/// If the wall clock gains more than this on the boot clock between two ticks, the machine may have been paused.
+const CLOCK_JUMP: Duration = Duration::from_millis(500);
 /// How long a peer that wakes late reads its sockets before it judges who has been silent.
 const CATCH_UP: Duration = Duration::from_millis(50);
 /// A flood of events holds up a tick no longer than this many take.
@@ -54,6 +56,7 @@ pub(crate) struct Driver {
     pub admission: Arc<Admission>,
     peer: Peer,
     clock: Clock,
+    ticked_at: Moment,
     observer: Box<dyn Observer>,
     counters: Arc<Counters>,
     /// Changes once, when the user asks the peer to leave.
@@ -158,6 +161,7 @@ impl Driver {
             admission,
             peer: Peer::new(start, clock.now()),
             clock,
+            ticked_at: Moment::now(),
             observer,
             counters: counters.clone(),
             leave,
@@ -251,6 +255,10 @@ impl Driver {
 
     fn tick(&mut self, now: Time) {
         if !self.stopped {
+            let before = std::mem::replace(&mut self.ticked_at, Moment::now());
+            if self.ticked_at.missed_since(before) > CLOCK_JUMP {
+                self.peer.suspect_pause();
+            }
             self.peer.tick(now);
             self.perform_actions();
             self.watch(now);

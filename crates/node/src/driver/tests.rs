@@ -113,3 +113,25 @@ async fn a_donor_that_serves_wrong_bytes_is_named_and_passed_over_for_an_honest_
         () = lie(liar) => {}
     }
 }
+
+#[tokio::test]
+async fn a_pause_that_only_the_wall_clock_shows_ends_the_backing() {
+    let home = tempfile::tempdir().unwrap();
+    let (_leave, asked) = watch::channel(false);
+    let config = config(home.path(), Some(state()), Vec::new());
+    disk::identity_from(&config.folder, FOUNDERS_SECRET).unwrap();
+    disk::make_founder(&config.folder).unwrap();
+    let mut driver =
+        Driver::start(config, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), asked).await.unwrap();
+    let deadline = driver.clock.now() + PATIENCE;
+    while !driver.peer.snapshot().is_backed() {
+        assert!(driver.clock.now() < deadline);
+        if let Ok(input) = timeout(Duration::from_millis(20), driver.next_input()).await {
+            driver.take(input).unwrap();
+        }
+        driver.tick(driver.clock.now());
+    }
+    driver.ticked_at = driver.ticked_at.before_pause(Duration::from_secs(45));
+    driver.tick(driver.clock.now());
+    assert_eq!(driver.peer.snapshot().assurance.backed, None);
+}

@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use boot_time::Instant;
 use swarmstep_protocol::{Assurance, Checkpoint, Epoch, Seal};
+
+use crate::clock::Moment;
 
 /// A peer ticks four times a second. One that has not for this long was frozen, and the swarm may have left it behind.
 const FROZEN: Duration = Duration::from_secs(2);
@@ -18,18 +19,18 @@ const MAX_SAVED: usize = 1024;
 pub(super) struct Backing {
     announced: Option<Seal>,
     /// While it has a quorum: the epoch at which that began, and when it was last seen to be so.
-    backed: Option<(Epoch, Instant)>,
+    backed: Option<(Epoch, Moment)>,
     assurance: Assurance,
     saved: VecDeque<Checkpoint>,
 }
 
 impl Backing {
-    pub(super) fn announce(&mut self, now: Instant, seal: &Seal, assurance: Assurance) {
+    pub(super) fn announce(&mut self, now: Moment, seal: &Seal, assurance: Assurance) {
         self.announced = Some(seal.clone());
         self.look(now, assurance);
     }
 
-    pub(super) fn look(&mut self, now: Instant, assurance: Assurance) {
+    pub(super) fn look(&mut self, now: Moment, assurance: Assurance) {
         let since = match self.backed {
             // It may have been frozen just after it worked this assurance out.
             Some((_, at)) if is_old(at, now) => None,
@@ -53,7 +54,7 @@ impl Backing {
     }
 
     /// The newest backed epoch up to `seal`, if the peer has had a quorum ever since it was at `seal`.
-    pub(super) fn backed_up_to(&self, now: Instant, seal: &Seal) -> Option<Epoch> {
+    pub(super) fn backed_up_to(&self, now: Moment, seal: &Seal) -> Option<Epoch> {
         let has_quorum = self.backed.is_some_and(|(since, at)| seal.epoch >= since && !is_old(at, now));
         let newest = self.announced.as_ref().filter(|newest| has_quorum && newest.has_behind_it(seal.rank()))?;
         self.assurance.backed_in(newest).map(|epoch| epoch.min(seal.epoch))
@@ -67,6 +68,6 @@ impl Backing {
     }
 }
 
-fn is_old(at: Instant, now: Instant) -> bool {
-    now.saturating_duration_since(at) > FROZEN
+fn is_old(at: Moment, now: Moment) -> bool {
+    now.since(at) > FROZEN
 }

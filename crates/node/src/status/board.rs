@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use boot_time::Instant;
 use swarmstep_protocol::Seal;
 
 use super::backing::Backing;
@@ -12,6 +11,7 @@ use super::ledger::Ledger;
 use super::report::{CatchUp, Phase, Progress, Status, Traffic, Warning};
 use super::waits::Wait;
 use crate::caps::{Account, Usage};
+use crate::clock::Moment;
 use crate::disk::last_epoch;
 
 /// The part of a status that is not in the ledger.
@@ -50,7 +50,7 @@ impl Board {
     }
 
     pub(crate) fn backed_up_to(&self, seal: &Seal) -> Option<u64> {
-        self.backing().backed_up_to(Instant::now(), seal).map(|epoch| epoch.0)
+        self.backing().backed_up_to(Moment::now(), seal).map(|epoch| epoch.0)
     }
 
     pub(crate) fn saved_before(&self, seal: &Seal) -> Option<u64> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use boot_time::Instant;
 use swarmstep_protocol::{
     Activity, Assurance, Charter, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
 };
@@ -22,6 +21,7 @@ use super::stalls::{self, Stalls};
 use super::waits::{Wait, Waits};
 use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
+use crate::clock::Moment;
 use crate::disk::{TrafficFile, last_epoch};
 use crate::{Config, MonthlyCap, StopError};
 
@@ -162,7 +162,7 @@ impl Watcher {
     /// Takes an epoch that the protocol has announced. No other is ever shown as this peer's.
     pub(crate) fn announce(&mut self, seal: &Seal, assurance: Assurance) {
         if self.settings.keeps_status {
-            self.board.backing().announce(Instant::now(), seal, assurance);
+            self.board.backing().announce(Moment::now(), seal, assurance);
             self.present.waits_for = None;
             self.post();
         }
@@ -207,7 +207,7 @@ impl Watcher {
 
     /// Follows what is backed and saved, and what the peer waits for.
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
-        self.board.backing().look(Instant::now(), snapshot.assurance);
+        self.board.backing().look(Moment::now(), snapshot.assurance);
         self.look_back(peer, snapshot);
         if self.ledger.saved() != snapshot.assurance.saved {
             Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved);

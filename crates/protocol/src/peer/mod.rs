@@ -185,6 +185,12 @@ impl Peer {
         self.settle();
     }
 
+    /// Takes the driver's word that the machine may have been paused, though [`Time`] shows no gap. No epoch is backed
+    /// from the next tick on, until the peer has heard from a quorum anew.
+    pub fn suspect_pause(&mut self) {
+        self.cx.wakes += 1;
+    }
+
     /// When [`tick`](Self::tick) is next due. Any event may bring this forward.
     pub fn wake_at(&self) -> Time {
         self.cx.wake_at
