@@ -105,6 +105,12 @@ impl Peer {
             (self.replica.is_held_back, self.clearance) = (true, Clearance::default());
             return (!self.checkpoints.is_reading()).then_some(Wait::State { epoch: anchor.floor.rank.epoch });
         }
+        // Before the first save any tip may go on. A peer that has been in the run, or begins it, still needs a state.
+        let is_known = self.replica.mark.epoch() > Epoch(0) || cx.me.id.key == cx.charter.founder;
+        let has_nothing = self.replica.position().is_none() && self.replica.tip().epoch == Epoch(0);
+        if is_known && has_nothing && self.round.is_none() && !self.checkpoints.is_reading() {
+            return Some(Wait::State { epoch: Epoch(0) });
+        }
         let unanchored = Wait::Unanchored { since: anchor.head.epoch };
         if !self.replica.is_held_back && anchor.is_at_limit(self.replica.tip()) {
             return Some(unanchored);

@@ -14,7 +14,7 @@ use swarmstep_tensor::Hash;
 use crate::forger::kind;
 use crate::histories::{Paced, papers, signed};
 use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
-use crate::{RECOVERY, edited, letter, others, settled};
+use crate::{RECOVERY, edited, letter, settled};
 
 /// Enough peers that the deciders are a minority of the voters.
 const CROWD: usize = 12;
@@ -239,22 +239,6 @@ fn an_owners_false_sum_within_the_limit_is_never_applied() {
         is_harmed(|| _ = swarm.closes(5, MINUTE))
     };
     assert!(!(0..PEERS).any(succeeds), "known issue HOLE 11: honest peers have applied a false sum");
-}
-
-#[test]
-#[should_panic(expected = "known issue HANG 20")]
-fn before_the_first_save_a_peer_that_is_back_without_a_state_says_what_it_waits_for() {
-    let mut swarm = Swarm::of(0, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Paced(ms(200))));
-    assert!(swarm.closes(10, RECOVERY));
-    others(1).for_each(|index| swarm.freeze(index, 100 * MINUTE));
-    // So is the disk of a peer that is no holder.
-    swarm.disk(1).states.clear();
-    swarm.disk(1).updates.clear();
-    swarm.reboot(1);
-    wait(&mut swarm, MINUTE);
-    let told = swarm.peer(1).snapshot();
-    assert!(told.held.is_none() && swarm.disk(1).mark.0 >= 9);
-    assert!(told.assurance.waits.is_some(), "known issue HANG 20: after a minute it names no wait");
 }
 
 #[test]
