@@ -1,6 +1,6 @@
 # HANG 20: before the first save, a waiting peer blames the network or gives up
 
-**Open.** While nothing is saved, a peer that has no state does not say that it waits for one.
+**Fixed.** Such a peer says that it waits for the first weights or a later state.
 
 ## How it showed
 
@@ -13,16 +13,12 @@ With the floor at epoch 0, `Peer::may_go_on` is true of any tip, so `Peer::wait`
 
 ## Fix
 
-Not tried. Give that wait to a peer that has no state, if it has a mark or is the founder. A true newcomer must still get `NoRouteError`.
+A peer that has no state, no seal and no round waits for a state, if it has a mark or is the founder. A true newcomer still gets `NoRouteError`.
 
 ## Tests
 
-`before_the_first_save_a_peer_that_is_back_without_a_state_says_what_it_waits_for`, in `crates/protocol/tests/hostile/known_issues.rs`.
+`before_the_first_save_a_peer_that_is_back_without_a_state_says_what_it_waits_for`, in `crates/protocol/tests/hostile/waits.rs`. It failed before.
 
 ## Cost
 
-None, as nothing was changed.
-
-## What is left
-
-It happens only in a run that has saved nothing yet. Start the first peer, or another that has a state, and then this one again. If it is the first peer itself, see that its folder has `first-weights.safetensors`.
+Such a peer now waits without end if its network is at fault, as it always did once something was saved.

@@ -1,6 +1,6 @@
 # LOST 13: a blackout through which one peer slept lost backed epochs
 
-**Narrowed.** A blackout loses one anchored epoch at most although a peer slept through it; backed epochs that no anchor had reached can still be lost.
+**Fixed.** A blackout loses one backed epoch at most, although a peer slept through it.
 
 ## How it showed
 
@@ -19,11 +19,13 @@
 - An anchor names the branch of the update before its head's last. A history that has that update is in a tier of its own,
   `NearHead`, above all others that lack the head.
 - A peer whose round has not answered a second after it woke greets four of the roster's addresses every 0.7 s.
+- A sleeper that has the anchored head can still outgrow the epochs that no anchor had reached. Those are [no longer told as backed](wrong-05-backed-epoch-discarded.md).
 
 ## Tests
 
 `a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update` lost 12 updates before, and loses one.
 `a_sleeper_that_wakes_ten_seconds_before_the_minute_after_a_blackout_is_over_is_heard_in_time` lost all 18, and loses one at most.
+`no_backed_epochs_are_lost_to_a_sleepers_branch_though_anchors_were_held_up` holds the anchors up for 14 s, and failed before.
 From outside: `python -m outside --case sleeper-and-last-update`.
 
 ## Cost
@@ -34,10 +36,3 @@ An anchor grows by 32 bytes. A sleeper's own unbacked work yields to a shorter b
 
 The first test passes on 60 seeds. On 40 random trees of 700 seals, no history was `NearHead` that lacked the update before the head's last, and those close to the head that
 had only that were. Nothing new was found.
-
-## What is left
-
-An epoch is told as backed before an anchor has reached it (WRONG 5). If a peer falls asleep at the anchored head, and the power fails before the next anchor, then the
-sleeper's branch and the holders' both have the head, and the longer wins. The epochs between are lost. That takes several epochs between two
-anchors, which are a second apart unless their leader is slow or gone. Nothing saved is lost. After a blackout, start the holders before waking any sleeper.
-The expected failure is `a_sleepers_branch_yields_to_backed_epochs_that_no_anchor_had_reached`, which holds the anchors up for 14 s.

@@ -1,6 +1,6 @@
 # WRONG 5: a backed epoch is discarded after a plain cut
 
-**Open.** An epoch that is sealed just as the network is cut can be told as backed, and then lost.
+**Fixed.** An epoch is backed only once an anchor's head has reached it.
 
 ## How it showed
 
@@ -9,23 +9,26 @@ states as backed under one number. It also happened twice in storms that were no
 
 ## Cause
 
-`Peer::assure` calls a seal beyond the anchored head backed as long as the roster lists a quorum, and a roster keeps the silent for 3 s. The deciders
+`Peer::assure` called a seal beyond the anchored head backed as long as the roster listed a quorum, and a roster keeps the silent for 3 s. The deciders
 are a minority of the voters. Cut off, they seal; the quorum never hears of it, and seals that epoch again.
 
 ## Fix
 
-Not tried. Call an epoch backed only once an anchor's head has reached it. `backed` would then trail each seal by about a second, so the warnings
-must not flicker for that, and the checkers' rules for a calm must allow it.
+What was one word is now two. `Assurance::has_quorum` is the old rule. Holders delete checkpoints by it and warnings go by it, so neither has changed,
+and it is what the lab records and checks. `Assurance::backed` is the newest seal of the peer's history that an anchor's head has reached, while it has a quorum.
+Users are told by that. A status names it as `backed_epoch`, and a progress line says "backed to 344" where the newest epoch is not yet.
 
 ## Tests
 
-`an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders`, in `crates/protocol/tests/hostile/known_issues.rs`.
+- `an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders`, which failed before, and `in_a_calm_swarm_the_backed_epoch_keeps_up_and_never_falls`, in `crates/protocol/tests/hostile/backing.rs`.
+- The model in `anchor/models/backed.rs` finds a backed epoch that a quorum lacks if the new condition is left out.
+- `test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed`, in `python/tests/test_branches.py`.
+- From outside, `deciders-cut-off` holds.
 
 ## Cost
 
-None, as nothing was changed.
+No message and no epoch is changed. `backed` trails each seal until its anchor, and there is at most one of those a second. In a calm swarm of eight in memory, the newest epoch was backed
+at 90% of all looks with batches of 4 s, and at 66% with batches of 0.1 s. Each epoch was backed within two seconds. Slower links and disks lower those shares.
 
-## What is left
-
-If a cut separates the deciders from the quorum at a close, peers on their side may call that epoch backed for a few seconds, and later give it up.
-One epoch was lost each time, and nothing saved. Rely on `saved` for anything that must last.
+A loop that reads `backed` just after each new epoch would never see it true. So once it has been false for 5 s for want of an anchor alone, one read in Python waits for that, up to 2 s.
+At worst such a loop loses two seconds in seven. A loop that does not read `backed` loses nothing. An alert on the `backed` metric must move to `backed_epoch`.

@@ -15,7 +15,7 @@ The backed answers were not traced. Most likely the higher epoch was an unbacked
 ## Fix
 
 Not tried. Let the first answer after a start wait until it is backed, unless the charter has `go_on_alone`. A waiting peer must still fetch, store, serve,
-vote once it has caught up, and answer `export` and `recover`. [WRONG 14](wrong-14-idle-swarm-never-backed.md) must be fixed first, or a peer in an idle swarm would wait for ever.
+vote once it has caught up, and answer `export` and `recover`. [WRONG 14](wrong-14-idle-swarm-never-backed.md) had to be fixed first, or a peer in an idle swarm would wait for ever, and is.
 
 The price: a minority takes no restarted peers, and with under four voters all must be there. Tests that rely on an unbacked first answer,
 such as `one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked` and the case `many-musters`, must be replaced.

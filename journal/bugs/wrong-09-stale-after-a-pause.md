@@ -1,6 +1,6 @@
 # WRONG 9: after a pause, a stale epoch is told as backed
 
-**Open.** A peer that does not notice a pause can call an epoch backed although a later one is saved.
+**Narrowed.** A pause that only the wall clock shows is noticed; one under 1.5 s, or that no clock shows, is not.
 
 ## How it showed
 
@@ -14,18 +14,19 @@ A peer knows that it slept only by a gap of over `FROZEN` (`context.rs`) on the 
 
 ## Fix
 
-Not tried. The node could count a forward jump of the wall clock as a waking; a false alarm costs a moment unbacked. A lower `FROZEN` narrows the short case.
-[Neither can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows).
+If the wall clock gains over half a second on the boot clock between two ticks, the node counts that as a waking (`Peer::suspect_pause`). A user who asks before the
+next tick is answered by both clocks too (`clock::Moment`). The wall clock can only make a peer claim less. `FROZEN` is as it was: a busy machine's ticks are often a second late.
 
 ## Tests
 
-`after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed`, in `crates/protocol/tests/hostile/known_issues.rs`. The stopped clock has no test of its own.
+`a_pause_that_only_the_wall_clock_shows_ends_the_backing`, in `crates/node/src/driver/tests.rs`. From outside: `python -m outside.reproduce wrong-09`, of which `blinks` shows what is left.
+The expected failure is `after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed`, in `crates/protocol/tests/hostile/known_issues.rs`.
 
 ## Cost
 
-None, as nothing was changed.
+A peer whose wall clock is set forward is not backed until the next roster is anchored. If it leads the voters, it gathers their votes again.
 
 ## What is left
 
-`backed` says which branch a peer is on, and not that its epoch is the newest. After a short pause it may be an epoch behind, and after a virtual machine's
-pause any number, for up to 24 s. Restart the peer after resuming such a machine, or use `swarmstep export` to get the newest saved checkpoint.
+[No fix can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch is in the history, but need not be the newest. After a pause under 1.5 s it may be an epoch or so behind. If a virtual machine's
+wall clock stood still too, it may be any number behind, until that clock is set or for up to 24 s. Restart the peer after resuming such a machine, or use `swarmstep export` to get the newest saved checkpoint.

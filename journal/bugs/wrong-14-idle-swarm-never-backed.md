@@ -1,6 +1,6 @@
 # WRONG 14: where nobody trains, a peer is never backed again
 
-**Open.** After `recover`, or after a pause, a peer stays unbacked until somebody trains or the round is begun again.
+**Fixed.** Where no seal is near, the round is begun again for a member that has woken.
 
 ## How it showed
 
@@ -15,19 +15,15 @@ same roster a quorum and it is anchored, but only a seal or a muster makes new c
 
 ## Fix
 
-Not tried. Begin the round again when a present member's card is of an earlier waking and no seal is near, as `verdict::needs_upkeep` does for absent voters.
-It must be rate-limited, or a peer that stutters would keep the swarm mustering. [WRONG 6](wrong-06-answers-before-catching-up.md) waits for this.
+`verdict::needs_new_cards`: the round is begun again if a member's card is of an earlier waking, the roster has a quorum, and no close is forecast within 24 s.
+The round must be 15 s old, or 60 s if it has contributions. So a peer that keeps pausing cannot keep the swarm mustering.
 
 ## Tests
 
 `after_a_recovery_a_swarm_in_which_nobody_trains_is_backed` and `a_peer_that_has_paused_in_a_swarm_in_which_nobody_trains_is_backed_again`, in
-`crates/lab/tests/known_issues.rs`.
+`crates/lab/tests/idle.rs`. Both failed before.
 
 ## Cost
 
-None, as nothing was changed.
-
-## What is left
-
-While no epoch closes, such peers say "not backed", and may warn of a quorum that they have. The recovery has worked, and nothing is lost: do not
-run it again. Starting a trainer, so that an epoch closes, ends it.
+One more roster and anchor, at most every 15 s while nobody trains and once a minute in a long epoch. What has been computed is kept, and uploads that have begun are repeated.
+In a long epoch a peer that has woken can be unbacked for that minute, and warns of it after 30 s.

@@ -1,6 +1,6 @@
 //! The lab's peer process: an ordinary node with the stand-in trainer, on an emulated link.
 //!
-//! `skew` needs nothing here. Neither the protocol nor the node reads a wall clock, and clippy.toml keeps it so.
+//! `skew` does nothing here. The protocol reads no wall clock, and a node takes a jump of it only for a possible pause.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
