@@ -41,3 +41,6 @@ Both new faults are drawn after all others, so every seed keeps the faults that 
   are what guards Paxos.
 
 At 38d02fb `make planted` found all five again, after 1,050, 5, 223, 88 and 5 seeds.
+
+After the fixes of the [known bugs](bugs/), seeds 1049, 4, 77, 87 and 4 found the five, and each passed without its bug. That hunt used one
+development build with the five lines behind a switch, and not `make planted` itself.
