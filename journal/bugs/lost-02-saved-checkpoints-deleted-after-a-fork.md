@@ -59,7 +59,10 @@ The two seeds of the first report:
   but nobody was left who could have told the organiser.
 - 14072562 was the checker's mistake. A rollback reached only a peer that was cut off, and the checker did not count what the others went on saving. It passes now.
 
-The three larger anchor models pass, in 85 s together.
+`swarmstep lab fuzz --seeds 20000000..20005000 --add empty-folders,old-disks` found no sound disk that deleted a saved checkpoint too soon, last copy or not.
+Those storms saved 33,629 checkpoints, and had 1,904 recoveries, 146 rollbacks and 30 forked logs. The first 3,500 seeds ran before the three mends, so the
+fuzzer does not find what those mend. One seed failed, 20000591: a peer on a restored folder gave an unbacked first answer from below a saved checkpoint, which
+survived (WRONG 6). The three larger anchor models passed, in 85 s together.
 
 ## What is left
 
