@@ -3,6 +3,8 @@
 One file for each design decision: the problem, what was tried, the numbers, and what we got wrong.
 An entry speaks of the code as it was at the commits that it names. [docs/](../docs/README.md) says how it is now.
 
+[The bugs](bugs/README.md) have a file each too: how it showed, its cause, its fix or what is left, its tests and its cost.
+
 ## Where it began
 
 | entry | about |

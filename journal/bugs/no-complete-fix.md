@@ -1,6 +1,6 @@
 # LIMIT: what seems to have no complete fix
 
-**Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 10 follow from this design.
+**Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 11 follow from this design.
 
 The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named.
 
@@ -67,6 +67,13 @@ Several freezes in one close can cost over 8 s, and a cut has cost 93 s ([perfor
 
 Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and the cut have none of their own; [HANG 8](hang-08-rounds-stall-under-dropouts.md)'s shows the worst of the kind.
 
+## LIMIT 11: the minute for an absent voter is the whole of promise 4's
+
+After a blackout a quorum waits a minute for any voter that is away, since that one may know of more ([LOST 7](lost-07-old-disks-vote.md)). A voter that is back with an
+empty folder counts as away. So the first answers come just after 60 s. A shorter wait would break the promise that a holder has a minute to come back.
+
+Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_away`.
+
 ## What is left
 
 | | what happens | what the user can do |
@@ -78,3 +85,4 @@ Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and 
 | 6 | A backed epoch is not the newest | Restart a peer after its virtual machine was paused |
 | 8 | An unbacked epoch's number is also another state's | Name a model by its state's hash, or use only what is saved |
 | 10 | Dialable peers carry more, and some epochs are slow | Have more peers that can be dialled |
+| 11 | The swarm says that it waits for a voter, for a minute | Start every voter |

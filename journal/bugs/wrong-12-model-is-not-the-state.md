@@ -1,6 +1,6 @@
 # WRONG 12: the model or the gradient is not the one that is named
 
-**Fixed.** A replaced parameter is refused, an interrupted load is finished, and an interrupted step leaves no scale behind.
+**Narrowed.** A replaced parameter is refused, an interrupted load is finished, and an interrupted step leaves no scale behind; a change through `.data` is not seen.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Only the old parameters were watched for edits. The load was simply cut short. P
 
 ## Tests
 
-The last three in `python/tests/test_inputs.py`, which failed before.
+One for each way in `python/tests/test_inputs.py`, which failed before.
 
 ## Cost
 
@@ -25,4 +25,8 @@ Each step walks the model's modules. A second Ctrl-C within the same load still 
 ## Attacks
 
 Not refused, rightly: `torch.compile` of the model, of one layer and of `step`, before or after the `Optimizer` is made, and a change of type.
-Assigning to a parameter's `.data` is still not seen, as docs/python.md says: that peer's gradients are of its own model until the next state is loaded.
+
+## What is left
+
+PyTorch does not count a change that is made through a parameter's `.data`. That peer's gradients are of its own model until the next state is loaded, and they count.
+Seeing it would take a pass over all the parameters at each step, which has not been tried. The expected failure is `test_a_parameter_that_is_changed_through_its_data_is_noticed`.

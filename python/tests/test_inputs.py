@@ -152,6 +152,16 @@ def test_a_parameter_that_is_replaced_is_refused(office):
         optimizer.step(samples=16)
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 12: PyTorch does not count a change through .data")
+def test_a_parameter_that_is_changed_through_its_data_is_noticed(office):
+    model, optimizer = begin(office)
+    model.weight.data.add_(100)
+    model(DATA).square().mean().backward()
+    optimizer.step(samples=16)
+    if optimizer.epoch > 0:
+        raise KnownIssue
+
+
 def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_names(office, monkeypatch):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
     copy = optimizer_module._copy

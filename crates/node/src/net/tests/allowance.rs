@@ -75,16 +75,15 @@ async fn only_two_of_the_longest_messages_are_read_at_once_from_one_invitation()
 
 #[tokio::test]
 async fn one_invitation_cannot_take_every_connection() {
-    let (mut peer, mut machines) = (Host::with(public()).await, Vec::new());
-    // A lookup would open more connections.
+    // A lookup or a call back, from either side, would take places too.
     let quiet = |name| Settings {
         public_address: Some(any_port()),
         routing_wait_seconds: u32::MAX,
         ..settings_of(Identity::generate(), "ours", name, VERSION)
     };
+    let (mut peer, mut machines) = (Host::with(quiet("ada")).await, Vec::new());
     for _ in 0..=MAX_LINKS_PER_INVITATION {
         let mut machine = Host::with(quiet("mal")).await;
-        machine.order(Network::stay_undialable);
         machine.send(peer.contact(), 0, None);
         if machines.len() < MAX_LINKS_PER_INVITATION {
             peer.expect(machine.id, 0).await;

@@ -1,0 +1,111 @@
+# The bugs
+
+One page for each, worst kind first. Most were found in a review of b89677d. A bug is *narrowed* if part of it is left. Whatever is left has a test that is
+expected to fail, and a line among [the known issues](../../README.md#known-issues). `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
+
+Some limits [seem to have no complete fix](no-complete-fix.md).
+
+## Lost data
+
+| | what happened | now |
+| --- | --- | --- |
+| [LOST 1](lost-01-forged-checkpoint-saved.md) | any member could have weights of its own called saved | fixed |
+| [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md) | sound disks deleted saved checkpoints after a recovery or a fork | **narrowed** |
+| [LOST 3](lost-03-recover-gives-up-unsaid.md) | `recover` says that nothing saved is lost, and gives up saved checkpoints | fixed |
+| [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | **narrowed** |
+| [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
+| [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
+| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
+| [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
+| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | **narrowed** |
+| [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
+| [LOST 11](lost-11-old-run-cannot-be-exported.md) | in an old run, `export` and `recover` time out on the log of handovers | fixed |
+| [LOST 12](lost-12-backed-epochs-on-full-disks.md) | on full disks peers tell backed epochs that are on no disk | fixed |
+| [LOST 13](lost-13-sleeper-in-a-blackout.md) | a blackout through which one peer slept lost backed epochs | fixed |
+| [LOST 14](lost-14-rollback-targets-all-recent.md) | a large model had nothing older than two hours to roll back to | fixed |
+
+## Wrong answers
+
+| | what happened | now |
+| --- | --- | --- |
+| [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | fixed |
+| [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
+| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | **narrowed** |
+| [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
+| [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | fixed |
+| [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | **open** |
+| [WRONG 7](wrong-07-absurd-sample-count.md) | `step(gradient, 10**6)` takes all of an epoch's weight | fixed |
+| [WRONG 8](wrong-08-export-calls-older-the-newest.md) | `export` calls an older checkpoint the newest | fixed |
+| [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | **narrowed** |
+| [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
+| [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
+| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | **narrowed** |
+| [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
+| [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
+
+## Security holes
+
+| | what happened | now |
+| --- | --- | --- |
+| [HOLE 1](hole-01-papers-kill-a-peer.md) | one message from any invitation kills any peer | fixed |
+| [HOLE 2](hole-02-unread-answers-fill-memory.md) | a member that asks and does not read fills a peer's memory | **narrowed** |
+| [HOLE 3](hole-03-one-member-replaces-the-weights.md) | one member replaces the weights while a quorum is in touch | **open** |
+| [HOLE 4](hole-04-handovers-drop-voters.md) | honest voters signed handovers that dropped voters who were in touch | **narrowed** |
+| [HOLE 5](hole-05-parts-from-another-sender.md) | honest owners signed parts that somebody else had sent, and believed a false count | **narrowed** |
+| [HOLE 6](hole-06-revoked-invitation-gets-in.md) | `revoke` says "Revoked", and the invitation still gets in | **narrowed** |
+| [HOLE 7](hole-07-revoked-voter-votes.md) | a voter that is revoked and invited again with `--no-vote` goes on voting | **narrowed** |
+| [HOLE 8](hole-08-swollen-vouchers.md) | an owner swelled the seals until nothing could be saved | fixed |
+| [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | **open** |
+| [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **open** |
+| [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
+
+## Hangs and crashes
+
+| | what happened | now |
+| --- | --- | --- |
+| [HANG 1](hang-01-skipped-batches.md) | a loop that skipped one batch in twenty never closed an epoch | **narrowed** |
+| [HANG 2](hang-02-owner-never-sums.md) | one owner whose disk stalled stopped the whole swarm | **narrowed** |
+| [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
+| [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |
+| [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
+| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | **open** |
+| [HANG 7](hang-07-forked-peer-holds-up-the-quorum.md) | a forked peer's hails kept the true quorum from starting | fixed |
+| [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **open** |
+| [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
+| [HANG 10](hang-10-one-slow-disk-stops-saving.md) | one slow disk among three holders stopped the saving | fixed |
+| [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | fixed |
+| [HANG 12](hang-12-step-overflows.md) | an update whose step overflowed was tried for ever | fixed |
+| [HANG 13](hang-13-clipped-batches-refused.md) | batches that were clipped to the limit were refused once summed | fixed |
+| [HANG 14](hang-14-small-data-set-skips.md) | few trainers on the smallest data set skipped again and again | **narrowed** |
+| [HANG 15](hang-15-address-never-written.md) | an address that came while the disk was full is never written | fixed |
+| [HANG 16](hang-16-ahead-peer-silent.md) | a peer that was ahead was silent until the swarm had counted up to it | fixed |
+| [HANG 17](hang-17-rollback-wedges-round.md) | a rollback to the newest seal wedged the round | fixed |
+| [HANG 18](hang-18-unread-standard-error.md) | standard error that nobody reads freezes the peer | fixed |
+| [HANG 19](hang-19-refusals-to-start.md) | a peer does not start on a full disk, or with an unreadable file that it could do without | fixed |
+| [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
+| [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | **narrowed** |
+
+## Other broken promises
+
+| | what happened | now |
+| --- | --- | --- |
+| [LATE 1](late-01-named-peers-are-a-server.md) | once the peers that an invitation names are gone, nobody gets in | **open** |
+| [LATE 2](late-02-name-not-looked-up-again.md) | a peer with any company never looks up the invitation's name again | **open** |
+| [LATE 3](late-03-pairs-that-cannot-connect.md) | pairs that cannot connect stall rounds, start branches, and are never counted | **open** |
+| [LATE 4](late-04-updates-before-state.md) | stragglers fetched updates before the state that they needed first | fixed |
+| [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
+| [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **open** |
+| [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | fixed |
+| [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | fixed |
+| [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
+| [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
+| [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **open** |
+
+## The checks themselves
+
+| | what happened | now |
+| --- | --- | --- |
+| [CHECK 1](check-01-kind-faults.md) | the lab's faults were kinder than real ones | fixed |
+| [CHECK 2](check-02-silent-excuses.md) | runs passed that had lost saved checkpoints, shut newcomers out or never saved again | **narrowed** |
+| [CHECK 3](check-03-false-alarms.md) | the checker blamed peers for what they could not have done | fixed |
+| [CHECK 4](check-04-lure-test-passed-by-its-seed.md) | the test against luring a peer passed only by its seed | **narrowed** |
