@@ -28,6 +28,10 @@ Not refused, rightly: workers with several depths of prefetching, persistent wor
 But the gradient of a refused batch stayed in the model, and a loop that began its loader again, as it was told to, handed it in under other rows. So did
 one that had accumulated batches left over at the end of a pass. Beginning a loader now clears the gradients: `test_the_gradient_of_a_batch_that_no_step_took…`.
 
+That also cleared, unsaid, the gradient of a penalty that a sound loop had computed before a pass drew its first batch. They are now cleared only after a refused step, or
+if the last pass or sampler left batches that no step has taken: `test_a_gradient_that_is_made_before_a_pass_draws_its_first_batch_is_kept`, which failed before.
+A loader with workers that is left in mid-pass has always drawn such batches, so begin the next before any `backward()`.
+
 ## What is left
 
 A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.

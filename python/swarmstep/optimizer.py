@@ -88,7 +88,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         sampler has no end, unless `batches` gives it a length. It replaces any that was made before.
         """
         self._node.use_rows(len(data))
-        self._sampler = Sampler(self._draw, self.zero_grad, batch_size, batches)
+        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, batch_size, batches)
+        if replaced is not None:
+            replaced.abandon()
         return self._sampler
 
     def step(  # type: ignore[override]

@@ -35,11 +35,15 @@ class Sampler:
         self._count = 0
         self._is_miscounted = False
 
+    def abandon(self) -> None:
+        """Ends the pass. If no step has taken some of its batches, the gradients may be of rows that none will name."""
+        if self._drawn or self._is_miscounted:
+            self._clear_gradients()
+        self._restart()
+
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
-        self._restart()
-        # Any that are there came from rows that no step will name.
-        self._clear_gradients()
+        self.abandon()
         drawn = self._drawn
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
@@ -56,6 +60,9 @@ class Sampler:
 
     def take(self, count: int) -> list[Batch]:
         """The `count` oldest batches that no step has taken."""
+        if not self._drawn:
+            # No batch is left to show that these belong to a refused step.
+            self._clear_gradients()
         if not 1 <= count <= len(self._drawn):
             raise DataSetError(
                 f"step() was told of {count} batches, and the sampler has given out {len(self._drawn)} since the last: "

@@ -100,6 +100,36 @@ def test_the_gradient_of_a_batch_that_no_step_took_is_not_handed_in_with_the_nex
     assert (model["first"].item(), model["second"].item()) == (-1, 0)
 
 
+def test_nor_is_it_handed_in_with_the_rows_of_a_new_sampler(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    for name in ("second", "first"):
+        next(iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16))))
+        model[name].sum().backward()
+    optimizer.step()
+    assert (model["first"].item(), model["second"].item()) == (-1, 0)
+
+
+def test_nor_is_that_of_a_step_for_which_no_batch_was_drawn(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16))
+    model["second"].sum().backward()
+    with pytest.raises(swarmstep.DataSetError):
+        optimizer.step()
+    next(iter(loader))
+    assert model["second"].grad is None
+
+
+def test_a_gradient_that_is_made_before_a_pass_draws_its_first_batch_is_kept(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16, batches=1))
+    for steps in (1, 2):
+        model["second"].sum().backward()
+        for _ in loader:
+            model["first"].sum().backward()
+            optimizer.step()
+        assert (model["first"].item(), model["second"].item()) == (-steps, -steps)
+
+
 def test_two_steps_for_one_batch_are_refused(office):
     model, optimizer = begin(office)
     batch = next(batches := iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1), num_workers=1)))
