@@ -32,3 +32,7 @@ that month's cap. The file `traffic` has a new format.
 Both first reproductions pass. What was moved while the clock was years behind, as on a machine that starts in 1970, was dropped when the clock was set. It now counts:
 `what_is_moved_while_the_clock_is_years_behind_counts_in_the_true_month`, which failed before. From reading: a clock that goes back to a month that is remembered
 adds to that month's old count, so a peer may leave before its true cap. It starts again once the clock is right.
+
+It was still dropped if the true month had begun while the peer was off. The same test now has that case, which failed before. A new folder
+remembers no true month, so what it moves before its clock is first set stays in the wrong one.
+A peer whose clock was once ahead, and which is then off until after the month that it showed, counts the rest of its old month in the new one too.

@@ -55,10 +55,13 @@ impl Usage {
     fn on(self, today: Date) -> Self {
         let month = today.first_of_month();
         let known = self.others.iter().flatten().find(|(other, _)| *other == month).map(|&(_, bytes)| bytes);
+        let since_turn = self.bytes.saturating_sub(self.bytes_at_turn);
+        let was_behind = self.others.iter().flatten().any(|&(other, _)| self.month < other && other < month);
         let bytes = match known {
             _ if month == self.month => return self,
             _ if month == next_month(self.month) => known.unwrap_or(0),
-            Some(bytes) => bytes + self.bytes.saturating_sub(self.bytes_at_turn),
+            Some(bytes) => bytes + since_turn,
+            None if was_behind => since_turn,
             None if month > self.month => 0,
             None if next_month(month) == self.month => return self,
             None => self.bytes,
@@ -178,6 +181,9 @@ mod tests {
         let (today, unset) = (date(2027, 1, 5), date(1970, 1, 1));
         let behind = Usage::new(date(2027, 1, 1), 500).on(unset);
         assert_eq!(Usage { bytes: behind.bytes + 300, ..behind }.on(today).bytes, 800);
+        assert_eq!(Usage { bytes: behind.bytes + 300, ..behind }.on(date(2027, 2, 5)).bytes, 300, "in a new month");
+        let corrected = Usage::new(date(2027, 1, 1), 500).on(date(2037, 1, 5)).on(today);
+        assert_eq!(Usage { bytes: 800, ..corrected }.on(date(2027, 3, 5)).bytes, 0, "it was never behind");
     }
 
     #[test]
