@@ -42,3 +42,5 @@ names in `crates/node/src/disk/mod.rs` are the peer's from then on.
 `init` and `join` in folders with 30 planted names, and `export` at the key through a link, with and without `--force`. In a new folder, files named
 `identity.unfinished`, `charter.unfinished`, `invitation.unfinished` and `first-weights.unfinished` were still destroyed. They are now refused,
 but for an `identity.unfinished` that is empty or as long as a key, as a crash leaves it.
+
+A first start that is cut short at any of its first files, with the fragment empty, zeroed or whole, leaves a folder that is taken.

@@ -29,3 +29,5 @@ As docs/audit.md says, damage within the last record's length cannot be told fro
 
 Where several of the last records were damaged but their headers were not, each start cut one more off as torn, until the audit passed.
 A record behind an unsound one is now damage too: `restarts_do_not_cut_damaged_seals_off_one_by_one`.
+
+Of 1,024 ways to damage and tear the last four records, none lost more to five starts than to one. A last whole record whose header is damaged, with a few torn bytes behind it, is cut off with them as one torn write.
