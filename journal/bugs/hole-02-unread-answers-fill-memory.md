@@ -43,6 +43,10 @@ The first reproduction passes. Three other ways to fill a peer's memory were fou
 
 The last two tests are in `crates/protocol/tests/hostile/appetites.rs`.
 
+The fix itself brought a bug, which showed as a test that timed out once. A peer that was dialled has no allowance until it answers. If this peer's own address changed
+just then, the news found no room and closed the link, and that address was never dialled again. Signals before the hello now need no room:
+`a_dial_that_has_no_allowance_yet_outlives_a_change_of_this_peers_address`, which failed before.
+
 ## What is left
 
 Until a round ends, its hosts keep what each seated machine has offered, within limits that are for a machine and not for an invitation. One check-in of

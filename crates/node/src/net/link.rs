@@ -81,7 +81,7 @@ pub(super) type Parcel = (Frame, Traffic);
 type Claim = Arc<OnceLock<(Allowance, Share)>>;
 
 /// A parcel in an outbox, with the room that it takes there.
-type Queued = (Parcel, [Share; 2]);
+type Queued = (Parcel, Option<[Share; 2]>);
 
 /// The other end, or another machine of its invitation, has fallen too far behind.
 pub(super) struct Overflow;
@@ -139,7 +139,9 @@ impl Link {
     }
 
     pub(super) fn send(&self, parcel: Parcel) -> Result<(), Overflow> {
-        let room = self.claim.get().and_then(|(allowance, _)| allowance.unsent(&parcel.0)).ok_or(Overflow)?;
+        // Before the other end's hello it can have asked for nothing, and only this peer's own few signals are sent.
+        let allowance = self.claim.get().filter(|_| self.hello.is_some());
+        let room = allowance.map(|(allowance, _)| allowance.unsent(&parcel.0).ok_or(Overflow)).transpose()?;
         // If the writer has stopped, the report that says so is on its way.
         if let Some(outbox) = &self.outbox {
             let _ = outbox.send((parcel, room));

@@ -96,3 +96,20 @@ async fn one_invitation_cannot_take_every_connection() {
     ben.send(peer.contact(), 1, None);
     peer.expect(ben.id, 1).await;
 }
+
+#[tokio::test]
+async fn a_dial_that_has_no_allowance_yet_outlives_a_change_of_this_peers_address() {
+    let (a, mut b) = (Host::with(public()).await, Host::with(public()).await);
+    let relay = Relay::to(b.address, Path { delay: Duration::from_millis(200), ..FAST }).await;
+    a.send(b.via(relay.address), 0, None);
+    a.until(|network| {
+        let is_dialling = !network.sessions.links.is_empty();
+        if is_dialling {
+            network.stay_undialable();
+            network.review_reach();
+        }
+        is_dialling
+    })
+    .await;
+    b.expect(a.id, 0).await;
+}
