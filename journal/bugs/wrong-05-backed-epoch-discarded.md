@@ -1,6 +1,6 @@
 # WRONG 5: a backed epoch is discarded after a plain cut
 
-**Fixed.** An epoch is backed only once an anchor's head has reached it.
+**Narrowed.** An epoch is backed only once an anchor's head has reached it; cuts can still lose it if no quorum hears of that anchor.
 
 ## How it showed
 
@@ -32,3 +32,21 @@ at 90% of all looks with batches of 4 s, and at 66% with batches of 0.1 s. Each 
 
 A loop that reads `backed` just after each new epoch would never see it true. So once it has been false for 5 s for want of an anchor alone, one read in Python waits for that, up to 2 s.
 At worst such a loop loses two seconds in seven. A loop that does not read `backed` loses nothing. An alert on the `backed` metric must move to `backed_epoch`.
+
+## Attacks
+
+- Three cuts in a row, the second aimed at the moment when the leader has an anchor's votes, lost a backed epoch in four of six seeds. That is what is left.
+- Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile. After a Ctrl-C the next read waited again, which is mended.
+  Without the wait, a lone peer's loop saw `backed` at none of 84 reads.
+
+## What is left
+
+A voter that has precommitted an anchor does not know that it was made, and chooses its branch by the anchor before. So a backed epoch is lost with no blackout if all of this happens:
+the few peers that have its anchor are cut off before a quorum hears of it; the other voters have no quorum until the anchor before is stale; they then meet a longer branch that began at or after
+that earlier head; and nobody who kept the epoch is back within a minute. It takes the epochs between those two anchors, usually one. Nothing saved is lost, and the peers that lose it
+say that they have discarded it. Go by `saved` for what must last.
+
+The expected failure is `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it`, in `crates/protocol/tests/hostile/known_issues.rs`. With the leader back 40 s after the others meet, none of its six seeds loses anything.
+
+Two fixes are untried. An epoch could be backed only by the anchor after the one that reached it, since a quorum then knows of the first; that takes up to 8 s, or a second anchor at once.
+Or a voter could keep the state of its lock's head. It must still follow the longer branch, or no quorum might form.

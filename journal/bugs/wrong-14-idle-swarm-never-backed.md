@@ -27,3 +27,8 @@ The round must be 15 s old, or 60 s if it has contributions. So a peer that keep
 
 One more roster and anchor, at most every 15 s while nobody trains and once a minute in a long epoch. What has been computed is kept, and uploads that have begun are repeated.
 In a long epoch a peer that has woken can be unbacked for that minute, and warns of it after 30 s.
+
+## Attacks
+
+One of eight simulated peers paused for 1.8 s in every ten, for 25 minutes, in epochs of 85 s on thin links and of 160 s. The round was begun again every 15 s while it had no contributions, and epochs still closed: 25.0 and 13.5 an hour,
+against 27.3 and 13.4 at b89677d. With no pauses they are 40 and 22.5, at both commits. So such a peer is costly, but was so before.
