@@ -168,9 +168,9 @@ class Member:
         elif self._unanchored_since is None:
             self._unanchored_since = now
         elif now - self._unanchored_since > _UNANCHORED_S:
+            self._unanchored_since = None
             while self._awaits_anchor() and time.monotonic() - now < _ANCHOR_WAIT_S:
                 time.sleep(0.01)
-            self._unanchored_since = None
         return self._node.backed_up_to(self._last_turn) == self.epoch
 
     def _awaits_anchor(self) -> bool:
