@@ -143,6 +143,24 @@ def lag_after_a_minute(story):
     story.last("calm")["since"] = since
 
 
+def end_unbacked(epochs, on_a_rival_branch=False):
+    def plant(story):
+        since = story.t
+        story.train(7)
+        if on_a_rival_branch:
+            story.go_back(-3)
+        story.calm(epochs, backed=False)
+        story.last("calm")["since"] = since
+
+    return plant
+
+
+def test_the_newest_epoch_of_a_calm_may_still_await_its_anchor():
+    story = Story()
+    end_unbacked(1)(story)
+    assert story.found() == {}
+
+
 def stay_on_a_rival_branch(story):
     story.go_back(11)
     story.train(1, peers=[2], saves=False)
@@ -202,6 +220,8 @@ PLANTED = {
     "calm_brings_all_into_step": [
         lambda it: it.calm(peers=[0, 1]),
         lambda it: it.calm(backed=False),
+        end_unbacked(3),
+        end_unbacked(1, on_a_rival_branch=True),
         steps(lambda it: it.write("start", peer=2), lambda it: it.calm(peers=[0, 1])),
         lag_after_a_minute,
         end_on_two_histories,
