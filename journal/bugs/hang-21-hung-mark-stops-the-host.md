@@ -25,6 +25,11 @@ epoch, and offers nothing, until its mark is synced.
 
 A peer whose sync suddenly takes over 10 s may skip the epochs that closed meanwhile, and tells the newest.
 
+## Attacks
+
+The replica's model never let a mark hang. Its two peers that fork, restart and yield now do, and promise 1 holds. Marks that fail or hang for up to 70 s at random,
+with restarts, and marks of 300 s at any number of four peers, made no epoch fall.
+
 ## What is left
 
 A peer that waits for its disk says that it is behind, and where few can be dialled a straggler gets 45 s of doubt. So one hung disk, on any peer,

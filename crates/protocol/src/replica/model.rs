@@ -11,7 +11,7 @@ use stateright::{Model, Property};
 use swarmstep_tensor::Hash;
 
 use super::Replica;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::fixtures::{CHARTER, chunks, closing, context, explore, peer, sealed, skipping};
 use crate::mark::Mark;
 use crate::transfer::Exchange;
@@ -60,13 +60,15 @@ enum Step {
     Skip { who: usize },
     Hear { who: usize, from: usize },
     Yield { who: usize, to: usize },
-    Follow { who: usize },
+    Follow { who: usize, mark_hangs: bool },
     Sync { who: usize },
 }
 
 struct Branches {
     peers: usize,
     budget: Budget,
+    /// Whether a write of the mark may take so long that its peer goes on in private.
+    marks_hang: bool,
 }
 
 impl Machine {
@@ -114,9 +116,14 @@ impl State {
     }
 
     /// Gives a replica all that it asks for, and lets it move one seal toward its tip.
-    fn follow(&mut self, who: usize) {
+    fn follow(&mut self, who: usize, mark_hangs: bool) {
         let (mut cx, mut exchange) = (context(peer(0)), Exchange::default());
         let (mut machine, update) = (Machine::clone(&self.machines[who]), chunks(1.0));
+        if let Some((job, _)) = machine.writing.filter(|_| mark_hangs) {
+            cx.now = cx.now + 2 * work_patience(0);
+            // This context is new, and must not give the write's id to a step.
+            while cx.run(Work::List) != job {}
+        }
         let before = machine.held().clone();
         machine.replica.fetch(&mut cx, &mut exchange, &[], false, false);
         exchange.seed(&cx, Manifest::of(&update).root(), (0..).zip(&update));
@@ -178,7 +185,10 @@ impl Branches {
     fn calm_steps(&self) -> impl Iterator<Item = Step> {
         (0..self.peers).flat_map(|who| {
             let news = (0..self.peers).filter(move |&from| from != who).map(move |from| Step::Hear { who, from });
-            [Step::Sync { who }].into_iter().chain(news).chain([Step::Follow { who }, Step::Skip { who }])
+            [Step::Sync { who }]
+                .into_iter()
+                .chain(news)
+                .chain([Step::Follow { who, mark_hangs: false }, Step::Skip { who }])
         })
     }
 
@@ -199,12 +209,14 @@ impl Model for Branches {
             left: self.budget,
             seen: Seen::default(),
         };
-        (0..self.peers).for_each(|who| state.follow(who));
+        (0..self.peers).for_each(|who| state.follow(who, false));
         vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend(self.calm_steps());
+        let writers = (0..self.peers).filter(|&who| self.marks_hang && state.machines[who].writing.is_some());
+        steps.extend(writers.map(|who| Step::Follow { who, mark_hangs: true }));
         for (who, either) in (0..self.peers).flat_map(|who| [(who, false), (who, true)]) {
             steps.extend((state.left.closes > 0).then_some(Step::Close { who, mustered: either }));
             steps.extend((state.left.restarts > 0).then_some(Step::Restart { who, write_lands: either }));
@@ -249,8 +261,8 @@ impl Model for Branches {
                 let chain = &mut Arc::make_mut(&mut state.machines[who]).replica.chain;
                 chain.extend(news, Staleness::Zero).expect("true seals are believed");
             }
-            Step::Follow { who } => {
-                state.follow(who);
+            Step::Follow { who, mark_hangs } => {
+                state.follow(who, mark_hangs);
                 (state.machines[who].view() != before.machines[who].view()).then_some(())?;
             }
             Step::Sync { who } => {
@@ -292,6 +304,10 @@ impl Model for Branches {
             Property::sometimes("a peer waits below its mark", |_, state: &State| {
                 state.machines.iter().any(|machine| machine.held().epoch < machine.announced)
             }),
+            Property::sometimes("a peer goes past its mark, if that can hang", |it: &Self, state: &State| {
+                let is_past = |one: &Arc<Machine>| one.writing.is_some_and(|(_, epoch)| epoch < one.held().epoch);
+                state.machines.iter().any(is_past) || !it.marks_hang
+            }),
             Property::sometimes("a skip is announced", |_, state: &State| {
                 let mut shown = state.machines.iter().filter_map(|machine| machine.replica.shown());
                 shown.any(|held| held.seal.epoch.0 > held.seal.closed)
@@ -302,15 +318,15 @@ impl Model for Branches {
 
 #[test]
 fn two_peers_that_fork_restart_and_skip_end_on_one_history() {
-    explore(Branches { peers: 2, budget: Budget { closes: 3, restarts: 2, yields: 0 } });
+    explore(Branches { peers: 2, budget: Budget { closes: 3, restarts: 2, yields: 0 }, marks_hang: false });
 }
 
 #[test]
 fn three_peers_that_fork_restart_and_skip_end_on_one_history() {
-    explore(Branches { peers: 3, budget: Budget { closes: 2, restarts: 1, yields: 0 } });
+    explore(Branches { peers: 3, budget: Budget { closes: 2, restarts: 1, yields: 0 }, marks_hang: false });
 }
 
 #[test]
 fn a_peer_that_yields_to_a_shorter_branch_tells_no_lower_epoch() {
-    explore(Branches { peers: 2, budget: Budget { closes: 3, restarts: 1, yields: 1 } });
+    explore(Branches { peers: 2, budget: Budget { closes: 3, restarts: 1, yields: 1 }, marks_hang: true });
 }
