@@ -46,4 +46,6 @@ versions does not end without its check, since `join` then runs. Real folders of
 
 - A visitor that offered each *true* checkpoint while there was no quorum could still fill a disk: 28 were stored, where a holder stops at 9. A copy that
   is not anchored now needs room like any other (`crates/protocol/tests/hostile/appetites.rs`).
+- That limit left holders that had filled up at different times with no checkpoint in common, so nothing newer was saved until training went on.
+  A copy from another holder is now taken up to the limit for all branches, which is 25: `holders_that_filled_up_at_different_times_…` in `disks.rs`.
 - `claim` did not look at the folder's format. Now it does.

@@ -34,10 +34,12 @@ are a few bytes longer.
 
 ## Attacks
 
-The first reproductions pass, and the test of a disk that hangs fails once its rule is taken out. Two holes were found, and mended with tests that failed before:
+The first reproductions pass, and the test of a disk that hangs fails once its rule is taken out. Three holes were found, and mended with tests that failed before:
 
 - A file that was away for some seconds on every holder, as on a shared drive that is unplugged, stayed hidden until a restart. A holder now looks out for
   it, and reads it through when it is back: `a_checkpoint_that_was_missing_from_every_disk_counts_again_once_it_is_back`.
+- A holder that tried to store it again from memory stopped looking out for it, even if that write failed, as it does on an unplugged drive. Only a write that
+  succeeds now ends the lookout: `a_checkpoint_that_could_not_be_stored_again_while_its_disk_was_away_counts_once_that_is_back`.
 - Once the whole `states` folder had been removed, nothing could be stored until a restart. It is now made again: `a_peer_whose_folder_of_states_is_removed_makes_it_again`.
 
 Every disk lost the saved checkpoint and got it back five times, for 1 to 60 s, and in two runs three of the four came back rotten. All four copies were sound and counted in the end.

@@ -77,6 +77,10 @@ impl Checks {
     /// A state has just been read through, or is being written anew.
     pub fn clear(&mut self, rank: Rank) {
         self.doubted.remove(&rank);
+    }
+
+    /// Only a write that has succeeded ends the lookout. One to a disk that is unplugged fails.
+    pub fn on_written(&mut self, rank: Rank) {
         self.missing.remove(&rank);
     }
 
@@ -122,8 +126,9 @@ impl Checkpoints {
     /// Takes a job's result if the job is the listing. A state that is not in it stops counting, until a read decides.
     pub(super) fn on_listed(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         let Some(listed) = self.checks.listing.take_if(|ours| *ours == job).and(output) else { return };
-        for (rank, back) in self.checks.missing.extract_if(.., |rank, _| listed.iter().any(|it| it.hash() == rank.seal))
-        {
+        let is_writing = |rank| self.stored.get(&rank).is_some_and(|it| matches!(it.condition, Condition::Writing(_)));
+        let is_back = |rank: Rank| !is_writing(rank) && listed.iter().any(|it| it.hash() == rank.seal);
+        for (rank, back) in Vec::from_iter(self.checks.missing.extract_if(.., |&rank, _| is_back(rank))) {
             self.stored.entry(rank).or_insert(back);
             // A copy that is being fetched goes on until this one has been read.
             self.checks.doubted.entry(rank).or_default().fail(cx);

@@ -264,7 +264,9 @@ impl Checkpoints {
         }
         // Beside what is anchored it fetches only the newest, and only while it has room.
         if !is_anchored(cx, &name) {
-            if !self.has_room(cx, tip) || self.copies.fetching.keys().any(|&other| other > name.rank) {
+            // Holders that filled up at different times have none in common, unless they make room for each other's.
+            let has_room = self.has_room(cx, tip) || self.holder(from).is_some() && self.has_any_room(cx, tip);
+            if !has_room || self.copies.fetching.keys().any(|&other| other > name.rank) {
                 return;
             }
             self.copies.fetching.retain(|&rank, fetch| rank == name.rank || is_anchored(cx, &fetch.seal.checkpoint()));

@@ -338,6 +338,7 @@ impl Checkpoints {
             return self.disk_failed_at = Some(cx.now);
         }
         stored.condition = Condition::Verified;
+        self.checks.on_written(rank);
         if stored.checkpoint {
             cx.note(Note::Stored { epoch: rank.epoch, state: stored.seal.state_root() });
         }

@@ -42,7 +42,12 @@ impl Checkpoints {
     /// Whether it may store another checkpoint on `tip`'s branch.
     pub(super) fn has_room(&self, cx: &Context, tip: &Seal) -> bool {
         let ours = self.unsaved(cx, tip).filter(|&rank| tip.descends_from(rank));
-        ours.count() <= MAX_UNSAVED && self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
+        ours.count() <= MAX_UNSAVED && self.has_any_room(cx, tip)
+    }
+
+    /// Whether it is within the limit for all branches together.
+    pub(super) fn has_any_room(&self, cx: &Context, tip: &Seal) -> bool {
+        self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
     }
 
     /// Deletes the oldest checkpoints beyond the floor until there is room for `tip`'s. Holders that filled up at different

@@ -80,6 +80,17 @@ fn a_visitor_that_offers_every_true_checkpoint_does_not_fill_a_disk() {
     assert_eq!(stored(&mut swarm, 0).len(), before);
 }
 
+#[test]
+fn a_holder_that_offers_every_true_checkpoint_does_not_fill_a_disk() {
+    let mut swarm = unbacked(24);
+    for _ in 0..60 {
+        assert!(swarm.closes(1, RECOVERY));
+        let message = Message::CopyCheckpoint(swarm.peer(0).snapshot().tip.unchecked());
+        swarm.inject(Letter { from: 1, to: 0, message, payload: None });
+    }
+    assert!(stored(&mut swarm, 0).len() <= 26);
+}
+
 /// A check-in whose offer is replaced by as many contributions, with as many spans, as one peer may have.
 fn swollen(sent: &Letter) -> Option<Letter> {
     let offered = json!(sent.message)["Round"][1]["CheckIn"]["entry"]["offered"].clone();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Peer, Work};
+use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Message, Peer, Work};
 use swarmstep_tensor::Hash;
 
 use crate::swarm::{Mishap, PEERS, Swarm, Trainer, uniform};
@@ -140,6 +140,40 @@ fn a_checkpoint_that_was_missing_from_every_disk_counts_again_once_it_is_back() 
     assert_eq!(count(&swarm), Some(0));
     (0..).zip(files).for_each(|(index, file)| _ = swarm.disk(index).states.insert(saved.rank.seal, file));
     assert!(swarm.run(MINUTE, |swarm| count(swarm) == Some(4), |_, _| {}), "it stays hidden");
+}
+
+#[test]
+fn a_checkpoint_that_could_not_be_stored_again_while_its_disk_was_away_counts_once_that_is_back() {
+    let mut swarm = settled(1);
+    (0..PEERS).for_each(|index| swarm.disk(index).is_full = true);
+    let files: Vec<_> = (0..PEERS).map(|index| std::mem::take(&mut swarm.disk(index).states)).collect();
+    // Each holder tries to write it from memory, and then trains on until it is no longer there.
+    let goal = swarm.closed().next_multiple_of(2) + 41;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == goal, |_, _| {}));
+    (0..PEERS).for_each(|index| swarm.set_trainer(index, Ended));
+    pass(&mut swarm, MINUTE);
+    let count = |swarm: &Swarm| swarm.peer(0).snapshot().round?.saved_copies;
+    assert_eq!(count(&swarm), Some(0));
+    for (index, files) in files.into_iter().enumerate() {
+        (swarm.disk(index).states, swarm.disk(index).is_full) = (files, false);
+    }
+    assert!(swarm.run(RECOVERY, |swarm| count(swarm) == Some(4), |_, _| {}), "it stays hidden");
+}
+
+#[test]
+fn holders_that_filled_up_at_different_times_save_a_newer_checkpoint_once_the_quorum_is_back() {
+    let mut swarm = settled(0);
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| !matches!(it.message, Message::Anchoring(_))));
+    (0..2).for_each(|index| swarm.disk(index).is_full = true);
+    assert!(swarm.closes(30, RECOVERY));
+    (0..2).for_each(|index| swarm.disk(index).is_full = false);
+    let filled = swarm.closed();
+    assert!(swarm.closes(40, RECOVERY));
+    (0..PEERS).for_each(|index| swarm.set_trainer(index, Ended));
+    pass(&mut swarm, MINUTE);
+    swarm.tamper = Box::new(Some);
+    let has_saved = |swarm: &Swarm| swarm.peer(0).anchors().saved().is_some_and(|saved| saved.rank.closed > filled);
+    assert!(swarm.run(RECOVERY, has_saved, |_, _| {}));
 }
 
 /// After a blackout the files of this seal cannot be read for five minutes, on any disk.
