@@ -23,3 +23,7 @@ So the forecast is right for any share of skipped batches. After a minute and 32
 ## Cost
 
 None for loops that skip nothing.
+
+## Attacks
+
+One to three of four trainers kept one batch in 2 to one in a million, at 5 ms to 9 s a batch, at both stalenesses. Eight epochs closed within 28 s each time, and none was skipped.

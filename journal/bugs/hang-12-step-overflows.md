@@ -27,3 +27,6 @@ That epoch's samples.
 
 The first fix skipped as soon as the proposer's own step failed. One faulty machine of four so had nearly a quarter of the epochs skipped, as many as it proposed.
 A sole decider skipped after one failed try. Both are mended, and tested in `overflow.rs`.
+
+With the mended rule, an overflow cost one skip at both stalenesses with 1 to 4 peers, also with any one of 3 or 4 frozen. With every step failing on two machines of four,
+ten epochs took from 22 s to 6 minutes. With three, none closed in 400 s, as no majority can compute one.

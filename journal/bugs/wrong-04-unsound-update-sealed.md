@@ -30,5 +30,8 @@ estimates. A lie within that is HOLE 11. The [cost of all the changes to rounds]
 
 ## Attacks
 
+Sums that were not finite or were over the limit, in either round, at one to three of four owners, were never adopted, and epochs closed. An owner that spoils every
+sum of its group costs up to some 35 s for each epoch.
+
 By reading only: whether a sum of sound chunks can be unsound in any codec, which would get an honest owner barred, and whether a false count can loosen a limit. Neither can.
 With a rotating codec an owner of the update may so sign 64³ times `gradient_limit`, and the limit does little more than keep the update finite.
