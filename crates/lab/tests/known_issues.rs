@@ -209,7 +209,8 @@ fn saving_goes_on_when_half_of_the_voters_vanish_without_a_word() {
 #[test]
 #[should_panic(expected = "known issue LIMIT 11")]
 fn after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_away() {
-    let events = "{ at_s = 60, do = 'kill', class = 'away' }, { at_s = 60, do = 'kill', class = 'back', for_s = 10 }";
+    let events = "{ at_s = 60, do = 'kill', class = 'away' },
+                  { at_s = 60, do = 'kill', class = 'back', share = 1.0, for_s = 10 }";
     let is_in_time = plays(RUN, &[class("back", 5, 0), class("away", 1, 0)], events, 160).all(|played| {
         let first_s = told(&played, "back").map(|(t, ..)| t).find(|&t| t > 70.0);
         first_s.expect("they go on") <= 130.0
