@@ -14,8 +14,8 @@ are a minority of the voters. Cut off, they seal; the quorum never hears of it, 
 
 ## Fix
 
-What was one word is now two. `Assurance::has_quorum` is the old rule. Holders delete checkpoints by it and warnings go by it, so neither has changed,
-and it is what the lab records and checks. `Assurance::backed` is the newest seal of the peer's history that an anchor's head has reached, while it has a quorum.
+What was one word is now two. `Assurance::has_quorum` is the old rule. Holders delete checkpoints by it and warnings go by it, so neither has changed.
+The lab records both. `Assurance::backed` is the newest seal of the peer's history that an anchor's head has reached, while it has a quorum.
 Users are told by that. A status names it as `backed_epoch`, and a progress line says "backed to 344" where the newest epoch is not yet.
 
 ## Tests
@@ -36,6 +36,8 @@ At worst such a loop loses two seconds in seven. A loop that does not read `back
 ## Attacks
 
 - Three cuts in a row, the second aimed at the moment when the leader has an anchor's votes, lost a backed epoch in four of six seeds. That is what is left.
+- The checker now demands that what was told as backed stays in the history, while a voter that had it runs (`check/backing.rs`). With the old rule put back it fails seed 291, one of the first 300.
+  With the fix it fails none of the fixed seeds, nor of 800 others, half of them with old, empty and full disks and broken pairs.
 - Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile. After a Ctrl-C the next read waited again, which is mended.
   Without the wait, a lone peer's loop saw `backed` at none of 84 reads.
 

@@ -248,6 +248,13 @@ pub enum Note {
         /// Its root.
         state: Hash,
     },
+    /// This is now the newest seal that its user is told is [backed](crate::Assurance::backed).
+    ToldBacked {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its hash.
+        seal: Hash,
+    },
     /// This peer proposed for a group in an epoch that is now sealed.
     Grouped {
         /// The epoch.

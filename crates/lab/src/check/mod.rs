@@ -4,6 +4,7 @@
 
 mod anchors;
 mod answers;
+mod backing;
 mod blackouts;
 mod checkpoints;
 mod circles;
@@ -105,6 +106,7 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     checkpoints::check(lines, &history, &gaps, &mut findings);
     descent::check(lines, &history, &saves, &mut findings);
     answers::check(lines, &history, &gaps, &saves, &mut findings);
+    backing::check(lines, &history, &forks, &mut findings);
     blackouts::check(lines, &history, &forks, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     (findings.violations, findings.excuses.into_values().collect())

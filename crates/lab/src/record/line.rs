@@ -89,8 +89,10 @@ pub enum Entry {
         #[serde(default = "unless_denied")]
         backed: bool,
     },
-    /// Between two epochs, the peer tells its user that a quorum backs its branch, or no longer does.
+    /// Between two epochs, a quorum comes to be on the peer's branch, or no longer is.
     Backed { on: bool },
+    /// The peer tells its user that this seal is backed, and so are those before it.
+    ToldBacked { epoch: u64, seal: Digest },
     /// The peer tells its user what it waits for, or that it no longer waits. A new process waits for nothing.
     Waiting {
         #[serde(rename = "for")]

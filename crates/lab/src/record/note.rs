@@ -61,6 +61,7 @@ impl Entry {
                 Self::CaughtUp { epoch: epoch.0, seal: seal.into(), state: state.into(), backed }
             }
             Note::Backed(on) => Self::Backed { on },
+            Note::ToldBacked { epoch, seal } => Self::ToldBacked { epoch: epoch.0, seal: seal.into() },
             Note::Waiting(wait) => Self::Waiting { wait: wait.map(waiting) },
             Note::Anchored { ref anchor, ref signers, ref voters } => {
                 Self::of_anchor(&anchor.body, signers, voters, name_of)

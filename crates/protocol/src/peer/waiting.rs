@@ -93,6 +93,9 @@ impl Peer {
         if before.has_quorum != has_quorum {
             self.cx.note(Note::Backed(has_quorum));
         }
+        if let Some(backed) = backed.filter(|_| before.backed != backed) {
+            self.cx.note(Note::ToldBacked { epoch: backed.epoch, seal: backed.seal });
+        }
         if before.waits != waits {
             self.cx.note(Note::Waiting(waits));
         }

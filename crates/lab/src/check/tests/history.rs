@@ -305,6 +305,30 @@ fn only_an_anchor_made_since_its_return_lets_a_peer_call_a_slower_branch_backed(
 }
 
 #[test]
+fn an_update_that_was_told_as_backed_is_lost_only_with_the_voters_that_had_it() {
+    let rest = &FIVE[..4];
+    for (is_told, is_anchored, are_stopped) in
+        [(true, false, false), (true, true, false), (true, true, true), (false, false, false)]
+    {
+        let mut script = five();
+        script.close(53.0, "b7", "a6", &["u"]);
+        if is_anchored {
+            add_anchor(&mut script, 53.5, anchor(4, "b7", "a2", FIVE));
+        }
+        if is_told {
+            script.add(54.0, "u", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
+        }
+        script.add(55.0, "u", cut(0));
+        rest.iter().filter(|_| are_stopped).for_each(|peer| restart(&mut script, 55.0, peer, Exit::Kill));
+        script.close(60.0, "a7", "a6", rest);
+        add_anchor(&mut script, 60.5, signed_by(rest, anchor(4 + u64::from(is_anchored), "a7", "a2", FIVE)));
+        script.close(70.0, "a8", "a7", rest);
+        let is_blamed = check(&script.record()).iter().any(|it| it.evidence.contains("called an update backed"));
+        assert_eq!(is_blamed, is_told && !are_stopped);
+    }
+}
+
+#[test]
 fn a_backed_answer_needs_an_anchor_of_the_last_minute() {
     let mut script = five();
     script.close_all('a', 7..=12, FIVE);

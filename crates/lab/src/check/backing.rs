@@ -1,0 +1,52 @@
+//! Checks that an update which a user was told is backed stays in the history, while voters that had it run (promise 6).
+//!
+//! What voters may lose by being stopped is for [`blackouts`](super::blackouts) to judge.
+
+use std::collections::{HashMap, HashSet};
+
+use super::Promise::FreshAnswers;
+use super::{Findings, Forks};
+use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
+
+pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: &mut Findings) {
+    let kept = Vec::from_iter(history.last().iter().map(|known| known.sealed.seal));
+    let Some(&last) = kept.last() else { return };
+    let mut seen: HashSet<Digest> = HashSet::from_iter(kept);
+    let mut stops_s: HashMap<&Name, Vec<f64>> = HashMap::new();
+    for line in lines {
+        if let (Some(peer), Entry::Offline { how }) = (&line.peer, &line.entry) {
+            stops_s.entry(peer).or_default().extend((*how != Exit::Sleep).then_some(line.t));
+        }
+    }
+    for line in lines {
+        let Entry::ToldBacked { epoch, seal } = line.entry else { continue };
+        if !seen.insert(seal) {
+            continue;
+        }
+        // A skip that is lost takes no work with it.
+        let Some(update) = history.ancestry(seal).find(|known| known.sealed.update.is_some()) else { continue };
+        let has_it = |head: Digest| history.descends(head, update.sealed.seal);
+        if has_it(last) {
+            continue;
+        }
+        // The quorum has left it at the anchor after the last that had it, or at the first that went past it if none had.
+        let anchors = history.anchors(update.t..=f64::MAX);
+        let place = anchors.iter().rposition(|(_, anchor)| has_it(anchor.head));
+        let (had, after) = place.map_or((None, anchors), |place| (Some(anchors[place].1), &anchors[place + 1..]));
+        let leaves = |anchor: &Anchored| match had {
+            Some(had) => (anchor.era, anchor.number) > (had.era, had.number),
+            None => !history.descends(update.sealed.seal, anchor.head),
+        };
+        let Some(&(left_s, left)) = after.iter().find(|(_, anchor)| leaves(anchor)) else { continue };
+        // An order may give it up, and so may a fork. An order has no signers.
+        if had.is_some_and(|had| had.era != left.era) || forks.has(left.era, f64::MAX) {
+            continue;
+        }
+        let has_run = |peer: &Name| !stops_s.get(peer).into_iter().flatten().any(|t| (update.t..=left_s).contains(t));
+        let should_know = |peer: &&Name| had.is_none_or(|had| had.signers.contains(peer)) && has_run(peer);
+        if let Some(voter) = left.signers.iter().find(should_know) {
+            let evidence = format!("called an update backed that was left at {left_s:.1} s, though voter {voter} ran");
+            findings.blame(FreshAnswers, line, epoch, evidence);
+        }
+    }
+}
