@@ -24,3 +24,8 @@ band. `ALWAYS_REPLAYED` applies only to a peer that has announced an epoch.
 ## Cost
 
 None measured. Seeds of this kind that are late for other causes belong to LATE 9.
+
+## Attacks
+
+The three sleepers have little time to spare. Under seeds 7 to 46 the last of them took from 43 to 62 s, and in five of the forty it was up to 2.2 s over
+the minute (7, 18, 19, 20 and 26). Why was not traced.

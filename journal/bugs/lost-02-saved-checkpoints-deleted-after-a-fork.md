@@ -64,6 +64,11 @@ Those storms saved 33,629 checkpoints, and had 1,904 recoveries, 146 rollbacks a
 fuzzer does not find what those mend. One seed failed, 20000591: a peer on a restored folder gave an unbacked first answer from below a saved checkpoint, which
 survived (WRONG 6). The three larger anchor models passed, in 85 s together.
 
+The records also brought a hang. On a full disk a record came with a checkpoint's write, the vote file's write failed, and the record went when the checkpoint's
+failed too. The file then needed no writing, so it stayed marked as failing, and its peer did not vote. If that vote was needed, nothing was ever saved again
+(`lab fuzz --seeds 30000008 --add full-disks,failed-reads,hung-disks`; also 30000040 and 30000066). A failed write is now repeated each second until one succeeds:
+`a_failed_write_is_tried_again_though_its_change_has_been_taken_back` in `anchor/file.rs`.
+
 ## What is left
 
 A holder that never signed for a checkpoint and never heard it named can delete its own copy of one that is saved. In each case the three

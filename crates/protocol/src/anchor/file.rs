@@ -184,7 +184,9 @@ impl FileWriter {
 
     pub fn advance(&mut self, cx: &mut Context) {
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
-        if self.writing.is_none() && rested && self.synced.as_ref() != Some(&self.wanted) {
+        // Only a write that succeeds ends a failure, so one is made even if nothing is left to change.
+        let is_due = self.is_failing() || self.synced.as_ref() != Some(&self.wanted);
+        if self.writing.is_none() && rested && is_due {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
             let (file, handovers) = (Box::new(self.wanted.clone()), cx.anchors.handovers_after(written).to_vec());
             self.writing = Some((cx.run(Work::Votes { file, handovers }), self.wanted.clone()));
@@ -208,4 +210,37 @@ impl FileWriter {
 /// The id, if the voters list this peer with it.
 fn listed(cx: &Context, id: Option<FileId>) -> Option<FileId> {
     id.filter(|&id| cx.anchors.voters().get(&cx.me.id.key).is_some_and(|voter| voter.file == id))
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_tensor::Hash;
+
+    use super::*;
+    use crate::action::Action;
+    use crate::checkpoints::Record;
+    use crate::fixtures::{context, peer};
+
+    fn write(writer: &mut FileWriter, cx: &mut Context, succeeds: bool) {
+        writer.advance(cx);
+        while let Some(action) = cx.actions.pop_front() {
+            if let Action::Run(job, Work::Votes { .. }) = action {
+                writer.on_finished(cx, job, succeeds);
+            }
+        }
+    }
+
+    /// On a full disk, the record of a checkpoint comes with its write and goes when that fails.
+    #[test]
+    fn a_failed_write_is_tried_again_though_its_change_has_been_taken_back() {
+        let mut cx = context(peer(0));
+        let mut writer = FileWriter::open(&mut cx, Some(VoteFile::founders()), Vec::new());
+        writer.set_records(&mut cx, &[(Hash::of(b"seal"), Record::MaybeSaved)].into());
+        write(&mut writer, &mut cx, false);
+        assert!(writer.is_failing());
+        writer.set_records(&mut cx, &Records::new());
+        cx.now = cx.now + RETRY;
+        write(&mut writer, &mut cx, true);
+        assert!(!writer.is_failing(), "it would never vote again");
+    }
 }
