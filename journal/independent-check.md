@@ -186,3 +186,33 @@ No record broke B8 to B11, B14, B15, D3 to D5, D8, D21, D28, D9's counts or D35'
 Of the 49 scripts of `make bugs`, 46 were run to their end, and each showed its bug. Those of HANG 2 and HANG 8 were not run, and `lost_10_beyond_the_limit.py` was stopped after seven minutes.
 Three took a second run, for faults of their own. That of HANG 9 passed at first, since it slowed a peer that was no holder, and now picks a holder. One of WRONG 12 hung, since
 a background job ignores the interrupt that it sends itself. One of LOST 10 lacked a package.
+
+## After the fixes, at 2873105 and f4043c6
+
+On 2027-01-05, on an optimised development build, by somebody who wrote none of the code: every case of `after-fixes` and four more, each seed played once, three to five at a time.
+Seeds 73xx ran at 2873105, and seeds 74xx at f4043c6, where an epoch is backed only once it is anchored. Later commits were not checked. The load average was 12 to 118 on 32 cores, with a median of 27.
+**Of 42 runs 32 held and 10 failed. None lost a saved checkpoint from the disks, lost a backed epoch beyond what a blackout or an order may, or applied a wrong update.**
+The checker judged 122,727 answers and 636 saved checkpoints, and recomputed all 6,565 updates, through 907 kills, 938 pauses, 71 blackouts and 44 old or empty disks.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| `old-disk-behind-a-cut` 7317, `storm` 7404 | WRONG 6 | Behind a cut, epoch 26 after 70, and first answers that lack what is saved. None was backed | B7, B18 |
+| `half-leave` 7415, `early-quitter` 7416, `one-empty-disk-of-three` 7417 | HANG 4 | Nothing is saved again | B2, B17, B18, D19 |
+| `first-peer-wiped` 7418, `named-peer-gone` 7419 | HANG 6, LATE 1 | Two peers never get in | B1, B13, B16, D7, D25, D53 |
+| `one-bad-pair` 7420 | LATE 3 | A minute into a calm, a peer tells nothing backed for up to 8 s | B13, D7 |
+| `storm` 7301 | LIMIT 11, which is new: a cost of the fix for LOST 7 | After a blackout with one voter wiped, all first answer 60.2 s into the calm | B13, D7 |
+| `recovered-too-soon` 7303 | None: the rules were wrong | They blamed what the order gave up. Five holders kept it, and said so | |
+
+- **Held at 2873105:** `two-old-disks-of-four` 7302, `most-disks-old` 7304, `sleeper-and-last-update` 7305, `first-peer-restored-late` 7306, `few-disks-old` 7307, `many-musters` 7308, `full-disks` 7309,
+  `exports-in-a-storm` 7310, `small-storm` 7311, `rollback` 7312, `recover` 7313, `blackouts` 7314, `damaged-disks` 7315, `export-behind-a-cut` 7316, `idle-turnover` 7318, `fork-holds-up-the-quorum` 7319,
+  `partition` 7320, `nan-batches` 7321, `edited-mark` 7322, and with the new rules `recovered-too-soon` 7350.
+- **Held at f4043c6:** `deciders-cut-off` 7401, `blinks` 7402, `sleeper-and-last-update` 7405, `recovered-too-soon` 7407, `blackouts` 7408, `partition` 7409 and `rollback` 7410.
+- **Failed at f4043c6 as first judged, and held when the same records were judged by the second new rule:** `storm` 7403, `home-storm` 7406, `small-storm` 7414, `first-peer-twice` 7421 and `first-peer-restored-in-blackout` 7422.
+- **All 16 runs of scripts passed:** those of LOST 3, 4, 6, 8 and 12 and two of LOST 5 at 2873105; and at f4043c6 those of LOST 7, LOST 12 and WRONG 14, and `lost_05_rotten_copies.py`.
+  The other scripts were not run. The two of LOST 10 no longer reach the limit that they were written for.
+
+**Two rules were replaced.** `recovered-too-soon` now excuses what its order gives up, if `recover` warned, no peer in reach had told it, and a disk still has it.
+And a calm no longer demands that the newest epoch be backed at every instant, but that it or an ancestor was told as backed in the last 3 s. `home-storm` met that narrowly: between
+the checker's looks it had gaps of 3.4 s.
+
+**With epochs of 0.3 s only a quarter of a calm's answers are now backed.** So the rules on backed answers see fewer of them, and that `blinks` held once does not show that WRONG 9 is gone.
