@@ -254,3 +254,66 @@ Somebody who did not write it reviewed this at f915479. **The old rule was wrong
 byte for byte, and only the new one passes it. **The new rule is as strict.** No line lies between the two times, so the rules differ
 only at the instant of an order or a fork, and a checkpoint must still have been called saved by then. No limit changed. The change has no test of its own: only that seed shows it.
 Since 411883d no other rule or existing test has changed, and two tests were added.
+
+## With the fixes since b89677d
+
+Each change was reviewed by somebody who did not write it. Where a reviewer made a change, a later row has the second verdict. A change is named by its commit's subject.
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| Name a seal's checkpoints by hash, and store, report and save no others | Yes. It claimed that no member can lure a peer, on one seed where the member happened not to be the peer's host. Any change of a seal's hash deals the hosts anew. | Yes. The attack and the assertion are the same, on 40 seeds. Where the member is not the host it must never succeed, and at least five seeds must be of that kind. Where it is the host, it is an expected failure (HOLE 3). |
+| Give peers of the test swarm that restart together different seeds | Yes. Peers that restarted in one instant drew the same sample ids, which real peers do not. | Yes. No assertion or limit changed, and peers whose samples collide have their own tests in `collisions.rs`. |
+| Remember the anchored head through any number of musters, and prefer holders that lack only its update to a sleeper | It stated the old rules: that a lineage forgets at sixteen whatever is anchored, and that the head's parent ranks with every other state that lacks the head. Those were the bugs. | Yes. The assertions are the same, and one still demands that the lineage has forgotten. The head's parent has a test of its own, and the anchor in these tests is now made by the real log. |
+| `a_checkpoint_of_another_branch_is_deleted…` replaced (Set aside the saved checkpoints that a run leaves behind…) | Yes. It demanded deleting a rival that descends from the floor, which the voters may already have saved. | It was not: with the lock's pin taken out of `delete_superseded`, no unit test of retention failed. The pinned case is back, beside the two new ones. |
+| The receipts model's weakened rule `LocksPinNothing` became `KeepOnlyTheFloor` (the same commit) | It could no longer be refuted, since all that a lock can pin is now kept for a second reason. | The property and the real runs are unchanged, and use the records that protect least. The new rule shows less, so the pin rests on two unit tests, one for each place where it is used. |
+| The expected epochs of `older_checkpoints_are_kept_at_widening_intervals…` (the same commit) | Yes. Keeping the newest was LOST 14. | Yes. The lists are still exact, and two more tests follow a holder as the run grows. |
+| Scripted peers send at most 64 anchors, and the driver allows a note of a conflict (Tell two logs of anchors apart…) | Yes in the first: real peers send no more. The second is needed to test conflicts at all. | Slightly less: a false note no longer stops the other tests. Three tests demand that honest peers, peers that are behind and unsigned anchors give no conflict. |
+| `a_state_that_could_not_be_read_for_a_moment_is_not_deleted_as_damaged` was removed (Keep the saved checkpoint on live, checked disks whether or not epochs close, and retry files that cannot be read) | Yes. It demanded that the disk ignore one order to delete after a failed read, and that guard was itself the cause of LOST 6b. | Yes. Three tests now show that a missing or unreadable file is never ordered deleted, and that a damaged one is told from both. They did not show that a missing file counts again once it is back. It did not, which is now mended and tested. |
+| `a_peer_says_that_it_waits_for_a_newer_state…` looks for the first answer from 100.02 s, not 100 s (the same commit) | Yes. Its peers are killed at 100.01 s, so an answer from before the blackout could be taken for the first one after it. | Yes. Seed, scenario and limits are the same, and no killed peer can answer in the 10 ms after the kill. |
+| The checker knows the new wait `disk` (the same commit; not listed) | Not a replacement. | Yes. The wait is never accepted as an excuse. |
+| The test swarm's disk gives no chunks for a file that is gone, and fails only for one that cannot be read (the same commit; not listed) | No. It follows the node's new contract. | Yes. No assertion changed. |
+| `hang_09_slow_holder_fills_its_memory.py` slows the helper with the newest state (Aim the slow disk of HANG 9 at a holder, and let scripts interrupt themselves in a background job) | Yes. It slowed peer 0, which need not be a holder, and then passed on the faulty code. | Yes, and stricter. The rate, the time and the limit are the same. It passes on the fixed code. |
+| The other scripts were renamed and formatted, and the runner restores SIGINT (the same commit) | Not a replacement. | Not compared line by line. |
+| Let no command replace or delete a file that it did not make | Yes. It demanded that a peer delete a file whose name is no seal's, which is LOST 8 | Yes. The file now has another seal's name, and the assertion is the same |
+| Say of an order and of an export only what the swarm has shown (the quorum that is gone) | Yes. It demanded "Nothing that is known to be saved is lost" with one voter of four, which is LOST 3 | Stricter. It demands the warning and the silent voters' names, and still that the floor is kept |
+| The same (a recovery without any holder) | Yes. It demanded that a known loss go through without `--force` | Stricter. A refusal with nothing signed, and then all the old checks |
+| The same (the offline key) | Yes. It demanded a signature that undoes an earlier order, without `--force` | Stricter. A refusal first, and then all the old checks |
+| Refuse what a loop hands in that cannot be handled rightly (a data set that is too small) | Yes. It demanded the advice to pass `rows=N`, which is WRONG 1 | Not at first: nothing checked `Peer.draw` in a run without `rows`. `test_nor_does_a_peer_draw_them_by_a_count_of_its_own` now does |
+| The same (the reproduction of WRONG 12) | Yes. Its own timer could kill it as it exited | Yes. The timer is stopped only after the last check |
+| Bear full disks and unread output (the month's count, the seal log) | No, the types changed | Yes. The same two fields are compared, and a seal log that cannot be opened fails the test |
+| Take the vote from a copied or restored folder…: `nobody_waits_after_a_blackout_for_the_epochs_of_a_losing_branch…` | Yes. It demanded an answer within 30 s while a voter stays away, and a quorum must now wait its minute | Yes. Each peer must wait for `voters` and not for `newer_state`, which would take precedence, and must answer within 30 s of the minute's end |
+| The same: the checker's wait `voters`, and its `copied` restore | No rule was replaced. The wait and the fault are new | Yes. The wait has cause only with a voter away, nobody running, and within the same time as `newer_state`. A copy excuses less than a snapshot |
+| The same: the real-process lab's `restore` claims the folder | Yes. It stood for a snapshot, and had become a copy, which is the easier fault | Yes. It is the snapshot again, and `by_copy` adds the copy |
+| The same: `organiser/init.rs` looks for "Claim one copy, once" | Yes. The advice "never copy it" is no longer given | Yes |
+| The same: the cases from outside claim one of two first peers that were never started | Yes. Neither copy may now begin unclaimed | Yes. The leftover is never claimed, and the rules are the same |
+| Let a swarm wait its minute for a voter whose key is gone (checker) | Yes. It blamed a wait for a voter whose folder was emptied, which no peer can tell from one that is away | Yes. The time limit is the same, and a test shows that a voter who is back with its key excuses nothing |
+| Call a checkpoint saved only once the peer's own disk knows it (checker) | Yes. It went by the leader's anchor, which is no longer what any user is told | Yes. It goes by what each peer tells its user, from the same value as the status, and now binds every peer. Copies and deletions still go by the anchor |
+| Aim the leader's death at a whole millisecond…; Demand that a leader's disk knows what it had called saved | Yes. Events fire on whole milliseconds, so the aim was off | Stricter. The leader must tell the same checkpoint after its restart |
+| Recover the swarm in which most folders were restored… | Yes. Nine copies of twelve have no quorum, so the swarm must not go on by itself | Yes. It demands a stated wait, then a recovery without `--force`, and the checker excuses nothing for a recovery. `few-disks-old` accepts only the new name of the same wait. Run again with a new seed, `most-disks-old` held |
+| Claim the first peer's folder where a rig moves it to another file system | Yes. The rigs moved the first peer to a small disk, where it now waits for a claim | Yes. It is a true move: the original is deleted, and was never started |
+| Give a claimed folder a witness of its own…: `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` | They depended on the file system: `cp` within one overlayfs reads nothing | The assertions are the same. The copy that reads nothing has an expected failure |
+| Fetch the state before the updates that follow it, and let newcomers replay less | Yes. It made a peer that had told no epoch replay three updates, each as large as the state. Replaying is only so that a user misses no epoch | Yes. Both old cases stay, for a peer that has told an epoch, and three are added for one that has not |
+| Take a part of a contribution only from its contributor, and with its true count | Yes. The model sent one contribution's parts from a peer that was not its contributor, which is HOLE 5 | Yes. Only the sender and the label changed. The properties and budgets are the same, and one of them demands that both contributions are summed |
+| Mend six rules of the checker: a sleeper that is killed | Yes. It counted memory that had gone with the process | Yes. A sleeper that lives, or has the epochs on disk, still counts. Its test fails under the old rule |
+| The same: epochs that went with a harmed disk | Yes. No blackout lost them | Yes. A peer that told epochs and never wrote them is still blamed. Its test fails under the old rule |
+| The same: the same bits under another seal | Yes. That peer never held the saved checkpoint | It was not: a named holder could delete its copy. Tightened, with a test that failed first. That last change was made by the reviewer |
+| The same: an old disk's addresses | Yes. It cannot know what came after it | Yes. Its test fails under the old rule |
+| The same: a full disk has no round to join | Yes. Such a peer is in no roster | Yes. The quorum must still be absent. Its test fails under the old rule |
+| The same: a rollback that could reach nobody | Yes. No peer could know of it | Yes. The order counts once anybody can be dialled. Its test fails under the old rule |
+| Fail every run in which a sound disk deletes an abandoned saved checkpoint | Yes. It demanded that LOST 2 pass | Stricter. Both forks are kept, and the deletion is blamed in both |
+| Take any key that is gone for a peer that is away | The fault is new | Nearly. A key counts as away for the rest of the record, even once no roster names it. That excuses only a stated wait of a blackout's minute |
+| Take what is on a hung disk for out of reach | The fault is new | Yes. A full disk gets no such excuse |
+| Count each excuse of the checker's with its evidence | No rule changed | `cannot_mark` and `copy_just_lost` were counted as unavoidable, and now as known issue CHECK 2. The minute after a disk gets room now counts as disk trouble before a blackout however the record says so, which was not listed and agrees with the rule's words |
+| Hold a named holder to its copy, give a swarm its minute after hung disks | Yes. It blamed a wait a second after its cause had ended, where an arriving peer gives a minute | Made by the reviewer. The minute is given only to a swarm at rest that waited with cause, and its test blames a wait of 61 s |
+| Call an epoch backed only once an anchor's head has reached it: `assurance.backed` becomes `has_quorum` in the protocol's tests and models | No. The field was renamed | Yes: the predicate is the same. The model `backed.rs` keeps both its properties and gains one |
+| The same: the node's and the narrator's tests read `backed_epoch` in place of `backed` | Yes, by the new meaning: `backed` is false for a moment after each epoch, so a look could miss it, and "not backed" would have been too easy | Yes. A backed epoch needs all that `backed` did |
+| The same: the dashboard's badge may say "backed to N", and the test waits for the metric `backed_epoch` | Yes, for the same reason | Yes: "not backed" still fails it. That a status comes to say `backed` of its newest epoch is tested in `test_branches.py` |
+| The same: the tests of WRONG 5, WRONG 9 and LOST 13 end by reading what a user is told | No. What users are told has changed | Of what is told, yes. LOST 13's passes because the epochs that the sleeper outgrows are no longer called backed: they are still lost, and promise 8b now says so |
+| The tests of WRONG 14 and HANG 20 move out of the known issues | No | Yes, they are unchanged |
+| `first_weights_that_a_crash_left_unfinished_are_cleared_away` opens its folder first (Refuse a new folder with a user's file under a fragment's name) | Yes. `init` and a peer both write the key before any weights, so no crash leaves that fragment in a folder without a key. It demanded that a user's file be deleted. | Yes. The assertion is the same, and the folder without a key is now tested to be refused. |
+| The checker's rule that something is saved within a minute (Do not say that peers save nothing while they save what an unheard order has undone) | Yes. It said "nothing was saved" of peers who had saved that very checkpoint. | Yes. Only a save by one of the judged peers, of the due checkpoint or a descendant, lets them off. The test has the true breach beside it, and fails with the change taken out. |
+| The checker gives a swarm at rest a minute from when a hung disk works (Hold a named holder to its copy, give a swarm its minute after hung disks…) | Yes. It counted the minute from before the fault had ended, though no peer can finish starting while its disk hangs. | It is looser, by that minute only: nobody may be running, and a wait must have had a cause. The test passes at 59 s and catches 61 s, and a full disk gets no such minute. It does not ask whether this disk was the cause, so another hung disk in a waiting swarm gives the minute too. |
+| The checker holds a named holder to its copy, and names two more excuses as open (the same commit) | Yes, too lax: a peer whose copy was counted could delete it if it had made the bits under another seal. | Stricter. The new test fails with the change taken out. A wait for an anchor only gets another label. |
+| `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` (Give a claimed folder a witness of its own…) | Yes. Whether they passed depended on the file system. | The assertions are the same, but they no longer cover a copy that reads nothing. That is a true fault, and has an expected failure under LOST 7. |
+| Claim the first peer's folder where a rig moves it to another file system | Yes. The rigs moved the first peer to a small disk without the claim that a true move now takes, so the run never began and no fault was reached | Yes. Every caller moves a folder that was never started, and deletes the original. A claim that fails, fails the run. Faults and rules are the same, and `full-disks` held with a new seed |
+| Give a claimed folder a witness of its own…: `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` | In part. Their result depended on the file system. But where they failed they showed a true gap: after a copy that reads nothing, the original keeps its vote | Yes, together with the new expected failure, which shows that gap on every file system. The assertions are the same, and other tests still copy by plain `cp -a`. The gap is listed under LOST 7, which stays Narrowed. All 17 tests were run, and passed |

@@ -39,4 +39,5 @@ None, as nothing was changed.
 ## What is left
 
 Among hundreds of homes some such pairs are certain. Epochs are slower, and the two peers may be unbacked, fall behind, or train for nothing. No warning names the cause.
+In fuzz seed 1291, with `--add old-disks,empty-folders,broken-pairs,full-disks`, a peer was still waiting after 2,986 s. That was not traced.
 Mend the firewall or the route between them, or stop one of the two.

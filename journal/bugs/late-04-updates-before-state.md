@@ -1,6 +1,6 @@
 # LATE 4: stragglers fetched updates before the state that they needed first
 
-**Fixed.** A straggler fetches the state first, and a newcomer replays no more than the state's size.
+**Narrowed.** A straggler fetches the state first, and a newcomer replays no more than the state's size; behind one thin uplink some are still a little late.
 
 ## How it showed
 
@@ -29,3 +29,8 @@ None measured. Seeds of this kind that are late for other causes belong to LATE 
 
 The three sleepers have little time to spare. Under seeds 7 to 46 the last of them took from 43 to 62 s, and in five of the forty it was up to 2.2 s over
 the minute (7, 18, 19, 20 and 26). Why was not traced.
+
+## What is left
+
+Several stragglers that share one thin uplink can miss the minute by a few seconds. They catch up by themselves. The expected failure is
+`three_sleepers_get_a_state_within_the_minute_whatever_the_seed`.

@@ -33,6 +33,8 @@ but not the rate: their storms under other seeds failed 11 times in 180, against
 
 None, as nothing was changed.
 
+Seed 20000347 ("waits for quorum without cause", at 72 s) fails now and at b89677d, and is not traced.
+
 ## What is left
 
 In swarms with few dialable peers on thin uplinks, a peer may need more than a minute to be in step. It catches up by itself, and uses nothing unverified meanwhile.

@@ -106,16 +106,26 @@ fn assert_passes_on_six_seeds(text: &str) {
 }
 
 /// The three states take 24 s of the server's uplink.
-#[test]
-fn three_sleepers_get_a_state_within_the_minute() {
-    assert_passes_on_six_seeds(
-        "duration_s = 300
+const THREE_SLEEPERS: &str = "duration_s = 300
         run = { target_samples = 120, padding_mb = 6, checkpoint_every = 1000 }
         class = [{ name = 'server', count = 1, samples_per_s = 5, speed_spread = 0.2, up_mbit = 6, latency_ms = 60 },
                  { name = 'stays', count = 1, samples_per_s = 5, up_mbit = 50, latency_ms = 60, reachable = false },
                  { name = 'back', count = 3, samples_per_s = 0.1, up_mbit = 20, latency_ms = 60, reachable = false }]
-        event = [{ at_s = 10, do = 'sleep', class = 'back', share = 1.0, for_s = 120 }]",
-    );
+        event = [{ at_s = 10, do = 'sleep', class = 'back', share = 1.0, for_s = 120 }]";
+
+#[test]
+fn three_sleepers_get_a_state_within_the_minute() {
+    assert_passes_on_six_seeds(THREE_SLEEPERS);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 4")]
+fn three_sleepers_get_a_state_within_the_minute_whatever_the_seed() {
+    let scenario = |seed| Scenario::parse(&format!("seed = {seed}\n{THREE_SLEEPERS}"), &[]).unwrap();
+    let plays = (7..=100).map(|seed| sim::play(&scenario(seed), &Options::default()));
+    let breach = plays.flat_map(|played| played.report.violations).next().map(|breach| breach.to_string());
+    assert!(breach.iter().all(|words| words.contains("after any churn")), "{breach:?}");
+    assert!(breach.is_none(), "known issue LATE 4: {breach:?}");
 }
 
 #[test]

@@ -1,0 +1,26 @@
+# What the fixes have cost in all
+
+Each bug's page has its own cost. These are the rates, in epochs an hour, from one run each of `swarmstep lab sim scenarios/NAME.toml`.
+No run broke a promise. They have not been repeated on real processes.
+
+| scenario | b89677d | 986dcec |
+| --- | --- | --- |
+| open-lexicon | 177.0 | 177.8 |
+| stampede | 280.8 | 279.9 |
+| death-mid-round | 261.9 | 262.0 |
+| partition-heal | 163.5 | 163.8 |
+| village | 181.1 | 182.9 |
+
+With thin uplinks, cable-town went from 72.8 to 69.6 over the fixes to rounds alone.
+
+The wire version is 16. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d cannot be carried on**: its folders are
+refused untouched. Export its model with the old version, and begin a new run from that.
+
+## Fuzzing
+
+| seeds | options | commits | failed |
+| --- | --- | --- | --- |
+| 20000000..20005000 | `--add empty-folders,old-disks` | 1,000 at ec55e38, 2,500 at 089e2c2, 1,500 at 9f2ad9a | 1, by [WRONG 6](wrong-06-answers-before-catching-up.md). In 33,629 saves no sound disk deleted a saved checkpoint too soon |
+| 50000000..50002000 | | 986dcec | 0 |
+
+Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.
