@@ -29,3 +29,6 @@ None, as nothing was changed.
 
 If a swarm waits for "the voters who are away" for well over a minute, look for voters whose disks hang. It goes on once enough of them work again.
 Nothing is lost, and no epoch is told meanwhile.
+
+Such a swarm may also name no cause, or a missing quorum. With `--add full-disks,failed-reads,hung-disks`, two of the seeds 31000000 to 31000099 fail so: in 31000005 one of
+four voters has a hung disk and one a full one, and in 31000054 the three servers' disks hang as they start. Both go on later. Neither was traced further.

@@ -32,6 +32,9 @@ That also cleared, unsaid, the gradient of a penalty that a sound loop had compu
 if the last pass or sampler left batches that no step has taken: `test_a_gradient_that_is_made_before_a_pass_draws_its_first_batch_is_kept`, which failed before.
 A loader with workers that is left in mid-pass has always drawn such batches, so begin the next before any `backward()`.
 
+A step that raised because its `loss` had several values had already taken its batch, so its gradient was then kept for the next pass. The loss is now read
+first: `test_nor_is_that_of_a_step_whose_loss_was_no_number`, which failed before.
+
 ## What is left
 
 A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.

@@ -128,8 +128,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             with torch.enable_grad():
                 loss = closure()
         self._check_parameters()
-        used = self._used(batches, samples)
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
+        used = self._used(batches, samples)
         # These two are GradScaler's.
         overflowed, scale = getattr(self, "found_inf", None), getattr(self, "grad_scale", None)
         parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]

@@ -119,6 +119,17 @@ def test_nor_is_that_of_a_step_for_which_no_batch_was_drawn(office):
     assert model["second"].grad is None
 
 
+def test_nor_is_that_of_a_step_whose_loss_was_no_number(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16))
+    next(iter(loader))
+    model["second"].sum().backward()
+    with pytest.raises(RuntimeError):
+        optimizer.step(loss=torch.ones(16))
+    next(iter(loader))
+    assert model["second"].grad is None
+
+
 def test_a_gradient_that_is_made_before_a_pass_draws_its_first_batch_is_kept(office):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
     loader = DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16, batches=1))
