@@ -73,7 +73,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **open** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
 | [HANG 10](hang-10-one-slow-disk-stops-saving.md) | one slow disk among three holders stopped the saving | fixed |
-| [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | fixed |
+| [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | **narrowed** |
 | [HANG 12](hang-12-step-overflows.md) | an update whose step overflowed was tried for ever | fixed |
 | [HANG 13](hang-13-clipped-batches-refused.md) | batches that were clipped to the limit were refused once summed | fixed |
 | [HANG 14](hang-14-small-data-set-skips.md) | few trainers on the smallest data set skipped again and again | **narrowed** |
@@ -96,7 +96,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
 | [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **open** |
 | [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | fixed |
-| [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | fixed |
+| [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **open** |

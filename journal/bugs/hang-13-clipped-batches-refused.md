@@ -21,3 +21,8 @@ Seven times 0.1 is 0.70000005 in `f32`, and the pile's limit was 0.7.
 ## Cost
 
 A hostile member's gradient may be 1.4% over the limit at a target of 32,768. Each honest batch is still held to the limit itself.
+
+## Attacks
+
+Piles of batches at the limit were added up in `f32` to four times the target, for 39 limits from 1.7e-6 to 1,000, batches of 1 to 1,000 and targets of 1 to 2^20.
+None was over `limit_for`. This was not tried through the codecs or from Python.

@@ -23,6 +23,11 @@ peer drew them again, and spent its six contributions on collisions with itself.
 
 None.
 
+## Attacks
+
+Eight more swarms, of 1 to 4 trainers among 2 to 20 peers, each closed four epochs at either staleness and skipped none. Two trainers among 16 peers took two to
+three times as long as two among 6.
+
 ## What is left
 
 Every seat gets a lane of rows, whether it trains or not. If the rows are fewer than target × peers / trainers, a trainer outruns its lane

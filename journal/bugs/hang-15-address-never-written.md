@@ -21,3 +21,7 @@ A write that is 20 s old counts as not done (`crates/protocol/src/gossip.rs`).
 ## Cost
 
 One small synced write every 20 s, as a large swarm with churn already had.
+
+## Attacks
+
+The test's case was played on four more seeds, with one or two full disks that had room again 160, 50 or 25 s before the kill. All twelve runs passed.

@@ -21,3 +21,7 @@ In a round's first 3 s, a mark beyond the next epoch is skipped to in spite of a
 ## Cost
 
 That draft's samples, once.
+
+## Attacks
+
+The test's case also passed on seeds 7 to 14.

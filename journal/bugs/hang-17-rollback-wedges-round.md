@@ -21,3 +21,7 @@ The proposer of an inherited round regroups when the anchor has a later rollback
 ## Cost
 
 None. What was computed is kept.
+
+## Attacks
+
+The test's case also passed on seeds 7 to 14.

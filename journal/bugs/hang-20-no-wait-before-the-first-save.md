@@ -22,3 +22,8 @@ A peer that has no state, no seal and no round waits for a state, if it has a ma
 ## Cost
 
 Such a peer now waits without end if its network is at fault, as it always did once something was saved.
+
+## Attacks
+
+Each of four peers in turn came back without a state while the others were frozen. It named a wait, and once they woke it got a state and named none. When all four lost
+their states, all named a wait. On a wholly empty disk only the founder does, since any other is then a newcomer. This was not tried from Python.

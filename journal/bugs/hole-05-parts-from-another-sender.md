@@ -24,6 +24,11 @@ the id out from the authenticated sender and the label's count. A false part so 
 
 No bytes. Contributions have other ids, so older seals do not verify.
 
+## Attacks
+
+In the in-memory swarm, on eight seeds each: twins of first-round parts from each member in turn, twins of either round's parts from a stranger, twins with a count
+of none, 0, 1 or 2^64 - 1 in either round, and first-round parts labelled as the second's. Epochs closed, and every state was right.
+
 ## What is left
 
 A seated member with changed code can send a second-round owner a part of any group's sum ahead of the true one, and the honest

@@ -25,4 +25,7 @@ None.
 
 ## Attacks
 
+Each of four members in turn signed vouchers with no sums, with one sum twice, with a chunk that does not exist, with every chunk, and with one chunk changed for the next.
+Epochs closed, and each seal had one sum of each chunk.
+
 Vouchers are also bounded in number. But gaps between samples swelled a seal to 10 MB after the fix of [HANG 1](hang-01-skipped-batches.md#attacks). A checkpoint now has room for that.

@@ -22,4 +22,9 @@ tried: newcomers took 320 s, which is still late, and needed another state's wor
 
 ## Cost
 
-LAMB cannot be used beyond 83 million parameters, unless every tensor is small.
+LAMB cannot be used beyond 83 million parameters, as a rule even if its tensors are small.
+
+## Attacks
+
+`init` took LAMB at 82 million parameters and AdamW at 84 million. It refused LAMB at 84 million, in 1, 8 or 840 tensors, and left no folder. So even tensors of
+100,000 values are not small enough. How soon a newcomer catches up just under the limit was not measured.

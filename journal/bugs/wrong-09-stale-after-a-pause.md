@@ -26,6 +26,11 @@ The expected failure is `after_a_short_pause_no_epoch_below_the_saved_one_is_tol
 
 A peer whose wall clock is set forward is not backed until the next roster is anchored. If it leads the voters, it gathers their votes again.
 
+## Attacks
+
+A lone founder's wall clock gained 0.6 s, 1.4 s, 45 s and a day, one after another. Each jump ended the backing at the next tick, and it came back 15 s later.
+So a clock that is set forward more often than that may keep an idle peer from being backed. No real virtual machine was paused.
+
 ## What is left
 
 [No fix can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch is in the history, but need not be the newest. After a pause under 1.5 s it may be an epoch or so behind. If a virtual machine's
