@@ -216,3 +216,15 @@ And a calm no longer demands that the newest epoch be backed at every instant, b
 the checker's looks it had gaps of 3.4 s.
 
 **With epochs of 0.3 s only a quarter of a calm's answers are now backed.** So the rules on backed answers see fewer of them, and that `blinks` held once does not show that WRONG 9 is gone.
+
+## Once more, at 4f41b44
+
+On 2027-01-05, on an optimised development build, by somebody who wrote none of the code, with no rule changed. Each seed was played once, six at a time. The cases that are expected to fail were left out,
+and later commits were not checked. The machine was lightly loaded: the load average was 1 to 19 on 32 cores, with a median of 3. **Of 19 runs 18 held, and one failed on WRONG 6, which is open.**
+The checker judged 63,693 answers and 313 saved checkpoints, and recomputed all 3,107 updates.
+
+- **Failed:** `storm` 8501, on one answer, by `returning_peers_catch_up_before_they_answer` (B18). A peer restarted on its own disk behind a cut, beside two others, and first told epoch 59, not backed, when 90 was saved.
+- **Held:** `home-storm` 8502, `full-disks` 8503, `most-disks-old` 8504, `first-peer-restored-late` 8505, `storm` 8506, `blackouts` 8507, `recover` 8508, `two-old-disks-of-four` 8509, `recovered-too-soon` 8510,
+  `fork-holds-up-the-quorum` 8511, `sleeper-and-last-update` 8512, `rollback` 8513, `deciders-cut-off` 8514, `partition` 8515, `damaged-disks` 8516, `first-peer-twice` 8517, `export-behind-a-cut` 8518
+  and `first-peer-restored-in-blackout` 8519.
+- **All 13 runs of scripts passed:** every one of LOST 3 (three), LOST 4, LOST 5 (three), LOST 6 (four), LOST 7 and LOST 12. The other scripts were not run.
