@@ -317,3 +317,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` (Give a claimed folder a witness of its own…) | Yes. Whether they passed depended on the file system. | The assertions are the same, but they no longer cover a copy that reads nothing. That is a true fault, and has an expected failure under LOST 7. |
 | Claim the first peer's folder where a rig moves it to another file system | Yes. The rigs moved the first peer to a small disk without the claim that a true move now takes, so the run never began and no fault was reached | Yes. Every caller moves a folder that was never started, and deletes the original. A claim that fails, fails the run. Faults and rules are the same, and `full-disks` held with a new seed |
 | Give a claimed folder a witness of its own…: `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` | In part. Their result depended on the file system. But where they failed they showed a true gap: after a copy that reads nothing, the original keeps its vote | Yes, together with the new expected failure, which shows that gap on every file system. The assertions are the same, and other tests still copy by plain `cp -a`. The gap is listed under LOST 7, which stays Narrowed. All 17 tests were run, and passed |
+| Let the check from outside excuse what an early recovery gives up, if it warned and the bytes remain | Yes. The case orders that loss, and what an order gives up may be excused if the bytes remain. | Yes, but for that excuse, which only `recovered-too-soon` gets. It newly demands a warning and a notice. Made-up records in which the recovery is undone, or something is lost after it, are still caught. The excuse would also cover an update that the absent peers had lost among themselves before the order; whatever they called saved must still be on a disk. |
+| Let a calm's newest epoch await its anchor in the check from outside | Yes. Since the fix of WRONG 5 each new epoch is unbacked until its anchor, so no swarm that trains could pass. | Yes, in what it means. It accepts an unbacked answer, but only within 3 s of a backed ancestor from the same peer, and `backed` now says more. Backed answers were up to 2.3 s apart, so a busy machine may fail it wrongly. CI plays no such calm. |
+| List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |

@@ -38,3 +38,5 @@ first: `test_nor_is_that_of_a_step_whose_loss_was_no_number`, which failed befor
 ## What is left
 
 A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.
+
+Read, and not reproduced: an interrupt between taking a batch and handing it in may leave its gradient for the next step. Call `zero_grad()` after catching one.

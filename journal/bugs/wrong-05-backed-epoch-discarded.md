@@ -28,7 +28,8 @@ Users are told by that. A status names it as `backed_epoch`, and a progress line
 ## Cost
 
 No message and no epoch is changed. `backed` trails each seal until its anchor, and there is at most one of those a second. In a calm swarm of eight in memory, the newest epoch was backed
-at 90% of all looks with batches of 4 s, and at 66% with batches of 0.1 s. Each epoch was backed within two seconds. Slower links and disks lower those shares.
+at 90% of all looks with batches of 4 s, and at 66% with batches of 0.1 s. Each epoch was backed within two seconds. Slower links and disks lower those shares, and so do
+shorter epochs: with real peers and epochs of 0.3 s it was about a quarter.
 
 A loop that reads `backed` just after each new epoch would never see it true. So once it has been false for 5 s for want of an anchor alone, one read in Python waits for that, up to 2 s.
 At worst such a loop loses two seconds in seven. A loop that does not read `backed` loses nothing. An alert on the `backed` metric must move to `backed_epoch`.
