@@ -1,6 +1,6 @@
 # HANG 11: LAMB ended a run once a tensor had had no gradient for 900 epochs
 
-**Narrowed.** A direction that has all but died away counts as zero, but at a high rate and a high `beta1` the tensor overflows before that.
+**Fixed.** A tensor that has no gradient moves no faster than under AdamW, and a direction that has all but died away counts as zero.
 
 ## How it showed
 
@@ -12,23 +12,18 @@ The first moment became subnormal, the trust ratio passed 1e41, and the rate was
 
 ## Fix
 
-The ratio is 1 if the direction's squared length is below 1e-50.
+The ratio is 1 if the direction's squared length is below 1e-50. That was not enough at a `beta1` of 0.99 and a rate of 0.01: LAMB moved the idle tensor by a hundredth of
+its length for thousands of steps, until it overflowed. So the ratio is also at most 1 in a step in which the tensor's whole gradient is zero.
 
 ## Tests
 
-`lamb_goes_on_when_a_tensor_without_weight_decay_has_long_had_no_gradient` in `crates/tensor/tests/optimizers.rs`.
+`lamb_goes_on_when_a_tensor_without_weight_decay_has_long_had_no_gradient` and `lamb_goes_on_when_an_idle_tensor_has_a_high_rate_and_a_long_memory`, in `crates/tensor/tests/optimizers.rs`.
 
 ## Cost
 
-Such a tensor's steps have other bits than before. The pinned hashes are unchanged.
+Such a tensor's steps have other bits than before, and differ from LAMB as published. The pinned hashes are unchanged.
 
 ## Attacks
 
 An idle tensor took 20,000 steps in 120 settings: epsilon from 1e-30 to 1e-6, `beta1` of 0, 0.9 and 0.99, weights from 0 to 10,000, with weight decay and without.
-Only those with `beta1` 0.99, a rate of 0.01 and no decay failed.
-
-## What is left
-
-LAMB moves an idle tensor at its full rate until the direction has died away, which takes thousands of steps at a `beta1` of 0.99. At a rate of 0.01 the tensor grows so large meanwhile
-that no step can be taken. Give it weight decay, keep the default `beta1`, or use AdamW. The expected failure is
-`lamb_goes_on_when_an_idle_tensor_has_a_high_rate_and_a_long_memory`, in `crates/tensor/tests/optimizers.rs`.
+Only those with `beta1` 0.99, a rate of 0.01 and no decay failed, before the ratio was bounded.

@@ -128,10 +128,14 @@ impl Walk<'_> {
 
     /// LAMB's length of the weights over length of the direction, or 1 if either is zero. It looks ahead and works
     /// the direction out an extra time, which saves holding a tensor's worth of it.
+    ///
+    /// It is at most 1 for a tensor that had no gradient. What is left of the old ones would otherwise move it at the
+    /// full rate however faint they became, with no gradient to pull it back.
     fn trust_ratio(&self, rule: &Adam, mut left: u64) -> f64 {
         let mut update = self.update.ahead();
         let mut planes = self.planes.each_ref().map(Editor::ahead);
         let (mut weight_squares, mut direction_squares) = (0.0, 0.0);
+        let mut is_idle = true;
         while left > 0 {
             let len = next_block(&mut left, planes.iter().map(Reader::ahead));
             let [weights, means, squares] = planes.each_mut().map(|plane| plane.take(len));
@@ -140,10 +144,11 @@ impl Walk<'_> {
                 let direction = f64::from(rule.direction(weights[i], &mut mean, &mut square, gradient));
                 weight_squares += f64::from(weights[i]) * f64::from(weights[i]);
                 direction_squares += direction * direction;
+                is_idle &= gradient == 0.0;
             }
         }
         if weight_squares > 0.0 && direction_squares > FAINTEST_SQUARES {
-            (weight_squares / direction_squares).sqrt()
+            (weight_squares / direction_squares).sqrt().min(if is_idle { 1.0 } else { f64::INFINITY })
         } else {
             1.0
         }
