@@ -320,3 +320,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Let the check from outside excuse what an early recovery gives up, if it warned and the bytes remain | Yes. The case orders that loss, and what an order gives up may be excused if the bytes remain. | Yes, but for that excuse, which only `recovered-too-soon` gets. It newly demands a warning and a notice. Made-up records in which the recovery is undone, or something is lost after it, are still caught. The excuse would also cover an update that the absent peers had lost among themselves before the order; whatever they called saved must still be on a disk. |
 | Let a calm's newest epoch await its anchor in the check from outside | Yes. Since the fix of WRONG 5 each new epoch is unbacked until its anchor, so no swarm that trains could pass. | Yes, in what it means. It accepts an unbacked answer, but only within 3 s of a backed ancestor from the same peer, and `backed` now says more. Backed answers were up to 2.3 s apart, so a busy machine may fail it wrongly. CI plays no such calm. |
 | List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |
+| The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Reviewer: not yet. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |

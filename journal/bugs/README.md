@@ -30,7 +30,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | --- | --- | --- |
 | [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | fixed |
 | [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
-| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | **narrowed** |
+| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | fixed |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
 | [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | **narrowed** |
 | [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | **open** |
@@ -39,7 +39,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | **narrowed** |
 | [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
 | [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
-| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | **narrowed** |
+| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
 
@@ -73,7 +73,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **open** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
 | [HANG 10](hang-10-one-slow-disk-stops-saving.md) | one slow disk among three holders stopped the saving | fixed |
-| [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | **narrowed** |
+| [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | fixed |
 | [HANG 12](hang-12-step-overflows.md) | an update whose step overflowed was tried for ever | fixed |
 | [HANG 13](hang-13-clipped-batches-refused.md) | batches that were clipped to the limit were refused once summed | fixed |
 | [HANG 14](hang-14-small-data-set-skips.md) | few trainers on the smallest data set skipped again and again | **narrowed** |

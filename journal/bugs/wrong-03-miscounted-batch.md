@@ -1,6 +1,6 @@
 # WRONG 3: after one `continue` the seals name the wrong rows
 
-**Narrowed.** The very next `step()` raises, unless the batch was left out where counting cannot show it.
+**Fixed.** The very next `step()` raises, wherever in a pass the batch was left out.
 
 ## How it showed
 
@@ -12,15 +12,21 @@ The sampler raised only if the loader's lead grew three times in a row.
 
 ## Fix
 
-The lead must stay what it was at the first step, or fall at the end of a sampler that has a length. Otherwise `step()` raises before it hands anything in, until the loader is begun again.
+Every batch that has been drawn and that no step has taken must be with the DataLoader's workers, or with a prefetcher of which the sampler was told (`ahead=N`).
+Otherwise `step()` raises before it hands anything in, until the loader is begun again. A first fix took the lead from the first step, and so missed a batch that was left out
+before it or at the end of a pass. The workers' share is now read from the loader's iterator, which also shows `in_order=False`: that is refused. At the end of a pass a
+prefetcher's batches cannot be told from ones that were left out, so those steps hand nothing in. A step that raises, for whatever reason, clears the gradients.
 
 ## Tests
 
-`test_the_step_after_a_batch_that_was_left_out_unsaid…` and `test_two_steps_for_one_batch_are_refused` (`python/tests/test_inputs.py`) failed before. `test_a_batch_that_is_left_out_unsaid_before_the_first_step_is_noticed` is the expected failure.
+In `python/tests/test_inputs.py`, and all failed before: `test_the_step_after_a_batch_that_was_left_out_unsaid…`, `test_two_steps_for_one_batch_are_refused`,
+`test_a_batch_that_is_left_out_unsaid_is_noticed_wherever_it_is_in_a_pass`, the two with a prefetcher, `test_a_loader_that_gives_batches_out_of_order_is_refused`
+and `test_the_gradient_of_an_interrupted_step_is_not_handed_in_with_the_next_batch`.
 
 ## Cost
 
-A prefetcher whose lead varies is refused, and so is a loop that fetches several batches and then steps for each.
+A prefetcher must be declared, and then costs that many batches at the end of each pass. One whose lead varies is refused, and so is a loop that fetches several batches
+and then steps for each. The sampler reads private attributes of PyTorch's. If they change, loaders with workers are refused until their lead is given as `ahead`.
 
 ## Attacks
 
@@ -34,9 +40,3 @@ A loader with workers that is left in mid-pass has always drawn such batches, so
 
 A step that raised because its `loss` had several values had already taken its batch, so its gradient was then kept for the next pass. The loss is now read
 first: `test_nor_is_that_of_a_step_whose_loss_was_no_number`, which failed before.
-
-## What is left
-
-A batch that is left out without `skip()` before a loader's first step, or among the last that a sampler with a length has drawn ahead, looks the same as reading ahead. The seals then name that peer's rows one batch late. Call `skip()` for every batch that is left out. Only a loader of our own, which would see each batch reach the loop, could tell.
-
-Read, and not reproduced: an interrupt between taking a batch and handing it in may leave its gradient for the next step. Call `zero_grad()` after catching one.

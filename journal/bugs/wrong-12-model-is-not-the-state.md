@@ -1,6 +1,6 @@
 # WRONG 12: the model or the gradient is not the one that is named
 
-**Narrowed.** A replaced parameter is refused, an interrupted load is finished, and an interrupted step leaves no scale behind; a change through `.data` is not seen.
+**Fixed.** A replaced parameter is refused, a changed one is restored, an interrupted load is finished, and an interrupted step leaves no scale behind.
 
 ## How it showed
 
@@ -14,19 +14,18 @@ Only the old parameters were watched for edits. The load was simply cut short. P
 
 `step` and `skip` compare the model's parameters with those that it had, and raise. After an exception in a load, the load is done again before the exception goes on. `step` removes the scale when it raises.
 
+PyTorch does not count a change that is made through `.data` or NumPy. So each step also hashes every parameter, frozen ones too, and compares that with what was loaded.
+
 ## Tests
 
 One for each way in `python/tests/test_inputs.py`, which failed before.
 
 ## Cost
 
-Each step walks the model's modules. A second Ctrl-C within the same load still cuts it short, until the next step.
+Each step and each `skip` walks the model's modules and reads all its parameters once, and a load does so twice more: 0.24 s a pass for 400 million, on one core of a busy machine.
+On another device they are copied to the CPU for that, which was not timed. A change to a narrower float type costs one batch and a warning.
+A second Ctrl-C within the same load still cuts it short, until the next step.
 
 ## Attacks
 
 Not refused, rightly: `torch.compile` of the model, of one layer and of `step`, before or after the `Optimizer` is made, and a change of type.
-
-## What is left
-
-PyTorch does not count a change that is made through a parameter's `.data`. That peer's gradients are of its own model until the next state is loaded, and they count.
-Seeing it would take a pass over all the parameters at each step, which has not been tried. The expected failure is `test_a_parameter_that_is_changed_through_its_data_is_noticed`.

@@ -1,6 +1,7 @@
 """The PyTorch optimizer whose steps are the swarm's epochs."""
 
 import math
+import operator
 import warnings
 from collections.abc import Callable, Sequence, Sized
 from typing import TYPE_CHECKING, Any
@@ -46,7 +47,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._model = model
         self._dropped = 0
         self._sampler: Sampler | None = None
-        self._versions: list[int] = []
+        self._versions: list[tuple[int, int]] = []
         self._join(invitation, False, **settings)
 
     def _check(self, run: Run) -> None:
@@ -81,14 +82,17 @@ class Optimizer(Member, torch.optim.Optimizer):
         super()._take_turn(reload)
         self._show_groups()
 
-    def sampler(self, data: Sized, batch_size: int | Sequence[int], *, batches: int | None = None) -> Sampler:
+    def sampler(
+        self, data: Sized, batch_size: int | Sequence[int], *, batches: int | None = None, ahead: int = 0
+    ) -> Sampler:
         """A `batch_sampler` for a DataLoader over `data`, which gives this peer rows that no other is using.
 
         Every peer must have the same data in the same order. A sequence of sizes is gone through over and over. The
-        sampler has no end, unless `batches` gives it a length. It replaces any that was made before.
+        sampler has no end, unless `batches` gives it a length. It replaces any that was made before. If a prefetcher
+        stands between the DataLoader and the loop, `ahead` is the number of batches that it holds at each step.
         """
         self._node.use_rows(len(data))
-        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, batch_size, batches)
+        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, batch_size, batches, ahead)
         if replaced is not None:
             replaced.abandon()
         return self._sampler
@@ -113,6 +117,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             # GradScaler removes these only after a step that returns, and would multiply the next scale by this one.
             for name in ("found_inf", "grad_scale"):
                 vars(self).pop(name, None)
+            # The step may have taken its batch, and the next would hand its gradient in with other rows.
+            self.zero_grad()
             raise
 
     def _step(
@@ -146,7 +152,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         try:
             if not math.isfinite(mean_loss or 0.0):
                 self._drop_not_finite()
-            elif edited or flaw:
+            elif edited or flaw or not used:
                 self._pass()
             else:
                 self._hand_in(parts, 1.0 if scale is None else 1.0 / float(scale), used, mean_loss)
@@ -182,7 +188,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         if self._sampler is not None and samples is None:
             return self._sampler.take(batches)
         if self._sampler is None and samples is not None and samples > 0:
-            return samples
+            return operator.index(samples)
         raise DataSetError("step() must know the rows: either use optimizer.sampler(), or call step(samples=N)")
 
     def _current_parameters(self) -> list[torch.Tensor]:
@@ -196,8 +202,9 @@ class Optimizer(Member, torch.optim.Optimizer):
                 "longer the run's: finish building it first, and load no weights into it afterwards"
             )
 
-    def _current_versions(self) -> list[int]:
-        return [ours._version for _, ours in self._trained + self._frozen]
+    def _current_versions(self) -> list[tuple[int, int]]:
+        """PyTorch counts a parameter's changes, but not those through `.data` or NumPy, so the values are hashed."""
+        return [(ours._version, _core.fingerprint(_flat(ours))) for _, ours in self._trained + self._frozen]
 
     def _is_edited(self) -> bool:
         return self._current_versions() != self._versions
@@ -222,9 +229,9 @@ def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | No
     return "the gradients overflow at every scale" if overflowed else None
 
 
-def _flat(gradient: torch.Tensor) -> Values:
+def _flat(tensor: torch.Tensor) -> Values:
     """The same memory if it is dense f32 on the CPU, and otherwise a copy that is."""
-    dense = gradient.detach() if gradient.layout == torch.strided else gradient.detach().to_dense()
+    dense = tensor.detach() if tensor.layout == torch.strided else tensor.detach().to_dense()
     return dense.to("cpu", torch.float32).contiguous().view(-1).numpy()
 
 

@@ -1,8 +1,10 @@
 """A DataLoader's batches of rows, and the account of which of them each step has used."""
 
+import inspect
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from itertools import cycle, islice
+from typing import Any
 
 from .errors import DataSetError
 from .records import Batch
@@ -12,8 +14,8 @@ class Sampler:
     """A `batch_sampler` for a DataLoader, made by `Optimizer.sampler`.
 
     Workers draw batches long before the loop gets them, but it gets them in the order drawn. So each `step` takes the
-    oldest batch that no step has taken. A loader stays a fixed number of batches ahead, which the first step shows. If
-    that number changes, the loop's batch is no longer the oldest.
+    oldest batch that no step has taken. Those that are left must all be with the loader, or with a prefetcher that
+    stays `ahead` batches ahead of the loop. If they are more or fewer, the loop's batch was not the oldest.
     """
 
     def __init__(
@@ -22,16 +24,17 @@ class Sampler:
         clear_gradients: Callable[[], None],
         batch_size: int | Sequence[int],
         batches: int | None,
+        ahead: int,
     ) -> None:
         self._sizes = [batch_size] if isinstance(batch_size, int) else list(batch_size)
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
-        self._draw, self._clear_gradients, self._batches = draw, clear_gradients, batches
+        self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
         self._restart()
 
     def _restart(self) -> None:
         self._drawn: deque[Batch] = deque()
-        self._ahead: int | None = None
+        self._loader: dict[str, Any] = {}
         self._count = 0
         self._is_miscounted = False
 
@@ -44,7 +47,9 @@ class Sampler:
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
         self.abandon()
-        drawn = self._drawn
+        drawn, self._loader = self._drawn, _calling_loader()
+        if not self._loader.get("_in_order", True):
+            raise DataSetError("with in_order=False no step could tell which rows its batch has: leave in_order on")
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
                 raise DataSetError("two loops are reading one sampler: give the other a DataLoader of its own")
@@ -59,7 +64,7 @@ class Sampler:
         return self._batches
 
     def take(self, count: int) -> list[Batch]:
-        """The `count` oldest batches that no step has taken."""
+        """The `count` oldest batches that no step has taken, or none if the loop's may be others."""
         if not self._drawn:
             # No batch is left to show that these belong to a refused step.
             self._clear_gradients()
@@ -69,15 +74,28 @@ class Sampler:
                 "use it as the DataLoader's batch_sampler, and call step() once for each batch"
             )
         taken = [self._drawn.popleft() for _ in range(count)]
-        ahead = len(self._drawn)
-        if self._ahead is None:
-            self._ahead = ahead
-        # At the end of a sampler that has a length, the loader has nothing left to draw.
-        self._is_miscounted |= ahead > self._ahead or (ahead < self._ahead and self._count != self._batches)
+        with_loader = self._loader.get("_send_idx", 0) - self._loader.get("_rcvd_idx", 0)
+        ahead = len(self._drawn) - with_loader
+        # At the end of a sampler that has a length, a prefetcher has nothing left to fetch.
+        is_at_end = self._count == self._batches and with_loader == 0
+        self._is_miscounted |= ahead > self._ahead or (ahead < self._ahead and not is_at_end)
         if self._is_miscounted:
             raise DataSetError(
                 "the loop has taken other batches than step() was told of, so their rows are unknown: call "
                 "step(batches=N) after accumulating N, and skip() for a batch that is left out, and begin the loader "
-                "again. It must stay a fixed number of batches ahead, as a DataLoader does"
+                "again. If something beside the DataLoader always fetches N batches ahead, call sampler(..., ahead=N)"
             )
-        return taken
+        # Those that are left may then be with the prefetcher, or may have been left out.
+        return [] if is_at_end and ahead > 0 else taken
+
+
+def _calling_loader() -> dict[str, Any]:
+    """The attributes of the DataLoader's iterator that is asking for a batch, or none if something else is.
+
+    PyTorch has no public way to tell how many batches its workers hold. If these private names change, they seem to
+    hold none, and steps are refused. The iterator itself is not kept, as that would keep its workers running.
+    """
+    frame = inspect.currentframe()
+    while frame is not None and frame.f_code.co_name != "_next_index":
+        frame = frame.f_back
+    return getattr(frame.f_locals.get("self"), "__dict__", {}) if frame is not None else {}

@@ -11,10 +11,6 @@ from torch.utils.data import DataLoader
 DATA = torch.rand(256, 1)
 
 
-class KnownIssue(Exception):
-    """What an expected failure ends in."""
-
-
 def begin(office, model=None):
     model = model or nn.Linear(1, 1)
     office.init(model, rows=len(DATA))
@@ -151,18 +147,87 @@ def test_two_steps_for_one_batch_are_refused(office):
     del batches
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 3: it looks the same as a loader that reads ahead")
-def test_a_batch_that_is_left_out_unsaid_before_the_first_step_is_noticed(office):
+def one_ahead(batches):
+    """A prefetcher, which has always fetched the batch after the one that the loop is at."""
+    held = next(batches)
+    for batch in batches:
+        yield held
+        held = batch
+    yield held
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("left_out", range(5))
+def test_a_batch_that_is_left_out_unsaid_is_noticed_wherever_it_is_in_a_pass(office, workers, left_out):
     model, optimizer = begin(office)
-    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1)))
+    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1, batches=6), num_workers=workers))
+    for _ in range(left_out):
+        model(next(batches)).sum().backward()
+        optimizer.step()
     next(batches)
-    try:
-        while optimizer.epoch < 1:
-            model(next(batches)).sum().backward()
+    model(next(batches)).sum().backward()
+    with pytest.raises(swarmstep.DataSetError, match=r"skip\(\)"):
+        optimizer.step()
+
+
+def test_a_prefetcher_that_the_sampler_was_not_told_of_is_refused(office):
+    model, optimizer = begin(office)
+    model(next(one_ahead(iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1)))))).sum().backward()
+    with pytest.raises(swarmstep.DataSetError, match="ahead=N"):
+        optimizer.step()
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+@pytest.mark.parametrize("left_out", [None, *range(5)])
+def test_behind_a_prefetcher_no_gradient_is_handed_in_with_other_rows_than_its_own(office, workers, left_out):
+    model, optimizer = begin(office)
+    sampler = optimizer.sampler(DATA, 1, batches=5, ahead=1)
+    loader = DataLoader(range(len(DATA)), batch_sampler=sampler, num_workers=workers)
+    named = []
+    optimizer._hand_in = lambda _parts, _scale, batches, _loss: named.append([it.rows for it in batches])
+    for index, rows in enumerate(one_ahead(iter(loader))):
+        if index == left_out:
+            continue
+        model(DATA[rows]).sum().backward()
+        try:
             optimizer.step()
-    except swarmstep.DataSetError:
-        return
-    raise KnownIssue
+        except swarmstep.DataSetError:
+            assert left_out is not None
+            return
+        assert named[-1] in ([], [rows.tolist()])
+    assert left_out is not None or [len(it) for it in named] == [1, 1, 1, 0, 1]
+
+
+def test_a_loader_that_gives_batches_out_of_order_is_refused(office):
+    _, optimizer = begin(office)
+    with pytest.raises(swarmstep.DataSetError, match="in_order"):
+        next(iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 1), num_workers=2, in_order=False)))
+
+
+def test_the_gradient_of_an_interrupted_step_is_not_handed_in_with_the_next_batch(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    batches = iter(DataLoader(DATA, batch_sampler=optimizer.sampler(DATA, 16)))
+
+    def be_interrupted(_):
+        monkeypatch.undo()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(optimizer_module, "_flat", be_interrupted)
+    next(batches)
+    model["second"].sum().backward()
+    with pytest.raises(KeyboardInterrupt):
+        optimizer.step()
+    next(batches)
+    model["first"].sum().backward()
+    optimizer.step()
+    assert (model["first"].item(), model["second"].item()) == (-1, 0)
+
+
+def test_a_count_of_samples_may_be_numpys(office):
+    model, optimizer = begin(office)
+    model(DATA).mean().backward()
+    optimizer.step(samples=np.int64(16))
+    assert optimizer.epoch == 1
 
 
 def test_a_batch_of_an_absurd_number_of_samples_is_refused(office):
@@ -193,14 +258,23 @@ def test_a_parameter_that_is_replaced_is_refused(office):
         optimizer.step(samples=16)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 12: PyTorch does not count a change through .data")
-def test_a_parameter_that_is_changed_through_its_data_is_noticed(office):
-    model, optimizer = begin(office)
-    model.weight.data.add_(100)
+def set_data(tensor):
+    tensor.data = tensor.data + 1
+
+
+@pytest.mark.parametrize("change", [lambda it: it.data.add_(100), lambda it: it.detach().numpy().fill(3), set_data])
+@pytest.mark.parametrize("name", ["weight", "bias"])
+def test_a_parameter_that_is_changed_through_its_data_is_noticed(office, change, name):
+    model = nn.Linear(1, 1)
+    model.bias.requires_grad_(False)
+    model, optimizer = begin(office, model)
+    changed = getattr(model, name)
+    before = changed.item()
+    change(changed)
     model(DATA).square().mean().backward()
-    optimizer.step(samples=16)
-    if optimizer.epoch > 0:
-        raise KnownIssue
+    with pytest.warns(UserWarning, match="they are restored"):
+        optimizer.step(samples=16)
+    assert (optimizer.epoch, changed.item()) == (0, before)
 
 
 def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_names(office, monkeypatch):

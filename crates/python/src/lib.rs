@@ -18,7 +18,9 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
+use twox_hash::XxHash3_64;
 
 /// Carries out a command line, and gives its exit code. `program` is a file that does the same.
 #[pyfunction]
@@ -27,10 +29,17 @@ fn command(py: Python<'_>, program: PathBuf, arguments: Vec<OsString>) -> u8 {
     (0..u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(u8::MAX)
 }
 
+/// A quick hash of these values' bits, to tell whether they have changed.
+#[pyfunction]
+fn fingerprint(py: Python<'_>, values: PyReadonlyArray1<'_, f32>) -> PyResult<u64> {
+    let values = values.as_slice()?;
+    Ok(py.detach(|| XxHash3_64::oneshot(bytemuck::cast_slice(values))))
+}
+
 #[pymodule]
 mod _core {
     #[pymodule_export]
-    use super::command;
+    use super::{command, fingerprint};
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]
