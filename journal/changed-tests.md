@@ -255,6 +255,27 @@ byte for byte, and only the new one passes it. **The new rule is as strict.** No
 only at the instant of an order or a fork, and a checkpoint must still have been called saved by then. No limit changed. The change has no test of its own: only that seed shows it.
 Since 411883d no other rule or existing test has changed, and two tests were added.
 
+## Two allowances confined, and ten changes that had no row
+
+The reader of these twelve commits wrote none of them. The first four rows are that reader's own changes.
+
+| change | was the old test wrong? | is the new one as strict? | reviewer |
+| --- | --- | --- | --- |
+| An export that says that a newer checkpoint "may exist" (6e99274, `outside/checker.py`) | Only for a checkpoint behind a cut, or on peers that are off | It was not: those words excused any stale export, in `lone-holder` too. Now the record must show that no peer that ran, was awake and was on the export's side had called it saved, or had held it while in touch. Seven planted records pass the rule of 6e99274 and fail this one | not yet |
+| A calm's lag had the client's longest batch on top (6e99274) | Only for a client whose batch takes most of a second, or more | It was not: `fixed-seed` got 1.6 s. Now it is 1 s, or the longest batch and 0.4 s if that is more, so all 20 basic cases have 1 s again. Two planted records pass the rule of 6e99274 and fail this one | not yet |
+| The minute after a `fill` ended excused a blackout's loss (afce8ba, `blackouts.rs`) | No record had shown it wrong | It was not. The end of a `fill` counts for nothing again. That of a quota or a stall, which were new, and of a `disk_full` line still does. A planted record passes the rule of afce8ba and fails this one | not yet |
+| A peer under a `quota` had `cannot_mark` from the quota's start (afce8ba) | The fault was new | It was not: such a peer can write its mark until a state or an update has not fitted. Now the record must show that this process was writing a state under the quota, or was keeping a journal. The record has no line for a refused write, so a holder is let off up to an epoch early. Its vote and its copies count as absent from the start, as they take new files | not yet |
+| The check from outside gets sets of cases, and `outside/bugs/` (2d38be6) | Not a replacement | Yes. No case or rule changed. Only the new scripts are let off types and six lints | the reader |
+| The lab empties folders, and its checker counts deletions of abandoned checkpoints (49f6ea8) | The fault is new | Yes. An emptied folder is treated as a wiped one, and its old key as absent. A voter listed under two keys counts once, which is stricter. Deletions that had passed in silence were counted, and were later blamed | the reader |
+| Scenarios for quotas, hung disks, failed reads and broken pairs (3287e15) | No rule changed | Yes. An excuse's evidence also counts the voters who lost their votes | the reader |
+| The checker knows the wait `unanchored` (be8a784) | The wait is new | Yes. It has cause exactly when `quorum` has: nobody runs, and the record shows no quorum | the reader |
+| A key that is gone counts as away until the anchor after the handover that drops it (ba70263) | Yes. The newest anchor may be known only to its leader, so the others still wait for that key | Yes, but for that one anchor. The time limit is the same. "Take any key that is gone…", above, has replaced it | the reader |
+| Hooks for false owners, late letters and LAMB (a500145) | Not a replacement | Yes. All are off unless a test sets them | the reader |
+| The test swarm's jobs can be slow or give wrong results (3789423) | Not a replacement | Yes. By default a job takes the same 2 ms and gives the same result | the reader |
+| The test swarm's peers can know of revocations (d7b0b3d) | Not a replacement | Yes. By default everybody may vote, as before | the reader |
+| Expected failures for the open bugs (c94ed33) | Not a replacement | Yes. In old files two helpers became public, and two `allow(dead_code)` went | the reader |
+| The test of a damaged seal log unwraps the log (4e3a9a1) | No, the type changed | Yes. The assertions are the same, and a log that cannot be opened fails it | the reader |
+
 ## With the fixes since b89677d
 
 Each change was reviewed by somebody who did not write it. Where a reviewer made a change, a later row has the second verdict. A change is named by its commit's subject.

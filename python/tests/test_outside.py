@@ -267,6 +267,59 @@ def test_each_check_catches_the_violations_planted_for_it(check):
         assert check in story.found(), number
 
 
+def fault(kind, *peers):
+    return lambda story: [story.write(kind, peer=peer) for peer in peers]
+
+
+def cut_off(*peers):
+    return lambda story: story.write("cut", sides=[list(peers)])
+
+
+def save_without_peer_0(story):
+    """It has a copy of checkpoint 15, and its client is not told."""
+    story.train(3, peers=[1, 2])
+    story.write("copies", epoch=15, copies=[[peer, story.seal["state"]] for peer in PEERS])
+
+
+def restart_peer_0(story):
+    story.write("kill", peer=0)
+    story.write("start", peer=0)
+
+
+@pytest.mark.parametrize(
+    ("faults", "epoch", "is_in_reach"),
+    [
+        (steps(), 5, True),
+        (fault("kill", 1, 2), 5, True),
+        (steps(fault("kill", 1, 2), restart_peer_0), 5, True),
+        (steps(cut_off(0, 1, 2), cut_off()), 5, True),
+        (steps(fault("pause", 0, 1, 2), fault("wake", 0)), 5, True),
+        (steps(save_without_peer_0, fault("kill", 1, 2)), 10, True),
+        (steps(cut_off(1, 2), save_without_peer_0), 5, True),
+        (steps(cut_off(1, 2), save_without_peer_0), 10, False),
+        (steps(fault("kill", 1), fault("pause", 2), fault("disk", 0), restart_peer_0), 5, False),
+    ],
+)
+def test_an_export_that_warns_may_lack_only_a_checkpoint_that_was_out_of_its_reach(faults, epoch, is_in_reach):
+    for said, is_blamed in [("a newer checkpoint may exist", is_in_reach), ("", True)]:
+        story = Story()
+        faults(story)
+        story.export(epoch, said=said)
+        assert ("exports_are_saved_checkpoints" in story.found()) == is_blamed
+
+
+@pytest.mark.parametrize(("longest_batch_s", "is_blamed"), [(0.6, True), (1.0, True), (2.25, False)])
+def test_only_a_batch_that_takes_so_long_lets_its_client_lag_by_over_a_second(longest_batch_s, is_blamed):
+    """At the calm's end peer 2 has been two epochs behind for 1.5 s."""
+    story = Story()
+    since = story.t
+    story.train(6)
+    story.train(2, peers=[0, 1])
+    story.t += 1.5
+    story.write("calm", since=since, peers=PEERS, saves=True, longest_batch_s=[9, 9, longest_batch_s])
+    assert ("calm_brings_all_into_step" in story.found()) == is_blamed
+
+
 def test_stored_parameters_show_which_state_descends_from_which(tmp_path):
     first, second, rival = (ledger.gradient(tag, ledger.column(seed, 4)) for tag, seed in [(1, 1), (2, 2), (2, 3)])
     parent, child, other = (

@@ -7,6 +7,7 @@ use super::circles::Circles;
 use super::holdings::{Holding, Holdings};
 use super::{CALM_S, Excuse, Findings, Forks};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
+use crate::scenario::Deed;
 
 /// How long a swarm waits for the holders of its newest epochs, once anybody is back.
 const WAIT_S: f64 = 60.0;
@@ -28,7 +29,8 @@ struct Blackout<'a> {
     /// The most that had been told by peers whose disks were not harmed while they had it.
     told_unharmed: usize,
     sleepers: Vec<&'a Name>,
-    /// Whether holders had every chance to keep up: no disk was harmed or full in the minute before.
+    /// Whether holders had every chance to keep up: no disk was harmed or full in the minute before. A `fill` that
+    /// has ended counts only for the minute after its start.
     were_disks_sound: bool,
     first_return_s: Option<f64>,
     /// The first answer since on each branch, by how many updates from before that has.
@@ -160,7 +162,8 @@ impl<'a> Watch<'a> {
             _ => return,
         }
         let peer = &self.holdings.peers[name];
-        if presence.harmed_at_s.last() == Some(&line.t) || was_full || peer.is_full {
+        let is_fill = matches!(line.entry, Entry::Disturbed { deed: Deed::Fill, .. });
+        if presence.harmed_at_s.last() == Some(&line.t) || (was_full && !is_fill) || peer.is_full {
             self.disk_trouble_s = line.t;
         }
         let since_s = presence.spans_s.pop_if(|(_, until_s)| until_s.is_infinite()).map(|(from_s, _)| from_s);

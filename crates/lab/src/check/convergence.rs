@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use super::Promise::{CatchingUp, Checkpoints};
 use super::circles::{Circle, Circles};
 use super::holdings::Holdings;
-use super::writes::Writes;
+use super::writes::{Marks, Writes};
 use super::{Excuse, Findings, Forks, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name, Wait};
 use crate::scenario::Deed;
@@ -34,9 +34,11 @@ struct Peer {
     /// Whether its disk has ever seen the swarm, and so knows more addresses than the invitation's.
     has_joined: bool,
     down_mbit: Option<f64>,
-    /// A peer that cannot write its mark may not say where it is. Infinite while its disk is full.
+    /// Infinite while its disk takes no new file.
     disk_full_until_s: Option<f64>,
     writes: Writes,
+    /// A peer that cannot write its mark may not say where it is.
+    marks: Marks,
     link_changed_at_s: Option<f64>,
     /// When it left that branch to wait for a state, if it has.
     left_at_s: Option<f64>,
@@ -58,6 +60,10 @@ impl Peer {
     }
 
     fn can_mark(&self, t: f64) -> bool {
+        self.marks.blocked_until_s.is_none_or(|until_s| t - until_s > FIND_ROOM_S)
+    }
+
+    fn has_room(&self, t: f64) -> bool {
         self.disk_full_until_s.is_none_or(|until_s| t - until_s > FIND_ROOM_S)
     }
 
@@ -140,6 +146,9 @@ fn median_epoch_s(history: &History) -> f64 {
 impl<'a> Swarm<'a> {
     fn follow(&mut self, line: &'a Line) {
         if matches!(line.entry, Entry::Doing { .. } | Entry::Offered(_)) {
+            if let Some(peer) = line.peer.as_ref().and_then(|name| self.peers.get_mut(name)) {
+                peer.marks.follow(line.t, &line.entry, peer.writes);
+            }
             return;
         }
         if let (Entry::Applied { .. } | Entry::CaughtUp { .. }, Some(name)) = (&line.entry, &line.peer) {
@@ -182,6 +191,7 @@ impl<'a> Swarm<'a> {
             }
             _ => {}
         }
+        peer.marks.follow(line.t, &line.entry, peer.writes);
     }
 
     /// A newcomer may have had no time to be told anything, so only the invitation is sure to lead it in.
@@ -265,7 +275,8 @@ impl<'a> Swarm<'a> {
 
     /// The checkpoint of this epoch is overdue, which is a fault if these peers could have seen to it.
     fn judge_saving(&mut self, members: &[&'a Name], leader: &Name, epoch: u64, t: f64, findings: &mut Findings) {
-        let able: Vec<_> = members.iter().copied().filter(|name| self.is_bound(&self.peers[name], t)).collect();
+        let is_able = |peer: &Peer| self.is_bound(peer, t) && peer.has_room(t);
+        let able: Vec<_> = members.iter().copied().filter(|name| is_able(&self.peers[name])).collect();
         if able.len() < COPIES || self.holdings.lack_state(&able) {
             return;
         }

@@ -1,7 +1,7 @@
 //! Who must be in step after a minute of calm, and who is let off.
 
 use super::*;
-use crate::scenario::Deed;
+use crate::scenario::{Activity, Deed};
 
 pub(super) fn link(down_mbit: f64, reachable: bool, bootstrap: bool) -> Entry {
     Entry::Link { up_mbit: None, down_mbit: Some(down_mbit), latency_ms: 0.0, reachable, bootstrap }
@@ -305,6 +305,28 @@ fn an_old_disk_forgets_the_addresses_that_came_after_it_and_no_others() {
         match is_allowed {
             true => assert_kept(&script),
             false => assert_broken(&script, CatchingUp, Some("r"), "has not caught up"),
+        }
+    }
+}
+
+#[test]
+fn a_quota_lets_a_peer_off_only_once_its_process_has_had_a_state_or_an_update_to_write() {
+    let storing = |on| Entry::Doing { activity: Activity::Checkpointing, on };
+    let restart = [(23.0, Entry::Offline { how: Exit::Kill }), (24.0, Entry::Online), (25.0, caught_up("a3"))];
+    for (lines, is_allowed) in [
+        (vec![], false),
+        (vec![(20.0, storing(true)), (20.5, storing(false))], false),
+        (vec![(20.0, storing(true)), (22.0, storing(false))], true),
+        (vec![(40.0, storing(true)), (41.0, storing(false))], true),
+        (vec![(20.5, Entry::Journaled { epoch: 2, seal: seal("a2") })], true),
+        ([(22.0, storing(true))].into_iter().chain(restart).collect(), false),
+    ] {
+        let mut script = leave_r_behind(12);
+        script.add(21.0, "r", Entry::Disturbed { deed: Deed::Quota, on: true, samples_per_s: None });
+        lines.into_iter().for_each(|(t, entry)| script.add(t, "r", entry));
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "is at epoch 3"),
         }
     }
 }

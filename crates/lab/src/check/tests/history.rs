@@ -549,6 +549,21 @@ fn epochs_that_no_disk_had_are_a_loss_unless_disks_were_harmed_or_full() {
 }
 
 #[test]
+fn the_end_of_a_fill_does_not_excuse_a_blackout_in_the_minute_after_it() {
+    for (from_s, until_s, is_allowed) in [(-20.0, 45.0, false), (40.0, 45.0, true), (-20.0, 100.0, true)] {
+        let mut script = blackout(FIVE);
+        script.lines.retain(|line| !matches!(line.entry, Entry::Journaled { .. }));
+        go_on(&mut script, 60.0, "a2");
+        script.add(from_s, "spare", Entry::Disturbed { deed: Deed::Fill, on: true, samples_per_s: None });
+        script.add(until_s, "spare", Entry::Disturbed { deed: Deed::Fill, on: false, samples_per_s: None });
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, FreshAnswers, "2 of the 6 updates"),
+        }
+    }
+}
+
+#[test]
 fn a_wait_is_excused_only_if_it_is_announced_and_what_it_waits_for_is_absent() {
     use Wait::*;
     for (back, wait, until_s, is_allowed) in [
