@@ -228,3 +228,28 @@ The checker judged 63,693 answers and 313 saved checkpoints, and recomputed all 
   `fork-holds-up-the-quorum` 8511, `sleeper-and-last-update` 8512, `rollback` 8513, `deciders-cut-off` 8514, `partition` 8515, `damaged-disks` 8516, `first-peer-twice` 8517, `export-behind-a-cut` 8518
   and `first-peer-restored-in-blackout` 8519.
 - **All 13 runs of scripts passed:** every one of LOST 3 (three), LOST 4, LOST 5 (three), LOST 6 (four), LOST 7 and LOST 12. The other scripts were not run.
+
+## With two allowances confined, at cc74701
+
+On 2027-01-05, on an optimised development build, by somebody who wrote none of the code. The rules on exports and on a calm's lag were [first tightened](changed-tests.md#two-allowances-confined-and-ten-changes-that-had-no-row).
+All of `after-fixes`, `lone-holder` and `fixed-seed` were played with seed 6101, and four storms with 6102 and 6103 too: each once, four at a time. Later commits were not checked, and the scripts of `make bugs` were not run.
+The load average was 20 to 134 on 32 cores, with a median of 103. **Of 39 runs 28 held and 11 failed, all on known bugs. None lost a saved checkpoint from the disks, lost a backed epoch beyond what a blackout or an order may, or applied a wrong update.**
+The checker judged 133,136 answers and 832 saved checkpoints, and recomputed all 6,714 updates, through 835 kills, 844 pauses, 65 blackouts and 37 old or empty disks.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| `old-disk-behind-a-cut` 6101 | WRONG 6 | Behind a cut, an old disk and an empty one tell epoch 26 after 70, not backed | B7, B18, D11 |
+| `home-storm` 6103 | WRONG 6 | A peer restarts on its own disk behind a cut, beside two others, and first tells 96, not backed, when 100 was saved | B18, D11 |
+| `blinks` 6101, `small-storm` 6103 | WRONG 9 | After pauses of 0.3 to 1.4 s, nine answers are backed and one epoch below what is saved | B17, D11 |
+| `one-empty-disk-of-three`, `early-quitter`, `half-leave`, all 6101 | HANG 4 | The peers reach 2 of 3 voters, 1 of 2 and 6 of 12, and say so. Nothing is saved again | B2, B17, B18, D19 |
+| `first-peer-wiped`, `named-peer-gone`, both 6101 | HANG 6, LATE 1 | In each, two peers never get in | B1, B13, B16, D7, D25, D53 |
+| `one-bad-pair` 6101 | LATE 3 | A minute into a calm, one of the pair is not backed, and the other is two epochs behind | B13, D7 |
+| `storm` 6101 | LIMIT 11 | After a blackout with one voter's folder emptied, all first answer 60.9 s into the calm | B13, D7 |
+
+- **Held with 6101:** `small-storm`, `home-storm`, `exports-in-a-storm`, `first-peer-restored-late`, `recovered-too-soon`, `two-old-disks-of-four`, `most-disks-old`, `sleeper-and-last-update`, `deciders-cut-off`, `export-behind-a-cut`,
+  `fork-holds-up-the-quorum`, `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition`, `edited-mark`, `lone-holder` and `fixed-seed`.
+- **Held with 6102:** `storm`, `small-storm`, `home-storm` and `exports-in-a-storm`. **With 6103:** `storm` and `exports-in-a-storm`.
+- **Exports.** Both of `lone-holder` said that a newer checkpoint may exist, so the looser rule would have passed any age. Both had the newest. With the checkpoint before it put into that record, both fail.
+  Both of `export-behind-a-cut` said so too, and lacked only what was saved behind the cut.
+
+The other rows of the list stand as after the fixes. Those that are "not checked" there were not checked here, but for D33's equal gradients, which held in `fixed-seed`.
