@@ -16,11 +16,12 @@ use libp2p::core::UpgradeInfo;
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
 use libp2p::{PeerId, noise};
 use swarmstep_protocol::PeerKey;
-use swarmstep_trust::Denial;
 use swarmstep_trust::door::{Answer, Knock};
+use swarmstep_trust::{Denial, VolunteerKey};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 
+use super::pool::Pool;
 use super::{Admission, Presence, errand, wire};
 use crate::keys::{Identity, key_of};
 use crate::transport::Socket;
@@ -107,12 +108,16 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
             wire::write(&mut stream, admission.version, &welcome).await?;
             return Ok(Guarded { stream, standing: Standing::Admitted { _presence: presence } });
         }
-        (Ok(()), Knock::Charter(_)) => attend(&admission.clone(), async move {
+        (Ok(()), Knock::Charter(pass)) => attend(&admission.newcomers.clone(), pass.volunteer.key, async move {
             wire::write(&mut stream, admission.version, &welcome).await?;
             stream.write_all(&admission.charter.encode()).await?;
             stream.close().await
         }),
-        (Ok(()), Knock::Deliver(_)) => attend(&admission.clone(), async move {
+        // Anybody can bring old revocations, so those take no courier's place.
+        (Ok(()), Knock::Deliver(_)) if !admission.has_unsaved_revocations() => {
+            last_word(stream, admission.version, welcome).await?;
+        }
+        (Ok(()), Knock::Deliver(revocation)) => attend(&admission.couriers.clone(), revocation.volunteer, async move {
             let version = admission.version;
             let saved = tokio::task::spawn_blocking(move || admission.save_revocations()).await?;
             saved.inspect_err(|error| warn!("cannot keep a revocation: {error}")).map_err(io::Error::other)?;
@@ -123,9 +128,13 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
 }
 
 /// Sees to an errand outside the handshake's time limit, unless there are too many. The caller will try again.
-fn attend(admission: &Admission, errand: impl Future<Output = io::Result<()>> + Send + 'static) {
-    if let Ok(permit) = admission.errands.clone().try_acquire_owned() {
-        tokio::spawn(timeout(errand::TIME_LIMIT, errand).map(|_| drop(permit)));
+fn attend(
+    pool: &Pool<VolunteerKey>,
+    source: VolunteerKey,
+    errand: impl Future<Output = io::Result<()>> + Send + 'static,
+) {
+    if let Some(errand) = pool.admit(source, timeout(errand::TIME_LIMIT, errand)) {
+        tokio::spawn(errand);
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod doorway;
 pub(crate) mod errand;
+pub(crate) mod pool;
 mod wanted;
 mod wire;
 
@@ -14,15 +15,16 @@ use swarmstep_trust::door::{Answer, Rebuff};
 use swarmstep_trust::{
     Denial, Forged, Gate, Invitation, Pass, Revocation, Run, SignedCharter, Volunteer, VolunteerKey,
 };
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tracing::{info, warn};
 
 pub(crate) use self::doorway::Doorway;
+use self::pool::{Pool, WhenFair};
 use self::wanted::Wanted;
 use crate::disk::{Dossier, FolderError};
 use crate::keys::Identity;
 
-/// How many newcomers and couriers are attended to at once.
+/// How many newcomers are attended to at once, and how many couriers.
 const MAX_ERRANDS: usize = 64;
 
 /// One peer's view of who belongs, shared by its handshakes, its network and its handle.
@@ -33,7 +35,10 @@ pub(crate) struct Admission {
     state: Mutex<State>,
     /// Woken by each revocation that is news.
     pub news: Notify,
-    errands: Arc<Semaphore>,
+    /// By the invitation that each shows.
+    newcomers: Pool<VolunteerKey>,
+    /// By the invitation whose revocation each brings.
+    couriers: Pool<VolunteerKey>,
     /// Held while writing, so that an older list never replaces a newer one.
     dossier: Mutex<Dossier>,
 }
@@ -105,14 +110,14 @@ impl Admission {
             has_met_anybody: false,
             other_version: None,
         };
-        let errands = Arc::new(Semaphore::new(MAX_ERRANDS));
         Arc::new(Self {
             version,
             pass,
             charter,
             state: state.into(),
             news: Notify::new(),
-            errands,
+            newcomers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
+            couriers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             dossier: dossier.into(),
         })
     }

@@ -4,6 +4,7 @@ mod allowance;
 mod dials;
 mod event;
 mod frame;
+mod handshakes;
 mod housemates;
 mod intake;
 mod link;

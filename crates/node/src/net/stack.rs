@@ -9,6 +9,7 @@ use libp2p::core::upgrade::Version;
 use libp2p::swarm::{self, NetworkBehaviour};
 use libp2p::{Swarm, Transport};
 
+use super::handshakes::Handshakes;
 use super::muxer::{self, Muxer};
 use super::routing::{self, Kademlia};
 use super::streams::Streams;
@@ -43,13 +44,15 @@ pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admi
         .multiplex(muxer::config())
         .timeout(HANDSHAKE_TIMEOUT)
         .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Muxer(muxer))));
+    let transport = Handshakes::at_most(MAX_HANDSHAKES_EACH_WAY as usize, Transport::boxed(transport));
     // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.
     let _ = rlimit::increase_nofile_limit(2 * u64::from(MAX_CONNECTIONS));
     let limits = ConnectionLimits::default()
         .with_max_established(Some(MAX_CONNECTIONS))
         .with_max_established_incoming(Some(MAX_INBOUND_CONNECTIONS))
         .with_max_established_per_peer(Some(MAX_CONNECTIONS_PER_PEER))
-        .with_max_pending_incoming(Some(MAX_HANDSHAKES_EACH_WAY))
+        // A handshake that has lost its place counts here until its task has run.
+        .with_max_pending_incoming(Some(2 * MAX_HANDSHAKES_EACH_WAY))
         .with_max_pending_outgoing(Some(MAX_HANDSHAKES_EACH_WAY));
     let behaviour = Behaviour {
         limits: connection_limits::Behaviour::new(limits),

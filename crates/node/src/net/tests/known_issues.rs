@@ -1,32 +1,8 @@
 //! Bugs that are still open. Each test fails in its last assertion, and its file in `journal/bugs` says why.
 
-use futures::future::join_all;
-use swarmstep_trust::door::Knock;
 use tokio::time::timeout;
 
-use super::rig::{invitation, organiser};
 use super::*;
-use crate::admission::errand;
-use crate::transport;
-
-#[tokio::test]
-#[should_panic(expected = "known issue HOLE 9")]
-async fn a_revoked_volunteer_that_keeps_delivering_its_own_revocation_keeps_no_newcomer_out() {
-    let (host, mut transport) = (Host::with(public()).await, transport::tcp());
-    let (proof, courier) = (organiser("ours").revoke(invitation("ours", "mal").volunteer().key), Identity::generate());
-    let (newcomer, mut is_served) = (invitation("ours", "eve"), true);
-    // A call is kept for two seconds. Should a slow machine let them lapse, the next burst tries again.
-    for _ in 0..20 {
-        let call =
-            |_| errand::knock(errand::dial(&mut transport, host.address), &courier, VERSION, Knock::Deliver(proof));
-        let _held = join_all((0..80).map(call)).await;
-        is_served = errand::fetch_charter(errand::dial(&mut transport, host.address), VERSION, &newcomer).await.is_ok();
-        if !is_served {
-            break;
-        }
-    }
-    assert!(is_served, "known issue HOLE 9: the newcomer gets no charter");
-}
 
 #[tokio::test]
 #[should_panic(expected = "known issue LATE 2")]

@@ -3,6 +3,7 @@
 mod admission;
 mod allowance;
 mod costs;
+mod crowding;
 mod known_issues;
 mod rig;
 
