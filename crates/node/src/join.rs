@@ -12,6 +12,7 @@ use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
+use crate::admission::callers;
 use crate::admission::errand::{self, ErrandError};
 use crate::net::VERSION;
 use crate::office::KEY_FILE;
@@ -48,7 +49,8 @@ pub fn text_or_file<T: std::str::FromStr<Err = TextError>>(given: &str) -> Resul
     })
 }
 
-/// The invitation and the charter that a peer with these settings runs on. Nothing is written.
+/// The invitation and the charter that a peer with these settings runs on. Nothing is written. If a member who called has
+/// brought the charter, the addresses that it knows are added to the settings.
 pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCharter), StartError> {
     let invitation = match &config.invitation {
         Some(invitation) => invitation.clone(),
@@ -60,7 +62,13 @@ pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCha
         (None, Some(given)) => given.clone(),
         (None, None) => {
             let places = places_of(&invitation, &config.bootstrap);
-            fetch((config.transport)(), &invitation, &places, config.search_patience).await?
+            tokio::select! {
+                fetched = fetch((config.transport)(), &invitation, &places, config.search_patience) => fetched?,
+                (charter, addresses) = callers::await_charter((config.transport)(), config.listen, VERSION, &invitation) => {
+                    config.bootstrap.extend(addresses);
+                    charter
+                }
+            }
         }
     };
     Ok((invitation, charter))

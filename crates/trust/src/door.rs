@@ -37,6 +37,8 @@ pub enum Answer {
     NotInvited,
     /// The dialler has been expelled, or the one whom it asks about.
     Revoked(Revocation),
+    /// The listener's own pass. It has no charter yet, and asks a peer of its own version to end the connection with that.
+    NeedsCharter(Pass),
 }
 
 impl From<Denial> for Answer {

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use super::pool::Pool;
-use super::{Admission, Presence, errand, wire};
+use super::{Admission, Presence, callers, errand, wire};
 use crate::keys::{Identity, key_of};
 use crate::transport::Socket;
 
@@ -78,7 +78,13 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Doorway {
             let (peer, mut stream) = noise.upgrade_outbound(socket, info).await.map_err(io::Error::other)?;
             let listener = key_of(&peer).ok_or(io::ErrorKind::Unsupported)?;
             wire::write(&mut stream, admission.version, &Knock::Enter(admission.pass.clone())).await?;
-            Ok((peer, Guarded { stream, standing: Standing::Awaited { admission, listener, answer: Vec::new() } }))
+            Ok((
+                peer,
+                Guarded {
+                    stream: Some(stream),
+                    standing: Standing::Awaited { admission, listener, answer: Vec::new() },
+                },
+            ))
         }
         .boxed()
     }
@@ -106,7 +112,7 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
         (Ok(()), Knock::Enter(pass)) => {
             let presence = admission.enter(pass);
             wire::write(&mut stream, admission.version, &welcome).await?;
-            return Ok(Guarded { stream, standing: Standing::Admitted { _presence: presence } });
+            return Ok(Guarded { stream: Some(stream), standing: Standing::Admitted { _presence: presence } });
         }
         (Ok(()), Knock::Charter(pass)) => attend(&admission.newcomers.clone(), pass.volunteer.key, async move {
             wire::write(&mut stream, admission.version, &welcome).await?;
@@ -147,7 +153,8 @@ async fn last_word(mut stream: impl Socket, version: u32, answer: Answer) -> io:
 
 /// A stream that yields no byte unless its other end has been admitted.
 pub(crate) struct Guarded<S> {
-    stream: S,
+    /// `None` once an errand has taken it over.
+    stream: Option<S>,
     standing: Standing,
 }
 
@@ -156,29 +163,40 @@ enum Standing {
     Admitted { _presence: Presence },
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Guarded<S> {
+fn open<S: Unpin>(stream: &mut Option<S>) -> io::Result<Pin<&mut S>> {
+    Ok(Pin::new(stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+}
+
+impl<S: Socket> AsyncRead for Guarded<S> {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let Self { stream, standing } = self.get_mut();
         if let Standing::Awaited { admission, listener, answer } = standing {
-            let (version, answer) = ready!(wire::poll_read(stream, answer, cx))?;
+            let (version, answer) = ready!(wire::poll_read(&mut open(stream)?, answer, cx))?;
+            if let Answer::NeedsCharter(pass) = &answer
+                && admission.judge(listener, pass).is_ok()
+                && let Some(stream) = stream.take()
+            {
+                attend(&admission.newcomers, pass.volunteer.key, callers::bring_charter(admission.clone(), stream));
+                return Poll::Ready(Err(io::ErrorKind::NotConnected.into()));
+            }
             let accepted = admission.on_answer(listener, version, answer);
             let accepted = accepted.inspect_err(|rebuff| debug!(peer = ?listener, "no connection: {rebuff}"));
             *standing = Standing::Admitted { _presence: accepted.map_err(io::Error::other)? };
         }
-        Pin::new(stream).poll_read(cx, buffer)
+        open(stream)?.poll_read(cx, buffer)
     }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for Guarded<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        open(&mut self.stream)?.poll_write(cx, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+        open(&mut self.stream)?.poll_flush(cx)
     }
 
     fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_close(cx)
+        open(&mut self.stream)?.poll_close(cx)
     }
 }

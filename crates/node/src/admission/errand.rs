@@ -24,7 +24,7 @@ use crate::transport::{RawTransport, Socket, multiaddr};
 const ANSWER_LIMIT: Duration = Duration::from_secs(6);
 /// For all that follows a welcome. The 400M model's charter is under a megabyte.
 pub(super) const TIME_LIMIT: Duration = Duration::from_secs(60);
-const MAX_CHARTER_BYTES: u64 = 64 << 20;
+pub(super) const MAX_CHARTER_BYTES: u64 = 64 << 20;
 
 /// Why an errand to one address came to nothing.
 #[derive(Debug, thiserror::Error)]

@@ -1,5 +1,7 @@
 //! Who gets a connection: the check that lies between encryption and everything else, Kademlia included.
 
+pub(crate) mod callers;
+mod directory;
 mod doorway;
 pub(crate) mod errand;
 pub(crate) mod pool;
@@ -18,6 +20,7 @@ use swarmstep_trust::{
 use tokio::sync::Notify;
 use tracing::{info, warn};
 
+pub(crate) use self::directory::Directory;
 pub(crate) use self::doorway::Doorway;
 use self::pool::{Pool, WhenFair};
 use self::wanted::Wanted;
@@ -50,6 +53,7 @@ struct State {
     unannounced: Vec<Revocation>,
     saved_revocations: usize,
     wanted: Wanted,
+    directory: Directory,
     has_met_anybody: bool,
     /// What a member that this peer dialled speaks instead.
     other_version: Option<u32>,
@@ -107,6 +111,7 @@ impl Admission {
             present: HashMap::new(),
             unannounced: Vec::new(),
             wanted: Wanted::default(),
+            directory: Directory::default(),
             has_met_anybody: false,
             other_version: None,
         };
@@ -138,6 +143,14 @@ impl Admission {
     /// Whose peer this is.
     pub(crate) fn volunteer(&self) -> &Volunteer {
         &self.pass.volunteer
+    }
+
+    fn directory(&self) -> Directory {
+        self.state().directory.clone()
+    }
+
+    pub(crate) fn set_directory(&self, directory: Directory) {
+        self.state().directory = directory;
     }
 
     fn judge(&self, peer: &PeerKey, pass: &Pass) -> Result<(), Denial> {

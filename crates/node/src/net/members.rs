@@ -1,6 +1,7 @@
 //! A peer's ties to the other members: the revocations that it spreads, the passes that it asks for, and what it does
 //! when it finds no member that it can talk to.
 
+use std::collections::HashSet;
 use std::net::SocketAddr;
 
 use futures::FutureExt;
@@ -8,13 +9,14 @@ use libp2p::swarm::ConnectionId;
 use rand::seq::IteratorRandom;
 use swarmstep_protocol::{PeerKey, Traffic};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::{Place, Revocation};
+use swarmstep_trust::{MAX_PLACES, Place, Revocation};
 use tokio::task::JoinHandle;
 use tracing::warn;
 
 use super::frame::{Frame, Signal};
 use super::link::Link;
 use super::{NetEvent, Network, VERSION};
+use crate::admission::Directory;
 use crate::{JoinError, places};
 
 /// How many peers each question about passes goes to.
@@ -87,6 +89,7 @@ impl Network {
             self.save_revocations();
         }
         self.look_again();
+        self.admission.set_directory(self.directory());
         let unknown = self.admission.questions();
         if !unknown.is_empty() {
             for link in self.greeted_links().sample(&mut rand::rng(), INFORMANTS) {
@@ -98,6 +101,13 @@ impl Network {
         {
             self.give_up(JoinError::Version { ours: VERSION, theirs });
         }
+    }
+
+    fn directory(&self) -> Directory {
+        let others = self.sessions.links.values().filter_map(|link| link.hello?.address);
+        let mut seen = HashSet::new();
+        let addresses = self.announced.into_iter().chain(others).filter(|address| seen.insert(*address));
+        Directory { up_seconds: self.members.up_seconds, addresses: addresses.take(MAX_PLACES).collect() }
     }
 
     fn look_again(&mut self) {

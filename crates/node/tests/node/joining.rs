@@ -2,6 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::time::Duration;
 
 use swarmstep_node::status::{Phase, Wait};
 use swarmstep_node::trust::{Notice, Organiser, Place};
@@ -10,7 +11,8 @@ use swarmstep_protocol::{PeerKey, Seal};
 use tempfile::tempdir;
 
 use crate::toy::{
-    Toy, Volunteer, charter, founder, invitation, invited, newcomer, organiser, status_when, until_voters,
+    Toy, Volunteer, charter, founder, initial_state, invitation, invited, newcomer, organiser, status_when,
+    until_voters,
 };
 
 fn refusal(config: Config) -> JoinError {
@@ -83,6 +85,46 @@ fn a_newcomer_gets_the_charter_by_a_host_name_and_later_needs_none_of_the_invita
 }
 
 #[test]
+fn the_peer_that_invitations_name_comes_back_from_an_empty_disk() {
+    let home = tempdir().unwrap();
+    // No other test listens on this host, so none can answer in the first peer's place.
+    let (host, folder) = (([127, 0, 0, 6], 0).into(), home.path().join("ben"));
+    let first =
+        Volunteer::start(Config { listen: host, public_address: Some(host), ..founder(&home.path().join("first")) });
+    let named = first.node.listen_address();
+    let ben = Volunteer::start(newcomer(&folder, named));
+    until_voters(&[&folder], 2);
+    first.leave();
+
+    let emptied = invited(&home.path().join("emptied"), invitation("toy", "ada").with_peers([named.into()]));
+    let config = Config { listen: named, search_patience: Duration::from_secs(10), ..emptied };
+    let failure = Node::start(config, None::<Toy>, ()).err();
+    ben.leave();
+    assert!(failure.is_none(), "a member runs and knows its address, and yet: {failure:?}");
+}
+
+#[test]
+fn the_named_peer_that_has_lost_its_folder_joins_the_history_that_is_saved() {
+    let home = tempdir().unwrap();
+    // No other test listens on this host either.
+    let (host, at) = (([127, 0, 0, 7], 0).into(), |name: &str| home.path().join(name));
+    let first = Volunteer::start(Config { listen: host, public_address: Some(host), ..founder(&at("first")) });
+    let (named, old_key) = (first.node.listen_address(), first.node.id().key);
+    let mut others = ["ben", "cleo", "dan"].map(|name| Volunteer::start(invited(&at(name), through(name, named))));
+    until_voters(&[&at("ben"), &at("cleo"), &at("dan")], 4);
+    let (before, _) = others[0].until(|seal| seal.closed >= 2);
+    first.leave();
+
+    // It even has the first weights, from which it could begin again.
+    let config = invited(&at("emptied"), through("ada", named));
+    let mut emptied = Volunteer::start(Config { listen: named, initial_state: Some(initial_state()), ..config });
+    assert_ne!(emptied.node.id().key, old_key);
+    assert!(emptied.until(|_| true).0.closed >= before.closed);
+    train_together(&mut emptied, &others[0]);
+    others.into_iter().chain([emptied]).for_each(Volunteer::leave);
+}
+
+#[test]
 fn one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked() {
     let home = tempdir().unwrap();
     let (first, folder) = (Volunteer::start(founder(&home.path().join("first"))), home.path().join("ben"));
@@ -109,7 +151,7 @@ fn a_newcomer_who_reaches_nobody_is_told_where_it_tried() {
     let closed = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let (folder, places) = (home.path().join("new"), vec![silent.local_addr().unwrap().into(), closed.into()]);
     let config = invited(&folder, invitation("toy", "ben").with_peers(places.clone()));
-    let search_patience = std::time::Duration::from_secs(10);
+    let search_patience = Duration::from_secs(10);
     assert_eq!(refusal(swarmstep_node::Config { search_patience, ..config }), JoinError::NoRoute(places));
     assert_eq!(refusal(invited(&folder, None)), JoinError::NoInvitation(folder.clone()));
     assert!(!folder.exists());

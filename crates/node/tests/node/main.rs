@@ -4,7 +4,6 @@ mod caps;
 mod codecs;
 mod joining;
 #[cfg(target_os = "linux")]
-mod known_issues;
 mod reads;
 mod refusals;
 mod status;
