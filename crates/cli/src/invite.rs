@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::sync_name;
+use swarmstep_node::find_members;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Invitation, Name, Place};
 use tempfile::NamedTempFile;
@@ -23,7 +25,7 @@ pub struct Command {
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
-    /// A peer that can be dialled. Name several, so that one may be off [default: those in DIR/peers]
+    /// A peer that can be dialled. Members that answer are named too [default: those in DIR/peers]
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<Place>,
     /// Their machines never become voters. For those whom you trust less, or who will seldom be online
@@ -47,6 +49,8 @@ impl Command {
         let office = Office::open(&self.dir)?;
         let invite = if self.no_vote { Office::invite_without_vote } else { Office::invite };
         let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
+        let known = if self.peers.is_empty() { office.members() } else { Vec::new() };
+        let invitation = with_members(invitation, known, &office)?;
         match &self.out {
             Some(file) => keep(file, &invitation)?,
             None => writeln!(io::stdout(), "{invitation}")?,
@@ -63,6 +67,21 @@ impl Command {
         }
         Ok(ExitCode::SUCCESS)
     }
+}
+
+/// Fills an invitation's spare places with members that answer now, or else with those `known` from before.
+fn with_members(invitation: Invitation, known: Vec<SocketAddr>, office: &Office) -> io::Result<Invitation> {
+    let found = find_members(&invitation, &known)?;
+    match &found {
+        Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
+        Some(_) => {}
+        None => {
+            eprintln!("No peer answers, so this names only peers that were known before. Invite again once one does.")
+        }
+    }
+    let given = invitation.peers().to_vec();
+    let members = found.unwrap_or(known).into_iter().map(Place::from).filter(|place| !given.contains(place));
+    Ok(invitation.with_peers(given.iter().cloned().chain(members)))
 }
 
 /// Writes an invitation to a file that only its owner can read, and touches no other.

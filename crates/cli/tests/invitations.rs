@@ -1,13 +1,15 @@
 //! `swarmstep invite` and `swarmstep revoke`, against a running peer.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Output};
+use std::time::Instant;
 
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::standin::StandIn;
 use swarmstep_node::office::{KEY_FILE, Office, OfficeError};
-use swarmstep_node::{Config, Invitation, JoinError, Node, StartError, find_invitation};
+use swarmstep_node::{Config, Invitation, JoinError, NoTrainer, Node, StartError, find_invitation};
 use swarmstep_protocol::Charter;
 use tempfile::{TempDir, tempdir};
 
@@ -63,6 +65,49 @@ fn a_volunteer_is_invited_revoked_and_invited_anew() {
     assert!(is_welcome(&invite("Ada L.")) && !is_welcome(&ada));
     let advice = swarmstep(home.path(), &["invite", "Ada L."]).stderr;
     assert!(String::from_utf8_lossy(&advice).contains("not the one that was revoked"));
+}
+
+#[test]
+fn an_invitation_names_the_members_that_answer_and_so_outlasts_the_first_peer() {
+    let (home, first) = run();
+    let invite = |name| printed(swarmstep(home.path(), &["invite", name]));
+    let names =
+        |text: &str, peer: &Node| text.parse::<Invitation>().unwrap().peers().contains(&peer.listen_address().into());
+    let join = |name: &str, invitation: &str| {
+        // No other test listens on this host, so none can answer once these have gone.
+        let host = ([127, 0, 0, 8], 0).into();
+        let usual = Config::new(home.path().join(name), invitation.parse::<Invitation>().unwrap());
+        Node::start(Config { listen: host, public_address: Some(host), ..usual }, None::<NoTrainer>, ()).unwrap()
+    };
+    let invite_naming = |name, peer: &Node| {
+        let began = Instant::now();
+        let mut texts = std::iter::repeat_with(|| invite(name)).take_while(|_| began.elapsed().as_secs() < 60);
+        texts.find(|text| names(text, peer)).expect("the invitation never names that member")
+    };
+    let leave = |peer: Node| {
+        peer.handle().leave();
+        peer.wait().unwrap();
+    };
+    let ben = join("ben", &invite("ben"));
+    let cleo = invite_naming("cleo", &ben);
+    leave(first);
+    let cleo = join("cleo", &cleo);
+    // The folder's own list leads nowhere now, so Ben is the only way to Cleo.
+    invite_naming("dan", &cleo);
+
+    let last_seen = cleo.listen_address().into();
+    [ben, cleo].into_iter().for_each(leave);
+    assert!(invite("eve").parse::<Invitation>().unwrap().peers().contains(&last_seen));
+}
+
+#[test]
+fn an_invitation_is_made_though_its_peers_never_answer() {
+    let (home, mute) = (tempdir().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let places = [mute.local_addr().unwrap().into()];
+    drop(Office::found(home.path(), charter(), &places).unwrap());
+    let output = swarmstep(home.path(), &["invite", "ada"]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("No peer answers"));
+    assert_eq!(printed(output).parse::<Invitation>().unwrap().peers(), places);
 }
 
 #[test]

@@ -26,7 +26,8 @@ pub enum JoinError {
     AnotherCharter,
     #[error(
         "no peer of the swarm answers (tried: {}): check this machine's connection and firewall, or ask the \
-         organiser for an invitation that names peers who are online",
+         organiser for an invitation that names peers who are online, or any volunteer whose peer can be dialled for \
+         its address, to give with --peer (`peers` in Python)",
         listed(.0)
     )]
     NoRoute(Vec<Place>),

@@ -5,12 +5,14 @@
 //! | `organiser.key` | the secret key |
 //! | `charter` | the signed charter |
 //! | `peers` | the places that invitations name, one to a line; it may be edited |
+//! | `members-seen` | the members that answered when the last invitation was made, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
 //! | `orders` | the era of each recovery and rollback that has been signed, one to a line |
 //! | `office.lock` | nothing; locked while a command works here |
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -30,6 +32,7 @@ pub const OWN_NAME: &str = "organiser";
 const CHARTER_FRAGMENT: &str = "charter.unfinished";
 const ORDERS_FILE: &str = "orders";
 const PEERS_FILE: &str = "peers";
+const MEMBERS_FILE: &str = "members-seen";
 const VOLUNTEERS_FILE: &str = "volunteers";
 const LOCK_FILE: &str = "office.lock";
 
@@ -102,7 +105,7 @@ impl Office {
         if file::read(&folder.join(KEY_FILE))?.is_some() {
             return Err(OfficeError::Taken(folder.into()));
         }
-        let written = [KEY_FILE, PEERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, CHARTER_FRAGMENT];
+        let written = [KEY_FILE, PEERS_FILE, MEMBERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, CHARTER_FRAGMENT];
         written.iter().try_for_each(|name| file::refuse_if_there(&folder.join(name)))?;
         let organiser = Organiser::new(charter);
         disk::keep_charter(folder, organiser.charter())?;
@@ -151,6 +154,18 @@ impl Office {
             _ => self.organiser.invite_without_vote(name, revocations),
         };
         Ok(invitation.with_peers(peers))
+    }
+
+    /// The members that [`Self::keep_members`] was last given. They are only hints, so damage is skipped.
+    pub fn members(&self) -> Vec<SocketAddr> {
+        let lines = self.lines(MEMBERS_FILE, |line| Some(line.parse::<SocketAddr>().ok()));
+        lines.into_iter().flatten().flatten().take(MAX_PLACES).collect()
+    }
+
+    /// Notes members that have answered, for when the usual peers are gone or this machine is offline.
+    pub fn keep_members(&self, members: &[SocketAddr]) -> Result<(), OfficeError> {
+        let lines: String = members.iter().map(|address| format!("{address}\n")).collect();
+        Ok(file::write(&self.folder.join(MEMBERS_FILE), lines.as_bytes())?)
     }
 
     /// An invitation with which to call on the swarm, at `peers` or else the usual ones.

@@ -26,6 +26,8 @@ pub enum Knock {
     Deliver(Revocation),
     /// To know whether this invitation is revoked. The answer is the proof, or else a welcome, and ends the connection.
     Ask(VolunteerKey),
+    /// To know where other members can be dialled. That follows the answer, and ends the connection.
+    Directory(Pass),
 }
 
 /// What the listener says to it.

@@ -15,6 +15,7 @@ use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, FutureExt};
 use libp2p::core::UpgradeInfo;
 use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade};
 use libp2p::{PeerId, noise};
+use serde::Serialize;
 use swarmstep_protocol::PeerKey;
 use swarmstep_trust::door::{Answer, Knock};
 use swarmstep_trust::{Denial, VolunteerKey};
@@ -94,7 +95,7 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Doorway {
 async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream: S) -> io::Result<Guarded<S>> {
     let (version, knock) = wire::read(&mut stream).await?;
     let judged = match &knock {
-        Knock::Enter(pass) | Knock::Charter(pass) => admission.judge(&peer, pass),
+        Knock::Enter(pass) | Knock::Charter(pass) | Knock::Directory(pass) => admission.judge(&peer, pass),
         Knock::Deliver(revocation) => admission.revoke(*revocation).map_err(|_| Denial::NotInvited),
         Knock::Ask(key) => admission.gate(|gate| gate.revocation_of(key)).map_or(Ok(()), |it| Err(Denial::Revoked(it))),
     };
@@ -102,13 +103,17 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
     match (judged, knock) {
         (Err(denial), _) => {
             debug!(?peer, "refused: {denial}");
-            last_word(stream, admission.version, denial.into()).await?;
+            last_word(stream, admission.version, Answer::from(denial)).await?;
         }
-        (Ok(()), Knock::Enter(_) | Knock::Charter(_)) if version != admission.version => {
+        (Ok(()), Knock::Enter(_) | Knock::Charter(_) | Knock::Directory(_)) if version != admission.version => {
             debug!(?peer, "refused: it speaks version {version} of the protocol");
             last_word(stream, admission.version, welcome).await?;
         }
         (Ok(()), Knock::Ask(_)) => last_word(stream, admission.version, welcome).await?,
+        (Ok(()), Knock::Directory(_)) => {
+            wire::write(&mut stream, admission.version, &welcome).await?;
+            last_word(stream, admission.version, admission.directory()).await?;
+        }
         (Ok(()), Knock::Enter(pass)) => {
             let presence = admission.enter(pass);
             wire::write(&mut stream, admission.version, &welcome).await?;
@@ -145,7 +150,7 @@ fn attend(
 }
 
 /// Closing a socket that has unread bytes resets it, which could take the answer with it.
-async fn last_word(mut stream: impl Socket, version: u32, answer: Answer) -> io::Result<()> {
+async fn last_word(mut stream: impl Socket, version: u32, answer: impl Serialize) -> io::Result<()> {
     wire::write(&mut stream, version, &answer).await?;
     let _ = timeout(LINGER, futures::io::copy(stream.take(MAX_UNREAD_BYTES), &mut futures::io::sink())).await;
     Ok(())

@@ -1,4 +1,4 @@
-//! Calls made by those who are not peers yet, or at all: to fetch the charter, or to deliver a revocation.
+//! Calls made by those who are not peers yet, or at all: to fetch the charter or addresses, or to deliver a revocation.
 
 use std::io;
 use std::net::SocketAddr;
@@ -12,11 +12,11 @@ use libp2p::{Transport, noise};
 use multistream_select::{Version, dialer_select_proto};
 use swarmstep_protocol::PeerKey;
 use swarmstep_trust::door::{Answer, Knock, Rebuff};
-use swarmstep_trust::{Gate, Invitation, Notice, Revocation, SignedCharter};
+use swarmstep_trust::{Gate, Invitation, Notice, Pass, Revocation, SignedCharter};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
-use super::wire;
+use super::{Directory, wire};
 use crate::keys::{Identity, key_of};
 use crate::transport::{RawTransport, Socket, multiaddr};
 
@@ -75,19 +75,41 @@ pub(crate) async fn knock(
     timeout(ANSWER_LIMIT, exchange).await?
 }
 
+/// Knocks with a pass made for this one call. If a member of this version welcomes it, gives that member's pass.
+async fn call_as_invited(
+    dialling: Dialling,
+    version: u32,
+    invitation: &Invitation,
+    wish: fn(Pass) -> Knock,
+) -> Result<(Pass, impl Socket + use<>), ErrandError> {
+    let identity = Identity::generate();
+    let wish = wish(invitation.pass(identity.key(), &identity));
+    let (listener, theirs, answer, stream) = knock(dialling, &identity, version, wish).await?;
+    let pass = answer.accept(&Gate::new(invitation.run()), &listener, &invitation.volunteer().key)?;
+    if theirs != version {
+        return Err(Rebuff::Version(theirs).into());
+    }
+    Ok((pass, stream))
+}
+
+/// A member's pass, and where it says that others are.
+pub(crate) async fn fetch_directory(
+    dialling: Dialling,
+    version: u32,
+    invitation: &Invitation,
+) -> Result<(Pass, Directory), ErrandError> {
+    let (pass, mut stream) = call_as_invited(dialling, version, invitation, Knock::Directory).await?;
+    let (_, directory) = timeout(ANSWER_LIMIT, wire::read(&mut stream)).await??;
+    Ok((pass, directory))
+}
+
 /// The charter that `invitation` names.
 pub(crate) async fn fetch_charter(
     dialling: Dialling,
     version: u32,
     invitation: &Invitation,
 ) -> Result<SignedCharter, ErrandError> {
-    let identity = Identity::generate();
-    let wish = Knock::Charter(invitation.pass(identity.key(), &identity));
-    let (listener, theirs, answer, stream) = knock(dialling, &identity, version, wish).await?;
-    answer.accept(&Gate::new(invitation.run()), &listener, &invitation.volunteer().key)?;
-    if theirs != version {
-        return Err(Rebuff::Version(theirs).into());
-    }
+    let (_, stream) = call_as_invited(dialling, version, invitation, Knock::Charter).await?;
     let mut bytes = Vec::new();
     timeout(TIME_LIMIT, stream.take(MAX_CHARTER_BYTES).read_to_end(&mut bytes)).await??;
     let charter = SignedCharter::decode(&bytes).map_err(io::Error::other)?;

@@ -1,7 +1,7 @@
 //! A peer's ties to the other members: the revocations that it spreads, the passes that it asks for, and what it does
 //! when it finds no member that it can talk to.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 
 use futures::FutureExt;
@@ -28,6 +28,8 @@ const VERSION_VERDICT_SECONDS: std::ops::Range<u32> = 8..60;
 const SAVE_EVERY_SECONDS: u32 = 10;
 /// How often a peer that is alone looks up the host names in its invitation.
 const LOOK_EVERY_SECONDS: u32 = 15;
+/// And one that has company, since a name may lead to a part of the swarm that all of them have lost.
+const LOOK_IN_COMPANY_SECONDS: u32 = 2 * LOOK_EVERY_SECONDS;
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -35,13 +37,15 @@ pub(super) struct Members {
     parting: Vec<Link>,
     saving: Option<JoinHandle<()>>,
     host_names: Vec<Place>,
+    /// Where the names led when they were last looked up, and whether a member has answered there.
+    named: HashMap<SocketAddr, bool>,
     resolving: Option<JoinHandle<Vec<SocketAddr>>>,
     up_seconds: u32,
     told_to_stop: bool,
 }
 
 impl Network {
-    /// Where to look again whenever this peer is alone: a name may have moved, or the resolver may have been away.
+    /// Where to look again now and then: a name may have moved, or the resolver may have been away.
     pub(crate) fn look_for(&mut self, places: Vec<Place>) {
         self.members.host_names = places.into_iter().filter(|place| place.address().is_none()).collect();
     }
@@ -110,11 +114,27 @@ impl Network {
         Directory { up_seconds: self.members.up_seconds, addresses: addresses.take(MAX_PLACES).collect() }
     }
 
+    /// A greeting was answered at `address`, which the protocol will now remember by itself.
+    pub(super) fn answered_at(&mut self, address: SocketAddr) {
+        self.members.named.entry(address).and_modify(|has_answered| *has_answered = true);
+    }
+
     fn look_again(&mut self) {
+        let is_alone = self.sessions.is_empty();
         let done = self.members.resolving.take_if(|task| task.is_finished());
-        done.and_then(|task| task.now_or_never()?.ok()).into_iter().flatten().for_each(|address| self.greet(address));
+        if let Some(addresses) = done.and_then(|task| task.now_or_never()?.ok()) {
+            let before = std::mem::take(&mut self.members.named);
+            for address in addresses {
+                let has_answered = !is_alone && before.get(&address) == Some(&true);
+                self.members.named.insert(address, has_answered);
+                if !has_answered {
+                    self.greet(address);
+                }
+            }
+        }
         let Members { host_names, resolving, up_seconds, .. } = &mut self.members;
-        if self.sessions.is_empty() && !host_names.is_empty() && up_seconds.is_multiple_of(LOOK_EVERY_SECONDS) {
+        let every = if is_alone { LOOK_EVERY_SECONDS } else { LOOK_IN_COMPANY_SECONDS };
+        if !host_names.is_empty() && up_seconds.is_multiple_of(every) {
             let names = host_names.clone();
             *resolving = Some(tokio::spawn(async move { places::resolve(&names).await }));
         }

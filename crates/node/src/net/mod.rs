@@ -209,6 +209,9 @@ impl Network {
     pub(crate) async fn next(&mut self) -> NetEvent {
         loop {
             if let Some(event) = self.sessions.events.pop_front() {
+                if let NetEvent::Met(Contact { address: Some(address), .. }) = event {
+                    self.answered_at(address);
+                }
                 return event;
             }
             while let Some(address) = self.sessions.regreet.pop() {

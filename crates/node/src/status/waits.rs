@@ -118,7 +118,8 @@ impl fmt::Display for Wait {
         match *self {
             Self::Swarm => f.write_str(
                 "waiting to find the swarm: after a start, this peer goes on only with peers that are running, or with \
-                 a quorum of the voters",
+                 a quorum of the voters. If the run is going on, ask its organiser or a volunteer for the address of a \
+                 peer that is online, and start this one with that as --peer",
             ),
             Self::FirstPeer { .. } => write!(
                 f,

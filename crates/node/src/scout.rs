@@ -1,0 +1,100 @@
+//! Finds members that can be dialled, for an invitation to name.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use swarmstep_protocol::PeerKey;
+use swarmstep_trust::{Invitation, MAX_PLACES, Place, VolunteerKey};
+use tokio::time::timeout;
+
+use crate::admission::errand;
+use crate::net::VERSION;
+use crate::{places, transport};
+
+/// Somebody is waiting, on a machine that may be offline.
+const TIME_LIMIT: Duration = Duration::from_secs(2);
+const MAX_CALLS: usize = 128;
+/// So many answers leave a choice, and the rest are not waited for.
+const ENOUGH: usize = 2 * MAX_PLACES;
+
+/// A member that has answered.
+struct Found {
+    address: SocketAddr,
+    peer: PeerKey,
+    volunteer: VolunteerKey,
+    up_seconds: u32,
+    /// Whether it was reached by a place that the invitation names.
+    is_named: bool,
+}
+
+/// Asks the peers that `invitation` names and those `known` before for others, and these in turn. Gives those that have
+/// answered and are not named yet, the best first, or `None` if nobody answers. Blocks for two seconds at most.
+pub fn find_members(invitation: &Invitation, known: &[SocketAddr]) -> io::Result<Option<Vec<SocketAddr>>> {
+    let mut found = Vec::new();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _ = runtime.block_on(async { timeout(TIME_LIMIT, search(invitation, known, &mut found)).await });
+    Ok((!found.is_empty()).then(|| best(found)))
+}
+
+async fn search(invitation: &Invitation, known: &[SocketAddr], found: &mut Vec<Found>) {
+    let look_up = |place| places::resolve(std::slice::from_ref(place));
+    let mut lookups: FuturesUnordered<_> = invitation.peers().iter().map(look_up).collect();
+    let (mut transport, mut calls) = (transport::tcp(), FuturesUnordered::new());
+    let (mut called, mut named, mut next) = (HashSet::new(), HashSet::new(), known.to_vec());
+    named.extend(invitation.peers().iter().filter_map(Place::address));
+    while found.len() < ENOUGH {
+        for address in next.drain(..).filter(|address| called.len() < MAX_CALLS && called.insert(*address)) {
+            let call = errand::fetch_directory(errand::dial(&mut transport, address), VERSION, invitation);
+            calls.push(async move { (address, call.await) });
+        }
+        tokio::select! {
+            Some(addresses) = lookups.next() => {
+                named.extend(addresses.iter().copied());
+                next = addresses;
+            }
+            Some((address, outcome)) = calls.next() => if let Ok((pass, directory)) = outcome {
+                let (peer, volunteer, up_seconds) = (pass.peer, pass.volunteer.key, directory.up_seconds);
+                found.push(Found { address, peer, volunteer, up_seconds, is_named: false });
+                next.extend(directory.addresses_from(address));
+            },
+            else => break,
+        }
+        found.iter_mut().for_each(|it| it.is_named = named.contains(&it.address));
+    }
+}
+
+/// Those that have run longest come first. That is only their own word, so no volunteer has a second before each has one.
+fn best(mut found: Vec<Found>) -> Vec<SocketAddr> {
+    found.sort_by_key(|it| (!it.is_named, Reverse(it.up_seconds), it.address));
+    let (mut peers, mut machines) = (HashSet::new(), HashMap::<VolunteerKey, usize>::new());
+    found.retain(|it| peers.insert(it.peer));
+    let turn = |it: Found| (*machines.entry(it.volunteer).and_modify(|count| *count += 1).or_default(), it);
+    let mut turns: Vec<_> = found.into_iter().map(turn).filter(|(_, it)| !it.is_named).collect();
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().map(|(_, it)| it.address).take(MAX_PLACES).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steady_peers_come_first_but_no_volunteer_can_take_all_the_places() {
+        let found = |port: u16, peer, volunteer, up_seconds| Found {
+            address: ([192, 0, 2, 1], port).into(),
+            peer: PeerKey([peer; 32]),
+            volunteer: VolunteerKey([volunteer; 32]),
+            up_seconds,
+            is_named: port == 1,
+        };
+        let named_twice = [found(1, 1, 1, 50), found(2, 1, 1, 50)];
+        let others = [found(3, 3, 3, 10), found(4, 4, 4, 20), found(5, 5, 5, u32::MAX), found(6, 6, 5, u32::MAX)];
+        let best = best(named_twice.into_iter().chain(others).collect());
+        assert_eq!(best.iter().map(SocketAddr::port).collect::<Vec<_>>(), [5, 4, 3, 6]);
+    }
+}
