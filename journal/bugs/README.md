@@ -55,7 +55,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 6](hole-06-revoked-invitation-gets-in.md) | `revoke` says "Revoked", and the invitation still gets in | **narrowed** |
 | [HOLE 7](hole-07-revoked-voter-votes.md) | a voter that is revoked and invited again with `--no-vote` goes on voting | **narrowed** |
 | [HOLE 8](hole-08-swollen-vouchers.md) | an owner swelled the seals until nothing could be saved | fixed |
-| [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | **open** |
+| [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | fixed |
 | [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **open** |
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
 
@@ -68,7 +68,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
 | [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |
 | [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
-| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | **open** |
+| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | fixed |
 | [HANG 7](hang-07-forked-peer-holds-up-the-quorum.md) | a forked peer's hails kept the true quorum from starting | fixed |
 | [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **open** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
@@ -89,8 +89,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 
 | | what happened | now |
 | --- | --- | --- |
-| [LATE 1](late-01-named-peers-are-a-server.md) | once the peers that an invitation names are gone, nobody gets in | **open** |
-| [LATE 2](late-02-name-not-looked-up-again.md) | a peer with any company never looks up the invitation's name again | **open** |
+| [LATE 1](late-01-named-peers-are-a-server.md) | once the peers that an invitation names are gone, nobody gets in | **narrowed** |
+| [LATE 2](late-02-name-not-looked-up-again.md) | a peer with any company never looks up the invitation's name again | fixed |
 | [LATE 3](late-03-pairs-that-cannot-connect.md) | pairs that cannot connect stall rounds, start branches, and are never counted | **open** |
 | [LATE 4](late-04-updates-before-state.md) | stragglers fetched updates before the state that they needed first | **narrowed** |
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |

@@ -1,6 +1,6 @@
 # HANG 6: the peer that invitations name never comes back from an empty disk
 
-**Open.** If invitations name only one peer and it loses its folder, neither it nor any newcomer gets in.
+**Fixed.** A peer that has no charter listens while it searches, and takes the charter from a member who calls.
 
 ## How it showed
 
@@ -12,17 +12,19 @@ Without a charter, `papers` in `crates/node/src/join.rs` only dials the invitati
 
 ## Fix
 
-Not tried. Listen during the search, and fetch the charter from a caller that shows a pass. The invitation names the charter's hash, so the caller need not be trusted.
+Members never forget their invitation's addresses, and go on dialling them. The emptied peer answers such a call with `NeedsCharter` and a pass, and the caller
+sends the charter and the addresses that it knows (`crates/node/src/admission/callers.rs`). The caller need not be dialable, nor trusted: the invitation names the
+charter's hash. The peer then joins as any newcomer does. Its key is new, so it is not the founder, and has no vote until the voters seat it.
 
 ## Tests
 
-`the_peer_that_invitations_name_comes_back_from_an_empty_disk`, in `crates/node/tests/node/known_issues.rs`.
+In `crates/node/tests/node/joining.rs`: `the_peer_that_invitations_name_comes_back_from_an_empty_disk`, which failed before, and
+`the_named_peer_that_has_lost_its_folder_joins_the_history_that_is_saved`. The case `first-peer-wiped` passes.
 
 ## Cost
 
-None, as nothing was changed.
+One more kind of answer at the door, in version 17 of the wire. The search holds the peer's port, and at most 128 handshakes and four charters.
 
 ## What is left
 
-That peer gives up after its patience, and so do newcomers. Start it once with `--peer` and the address of any member that can be dialled.
-Let invitations name several peers.
+It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.

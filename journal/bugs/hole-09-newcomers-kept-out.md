@@ -1,6 +1,6 @@
 # HOLE 9: a stranger, or a revoked volunteer, keeps newcomers out
 
-**Open.** Anybody who can reach the peers that an invitation names can use up their room for new connections.
+**Fixed.** When the room for handshakes or errands is full, the source that has most of it gives way.
 
 ## How it showed
 
@@ -14,17 +14,22 @@ and a caller that does not hang up keeps its place for two seconds.
 
 ## Fix
 
-Not tried. Allow each IP address, or /64, a few dozen pending handshakes, and give revocations a pool of their own. A crowd behind one address would then have to retry.
+`crates/node/src/admission/pool.rs`. A new handshake always gets a place: it takes the oldest of the IPv4 address, or IPv6 /48, that has most. So a crowd
+behind one address has all the room while nobody else wants it, and a caller from elsewhere cannot end a lone newcomer's handshake from fewer than 512 addresses.
+
+Errands are shared in the same way, by invitation, but among equals the newest is refused: a crowd that kept ending each other's downloads would finish none.
+Revocations have a pool of their own, and one that is on the disk already takes no place in it.
 
 ## Tests
 
-`a_revoked_volunteer_that_keeps_delivering_its_own_revocation_keeps_no_newcomer_out`, in `crates/node/src/net/tests/known_issues.rs`. The idle sockets
-need over a thousand descriptors, and are shown only by `outside/bugs/hole_09_idle_sockets.py`.
+In `crates/node/src/net/tests/crowding.rs`: `a_revoked_volunteer_that_keeps_delivering_its_own_revocation_keeps_no_newcomer_out` and
+`idle_sockets_keep_no_newcomer_out_even_from_its_own_address`. Both failed before. `outside/bugs/hole_09_idle_sockets.py` passes.
 
 ## Cost
 
-None, as nothing was changed.
+If over 512 honest peers are in their handshakes at once, it is now the oldest that must dial again, and not the newest.
 
 ## What is left
 
-While the attack lasts, newcomers may give up with "no peer answers". Block the attacker's address in those peers' firewalls, or give the newcomer another member's address with `--peer`.
+Sheer volume, as for any server: a flood that fills the link or the processor, or 512 calls within the time of one handshake from the newcomer's own address
+or from as many different ones. From reading: twelve invitations together can hold all of a peer's incoming connections. Revoke them.

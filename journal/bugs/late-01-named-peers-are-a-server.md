@@ -1,6 +1,6 @@
 # LATE 1: once the peers that an invitation names are gone, nobody gets in
 
-**Open.** For newcomers, the peers in their invitation are a central server.
+**Narrowed.** An invitation names up to 16 members that answered when it was made. Once all of those are gone, it still leads nowhere.
 
 ## How it showed
 
@@ -13,16 +13,23 @@ waited 3 to 28 minutes. Members found each other, even after a blackout.
 
 ## Fix
 
-Not tried. `invite` could ask the swarm, and name up to 16 of its steadiest dialable peers. That makes it unlikely, and [no more](no-complete-fix.md#limit-5-a-peer-knows-no-live-address).
+`invite` asks the peers in `peers` for others, and asks those in turn (`crates/node/src/scout.rs`). It adds the ones that have answered, so each is known to be a
+dialable member. Those that have run longest come first, but no volunteer has a second place before each has one. It keeps them in `members-seen`, to begin with the next time,
+and to be named if nobody answers. A peer that finds nobody says whom to ask for a live address, and how to give it.
 
 ## Tests
 
-`a_newcomer_gets_in_after_the_peers_that_its_invitation_names_have_gone`, in `crates/lab/tests/known_issues.rs`. The checker counts it as the excuse `newcomer_shut_out`.
+In `crates/cli/tests/invitations.rs`: `an_invitation_names_the_members_that_answer_and_so_outlasts_the_first_peer`, which failed before, and
+`an_invitation_is_made_though_its_peers_never_answer`. The case `named-peer-gone` passes.
 
 ## Cost
 
-None, as nothing was changed.
+One more kind of knock, in version 17 of the wire. `invite` now uses the network, for up to two seconds if an address is silent. An invitation is longer, and shows members' addresses.
 
 ## What is left
 
-Over months it is nearly certain, unless one named peer stays up. Name several, one of them by a host name that you can point elsewhere. A newcomer gets in with `--peer` and any live member's address.
+An invitation that was made before the others joined, on a machine that has never been online, or long ago may name only peers that have gone, and that has
+[no complete fix](no-complete-fix.md#limit-5-a-peer-knows-no-live-address). Invite the name again, which gives the same invitation with live addresses, or give the newcomer one with `--peer`.
+A host name in `peers` that you can point elsewhere lasts longest.
+
+The expected failure is `a_newcomer_gets_in_after_the_peers_that_its_invitation_names_have_gone`, in `crates/lab/tests/known_issues.rs`. The checker counts it as the excuse `newcomer_shut_out`.

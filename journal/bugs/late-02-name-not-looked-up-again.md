@@ -1,6 +1,6 @@
 # LATE 2: a peer with any company never looks up the invitation's name again
 
-**Open.** A swarm can stay split although a host name in the invitation leads to its other part.
+**Fixed.** Names are looked up every 30 s in company too.
 
 ## How it showed
 
@@ -13,16 +13,17 @@ and nothing was saved: the epoch was 348, and the saved one 10. A peer that was 
 
 ## Fix
 
-Not tried. Look them up every 30 s or so regardless, and greet only addresses that are new. It costs that many DNS queries.
+A peer with company looks its names up every 30 s, and greets each address that they lead to until a member has answered there. From then on the protocol remembers it.
 
 ## Tests
 
-`a_peer_that_has_company_looks_up_its_invitations_name_again`, in `crates/node/src/net/tests/known_issues.rs`. Without the company it passes.
+`a_peer_that_has_company_looks_up_its_invitations_name_again`, in `crates/node/src/net/tests/admission.rs`, which failed before.
+`outside/bugs/late_02_a_moved_name_is_never_looked_up.py` passes.
 
 ## Cost
 
-None, as nothing was changed.
+Two lookups a minute for each name and peer, and as many dials while the named machine is off.
 
 ## What is left
 
-It is likely in a small run on changing addresses. Restart any peer of the part that has lost the named one: names are looked up at each start.
+A name that is given with `--peer` at a peer's start is looked up only then.
