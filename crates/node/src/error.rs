@@ -42,6 +42,11 @@ pub enum JoinError {
         if .theirs > .ours { "a newer" } else { "an older" }
     )]
     Version { ours: u32, theirs: u32 },
+    /// Only ever on the signature of this peer's own key.
+    #[error(
+        "another copy of this peer's folder is running already: give this machine a new folder, with the same invitation"
+    )]
+    Copy,
 }
 
 fn listed(places: &[Place]) -> String {

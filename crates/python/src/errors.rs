@@ -22,6 +22,7 @@ pub fn of_join(error: &JoinError) -> PyErr {
         JoinError::NoRoute(_) => NoRouteError::new_err(message),
         JoinError::Revoked(_) => RevokedError::new_err(message),
         JoinError::Version { .. } => ProtocolVersionError::new_err(message),
+        JoinError::Copy => FolderError::new_err(message),
         _ => InvitationError::new_err(message),
     }
 }

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey};
+use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Signature};
 use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash};
 use swarmstep_trust::{Pass, Revocation};
 
@@ -60,6 +60,16 @@ pub(super) enum Signal {
     WhoIs(Vec<PeerKey>),
     Pass(Box<Pass>),
     Whereabouts(Whereabouts),
+    /// A life with the incarnation `other` has shown the receiver's key. Asks for an `Alive`.
+    Probe {
+        other: u64,
+    },
+    /// A life's signed word to the `other` of its key that it has been running for so long.
+    Alive {
+        other: u64,
+        up_ms: u64,
+        signature: Signature,
+    },
 }
 
 /// The signals by which peers find out where they can be dialled.

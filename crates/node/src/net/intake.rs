@@ -69,23 +69,7 @@ impl Network {
     pub(super) fn on_report(&mut self, id: ConnectionId, report: Report) {
         let Some(link) = self.sessions.links.get_mut(&id) else { return };
         match (report, link.peer()) {
-            (Report::Hello(hello), _) => {
-                link.hello = Some(hello);
-                self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
-                if link.dialled {
-                    self.reach.seen_as(hello.seen.ip())
-                } else {
-                    self.reach.dialled_at(hello.seen)
-                }
-                let peer = link.peer();
-                if let Some((peer, port)) = peer.zip(hello.untested_port).filter(|_| !link.dialled) {
-                    self.sessions.events.push_back(NetEvent::Untested(peer, (link.remote.ip(), port).into()));
-                }
-                self.compare_revocations(id, hello.revocations);
-                self.review_reach();
-                self.introduce_housemates(id);
-                self.end_dial(id, peer.filter(|_| self.sessions.links.contains_key(&id)));
-            }
+            (Report::Hello(hello, pause), _) => self.doubt_hello(id, hello, pause),
             (Report::Ended(error), _) => {
                 if error.is_refusal() {
                     warn!("refused the peer at {}: {error}", link.remote);
@@ -94,6 +78,7 @@ impl Network {
                 }
                 self.sessions.close(id);
                 self.end_dial(id, None);
+                self.review_doubts();
             }
             (Report::Heard, Some(from)) => {
                 self.sessions.heard(from);
@@ -106,6 +91,25 @@ impl Network {
             (Report::Frame(Frame::Signal(signal), _), Some(from)) => self.on_signal(id, from, signal),
             (Report::Heard | Report::Frame(..), None) => {}
         }
+    }
+
+    pub(super) fn on_hello(&mut self, id: ConnectionId, hello: Hello) {
+        let Some(link) = self.sessions.links.get_mut(&id) else { return };
+        link.hello = Some(hello);
+        self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
+        if link.dialled {
+            self.reach.seen_as(hello.seen.ip())
+        } else {
+            self.reach.dialled_at(hello.seen)
+        }
+        let peer = link.peer();
+        if let Some((peer, port)) = peer.zip(hello.untested_port).filter(|_| !link.dialled) {
+            self.sessions.events.push_back(NetEvent::Untested(peer, (link.remote.ip(), port).into()));
+        }
+        self.compare_revocations(id, hello.revocations);
+        self.review_reach();
+        self.introduce_housemates(id);
+        self.end_dial(id, peer.filter(|_| self.sessions.links.contains_key(&id)));
     }
 
     fn on_signal(&mut self, id: ConnectionId, from: PeerId, signal: Signal) {
@@ -124,6 +128,8 @@ impl Network {
                 self.sessions.signal(id, Signal::Welcome);
             }
             Signal::Welcome => self.sessions.welcomed(from),
+            Signal::Probe { other } => self.on_probe(id, other),
+            Signal::Alive { other, up_ms, signature } => self.on_alive(from, other, up_ms, signature),
             Signal::Whereabouts(word) => self.on_whereabouts(id, word),
         }
     }

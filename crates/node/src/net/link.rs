@@ -16,6 +16,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::allowance::{Allowance, Allowances, Share};
+use super::copies::Doubt;
 use super::frame::{Frame, FrameError, Hello, Reader, Signal};
 use super::streams::{Lease, Opened};
 use crate::Counters;
@@ -34,10 +35,13 @@ pub(super) struct Shared {
     pub allowances: Arc<Allowances>,
 }
 
+/// A link reads nothing after the hello until this is dropped.
+pub(super) type Pause = oneshot::Sender<Infallible>;
+
 /// What a link's task tells the network. `Hello` comes before all but `Ended`.
 #[derive(Debug)]
 pub(super) enum Report {
-    Hello(Hello),
+    Hello(Hello, Pause),
     Frame(Frame, Option<Share>),
     Heard,
     Ended(LinkError),
@@ -95,6 +99,10 @@ pub(super) struct Link {
     pub dialled: bool,
     /// The other end's, with its address kept up to date.
     pub hello: Option<Hello>,
+    /// Holds the hello instead, while another life of the same key may be running.
+    pub doubt: Option<Doubt>,
+    /// For how long the other end has owed a sign of life.
+    pub probed_seconds: Option<u32>,
     pub age_seconds: u32,
     pub lease: Lease,
     outbox: Option<mpsc::UnboundedSender<Queued>>,
@@ -120,6 +128,8 @@ impl Link {
             remote: hello.seen,
             dialled: listener.is_none(),
             hello: None,
+            doubt: None,
+            probed_seconds: None,
             age_seconds: 0,
             lease,
             outbox: Some(outbox),
@@ -226,7 +236,9 @@ impl Task {
         };
         let (mut reader, hello) = timeout(HANDSHAKE_TIMEOUT, opening).await.map_err(|_| LinkError::Timeout)??;
         greeted.notify_one();
-        self.report(Report::Hello(hello)).await;
+        let (pause, paused) = oneshot::channel();
+        self.report(Report::Hello(hello, pause)).await;
+        let _ = paused.await;
         loop {
             let (frame, room) = self.next_frame(&mut reader).await?;
             self.report(Report::Frame(frame, room)).await;

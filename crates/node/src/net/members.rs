@@ -33,7 +33,7 @@ const LOOK_IN_COMPANY_SECONDS: u32 = 2 * LOOK_EVERY_SECONDS;
 
 #[derive(Default)]
 pub(super) struct Members {
-    /// Links to expelled peers. Nothing that they say is heard; they stay a second or two for the proof to get out.
+    /// Links to expelled peers and to copies. Nothing that they say is heard; they stay a second or two for the proof to get out.
     parting: Vec<Link>,
     saving: Option<JoinHandle<()>>,
     host_names: Vec<Place>,
@@ -148,15 +148,20 @@ impl Network {
     fn expel(&mut self) {
         for (key, proof) in self.admission.outstaying() {
             let links: Vec<_> = self.sessions.links.extract_if(.., |_, link| link.key == key).collect();
-            for (id, mut link) in links {
+            for (id, link) in links {
                 link.peer().inspect(|peer| self.sessions.hang_up(*peer));
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, None);
-                self.end_dial(id, None);
                 let _ = link.send((Frame::Signal(Signal::Revocation(proof)), Traffic::Control));
-                link.age_seconds = 0;
-                self.members.parting.push(link);
+                self.part_with(id, link);
             }
         }
+    }
+
+    /// Lets the last words on a link get out, and then closes it.
+    pub(super) fn part_with(&mut self, id: ConnectionId, mut link: Link) {
+        self.end_dial(id, None);
+        link.age_seconds = 0;
+        self.members.parting.push(link);
     }
 
     fn save_revocations(&mut self) {
@@ -173,7 +178,7 @@ impl Network {
         }
     }
 
-    fn give_up(&mut self, error: JoinError) {
+    pub(super) fn give_up(&mut self, error: JoinError) {
         if !std::mem::replace(&mut self.members.told_to_stop, true) {
             self.sessions.events.push_back(NetEvent::Barred(error));
         }

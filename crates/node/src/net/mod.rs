@@ -1,6 +1,7 @@
 //! The network: ordered messages to the peers of one run, over libp2p.
 
 mod allowance;
+mod copies;
 mod dials;
 mod event;
 mod frame;
@@ -85,6 +86,8 @@ pub(crate) struct Network {
     swarm: Swarm<Behaviour>,
     admission: Arc<Admission>,
     members: Members,
+    identity: Identity,
+    has_warned_of_copy: bool,
     incarnation: u64,
     listener: Option<ListenerId>,
     listen_address: SocketAddr,
@@ -114,6 +117,8 @@ impl Network {
             swarm: stack::swarm(raw, &identity, &admission),
             admission,
             members: Members::default(),
+            identity,
+            has_warned_of_copy: false,
             incarnation,
             listener: None,
             listen_address: listen,
@@ -224,6 +229,7 @@ impl Network {
                 () = self.admission.news.notified() => self.spread_revocations(),
                 _ = self.seconds.tick() => {
                     self.review_members();
+                    self.review_probes();
                     self.sessions.pass_second();
                     self.reach.pass_second();
                     self.porch.pass_second(&mut self.swarm.behaviour_mut().kademlia);

@@ -141,11 +141,6 @@ impl Sessions {
 
     /// `peer` has said hello on `link`, which was dialled to greet it if `greeted`.
     pub(super) fn introduce(&mut self, peer: PeerId, link: ConnectionId, greeted: Option<SocketAddr>) {
-        // A key lives one life at a time, so its older links are to a process that is gone.
-        let stale = self.links.range(..link).filter_map(|(_, old)| old.peer());
-        for old in stale.filter(|old| old.key == peer.key && *old != peer).collect::<Vec<_>>() {
-            self.hang_up(old);
-        }
         let waiting = self.waiting.remove(&peer);
         if !self.sessions.contains_key(&peer) && (waiting.is_some() || greeted.is_some()) {
             self.begin(peer, link);

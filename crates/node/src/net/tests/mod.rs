@@ -2,9 +2,9 @@
 
 mod admission;
 mod allowance;
+mod copies;
 mod costs;
 mod crowding;
-mod known_issues;
 mod rig;
 
 use std::time::Duration;

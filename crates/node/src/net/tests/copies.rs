@@ -1,0 +1,63 @@
+//! Two lives of one key at a time.
+
+use swarmstep_protocol::Signer;
+
+use super::*;
+use crate::JoinError;
+use crate::net::frame::Signal;
+
+/// Two hosts with one key. The first has been running for longer.
+async fn original_and_copy() -> (Host, Host) {
+    let settings = public();
+    let (identity, clock) = (settings.identity.clone(), settings.clock);
+    let original = Host::with(settings).await;
+    original.until(move |_| clock.now().0 > Duration::from_secs(1)).await;
+    let copied = Settings { public_address: Some(any_port()), ..settings_of(identity, "ours", "ada", VERSION) };
+    (original, Host::with(copied).await)
+}
+
+async fn barred(host: &mut Host) -> JoinError {
+    host.first(|event| if let NetEvent::Barred(error) = event { Some(error) } else { None }).await
+}
+
+#[tokio::test]
+async fn a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running() {
+    let ((first, mut copy), mut other) = (original_and_copy().await, Host::with(public()).await);
+    first.send(other.contact(), 0, None);
+    other.expect(first.id, 0).await;
+    copy.send(other.contact(), 1, None);
+    tokio::select! {
+        news = other.news() => panic!("the copy has got through: {news:?}"),
+        error = barred(&mut copy) => assert_eq!(error, JoinError::Copy),
+    }
+    other.until(|network| network.sessions.links.values().all(|link| link.doubt.is_none())).await;
+    first.send(other.contact(), 2, None);
+    other.expect(first.id, 2).await;
+}
+
+#[tokio::test]
+async fn the_original_does_not_leave_for_a_copy_that_somebody_has_met_first() {
+    let ((mut original, copy), mut other) = (original_and_copy().await, Host::with(public()).await);
+    copy.send(other.contact(), 0, None);
+    other.expect(copy.id, 0).await;
+    original.send(other.contact(), 1, None);
+    let ended = original.first(|event| matches!(event, Lost(_) | NetEvent::Barred(_)).then_some(event)).await;
+    assert_eq!(ended, Lost(other.id));
+    assert!(original.ask(|network| network.has_warned_of_copy).await);
+}
+
+#[tokio::test]
+async fn no_member_can_make_a_peer_believe_that_it_is_a_copy() {
+    let (mut victim, liar) = (Host::with(public()).await, Host::with(public()).await);
+    liar.send(victim.contact(), 0, None);
+    victim.expect(liar.id, 0).await;
+    let other = victim.id.incarnation;
+    liar.order(move |network| {
+        let link = *network.sessions.links.keys().next().unwrap();
+        let signature = network.identity.sign(&Hash::of_value("sign of life", &(other, u64::MAX)));
+        network.sessions.signal(link, Signal::Alive { other, up_ms: u64::MAX, signature });
+    });
+    liar.send(victim.contact(), 1, None);
+    let next = victim.first(|event| matches!(event, Received { .. } | NetEvent::Barred(_)).then_some(event)).await;
+    assert!(matches!(next, Received { .. }), "{next:?}");
+}
