@@ -342,3 +342,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Let a calm's newest epoch await its anchor in the check from outside | Yes. Since the fix of WRONG 5 each new epoch is unbacked until its anchor, so no swarm that trains could pass. | Yes, in what it means. It accepts an unbacked answer, but only within 3 s of a backed ancestor from the same peer, and `backed` now says more. Backed answers were up to 2.3 s apart, so a busy machine may fail it wrongly. CI plays no such calm. |
 | List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |
 | The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Reviewer: not yet. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
+| `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |

@@ -1,6 +1,6 @@
 # LATE 10: peers that barely run, copied folders, and trainers that stop together
 
-**Open.** Three smaller faults cost time, or leave two trainers with different last models.
+**Narrowed.** Three smaller faults cost time, or left two trainers with different last models. The second is fixed.
 
 ## How it showed
 
@@ -17,24 +17,24 @@
 
 ## Fix
 
-None was tried.
-
-1. Judge hosts, owners and deciders by how long they take to answer, and let a peer that keeps noticing its own pauses decline those roles.
-2. Ask the old connection for a sign of life first, and tell the second peer that its key is in use, so that it stops with that message.
+1. Not tried. Judge hosts, owners and deciders by how long they take to answer, and let a peer that keeps noticing its own pauses decline those roles.
+2. A link from a new life of a key is not read until the old life has been asked for a sign (`crates/node/src/net/copies.rs`). If none comes, it was a restart.
+   If one does, it is passed on to the new life, which leaves and says why if it is the younger. The sign is signed with their own key, so no member can fake it.
 3. On leaving, go on serving the newest update for a bounded time, while a rostered peer is fetching it.
 
 ## Tests
 
 1. `two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five`, in `crates/protocol/tests/hostile/known_issues.rs`.
-2. `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running`, in `crates/node/src/net/tests/known_issues.rs`.
+2. `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` and two more in `crates/node/src/net/tests/copies.rs`, and
+   `a_copy_of_a_running_peers_folder_leaves_and_says_why`, in `crates/node/tests/node/joining.rs`.
 3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/known_issues.rs`.
 
 ## Cost
 
-None, as nothing was changed.
+2. Two more signals, in version 17 of the wire. After a crash that closed no connection, a restarted peer waits up to 3 s for each peer that still has the old one.
 
 ## What is left
 
 1. A machine that is swapping can slow everybody. Stop its peer.
-2. Never run a copy of a folder. Give each machine a new one, with the same invitation.
+2. A peer that is silent for 2 to 3 s, because it is paused or its uplink is full, still loses that one connection to its copy. Two copies that share no peer do not notice each other.
 3. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.

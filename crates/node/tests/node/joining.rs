@@ -43,10 +43,14 @@ fn revoke(name: &str, at: SocketAddr) -> bool {
     deliver(&notice).unwrap()[0].1.is_ok()
 }
 
-fn assert_expelled(peer: Volunteer, name: &str) {
+fn ending(peer: Volunteer) -> Result<(), StopError> {
     let (tell, told) = std::sync::mpsc::channel();
     std::thread::spawn(move || tell.send(peer.node.wait()));
-    let ended = told.recv_timeout(crate::toy::PATIENCE).expect("it never stopped");
+    told.recv_timeout(crate::toy::PATIENCE).expect("it never stopped")
+}
+
+fn assert_expelled(peer: Volunteer, name: &str) {
+    let ended = ending(peer);
     assert!(matches!(ended, Err(StopError::Join(JoinError::Revoked(whom))) if whom.as_str() == name));
 }
 
@@ -122,6 +126,22 @@ fn the_named_peer_that_has_lost_its_folder_joins_the_history_that_is_saved() {
     assert!(emptied.until(|_| true).0.closed >= before.closed);
     train_together(&mut emptied, &others[0]);
     others.into_iter().chain([emptied]).for_each(Volunteer::leave);
+}
+
+#[test]
+fn a_copy_of_a_running_peers_folder_leaves_and_says_why() {
+    let home = tempdir().unwrap();
+    let (mut first, at) = (Volunteer::start(founder(&home.path().join("first"))), |name| home.path().join(name));
+    let mut ben = Volunteer::start(newcomer(&at("ben"), first.node.listen_address()));
+    train_together(&mut ben, &first);
+    std::fs::create_dir(at("copy")).unwrap();
+    for name in [disk::IDENTITY_FILE, disk::INVITATION_FILE, "charter"] {
+        std::fs::copy(at("ben").join(name), at("copy").join(name)).unwrap();
+    }
+    assert!(matches!(ending(Volunteer::start(invited(&at("copy"), None))), Err(StopError::Join(JoinError::Copy))));
+    assert_ne!(ben.node.handle().status().phase, Phase::Leaving);
+    train_together(&mut first, &ben);
+    [first, ben].into_iter().for_each(Volunteer::leave);
 }
 
 #[test]

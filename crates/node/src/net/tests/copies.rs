@@ -16,8 +16,16 @@ async fn original_and_copy() -> (Host, Host) {
     (original, Host::with(copied).await)
 }
 
-async fn barred(host: &mut Host) -> JoinError {
-    host.first(|event| if let NetEvent::Barred(error) = event { Some(error) } else { None }).await
+/// Sends again whenever it is hung up on, as a peer would: a proof that comes late no longer shows who is older.
+async fn send_until_barred(host: &mut Host, to: Contact) -> JoinError {
+    for _ in 0..10 {
+        host.send(to, 1, None);
+        let ended = host.first(|event| matches!(event, Lost(_) | NetEvent::Barred(_)).then_some(event)).await;
+        if let NetEvent::Barred(error) = ended {
+            return error;
+        }
+    }
+    panic!("it was never barred")
 }
 
 #[tokio::test]
@@ -25,10 +33,10 @@ async fn a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running() {
     let ((first, mut copy), mut other) = (original_and_copy().await, Host::with(public()).await);
     first.send(other.contact(), 0, None);
     other.expect(first.id, 0).await;
-    copy.send(other.contact(), 1, None);
+    let to = other.contact();
     tokio::select! {
         news = other.news() => panic!("the copy has got through: {news:?}"),
-        error = barred(&mut copy) => assert_eq!(error, JoinError::Copy),
+        error = send_until_barred(&mut copy, to) => assert_eq!(error, JoinError::Copy),
     }
     other.until(|network| network.sessions.links.values().all(|link| link.doubt.is_none())).await;
     first.send(other.contact(), 2, None);
