@@ -95,7 +95,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 4](late-04-updates-before-state.md) | stragglers fetched updates before the state that they needed first | **narrowed** |
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
 | [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **open** |
-| [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | fixed |
+| [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | **narrowed** |
 | [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |

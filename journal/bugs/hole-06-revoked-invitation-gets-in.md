@@ -36,5 +36,6 @@ that `--deliver` called mistyped. It now refuses, and says to revoke without `--
 
 If a revocation never reached the peers that are asked, the name was invited again, and the folder is then restored from a backup older than
 both, nothing shows that the later invitation exists. Run `revoke` once more for each time that may have happened. To close this, an invitation
-would have to carry its date, which would void all that have been given out. The expected failure is
+would have to carry its date, and a revocation to end every earlier one of a name. That was designed and not built: it changes the pass, by which peers of different
+versions tell each other so, and voters are struck off by their invitation's key, which such a revocation would not name. The expected failure is
 `an_invitation_of_which_neither_the_folder_nor_the_swarm_has_any_trace_is_revoked_too`.

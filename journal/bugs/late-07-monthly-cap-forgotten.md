@@ -1,6 +1,6 @@
 # LATE 7: the monthly cap is forgotten on a full disk, or after a jump of the clock
 
-**Fixed.** The count is overwritten in place, a capped peer that cannot write it leaves, and the clock can come back to a month.
+**Narrowed.** The count is overwritten in place, a capped peer that cannot write it leaves, and the clock can come back to a month.
 
 ## How it showed
 
@@ -33,6 +33,13 @@ Both first reproductions pass. What was moved while the clock was years behind, 
 `what_is_moved_while_the_clock_is_years_behind_counts_in_the_true_month`, which failed before. From reading: a clock that goes back to a month that is remembered
 adds to that month's old count, so a peer may leave before its true cap. It starts again once the clock is right.
 
-It was still dropped if the true month had begun while the peer was off. The same test now has that case, which failed before. A new folder
-remembers no true month, so what it moves before its clock is first set stays in the wrong one.
-A peer whose clock was once ahead, and which is then off until after the month that it showed, counts the rest of its old month in the new one too.
+It was still dropped if the true month had begun while the peer was off. The same test now has that case, which failed before. So was what a new folder moved
+before its clock was first set. A month before 2026 is now known to be wrong: `what_a_new_folder_moves_before_its_clock_is_first_set_counts_in_the_true_month`, which failed before.
+
+## What is left
+
+A clock that is set forward from a month that could be true looks like a peer that was off meanwhile, unless the folder remembers a later month. What it moved is then not counted in
+the true month, which can see up to twice its cap. Set the clock before the first start. The expected failure is
+`what_a_new_folder_moves_while_its_clock_is_some_months_behind_counts_in_the_true_month`.
+
+The other way round, a peer whose clock was once ahead, and which is then off until after the month that it showed, counts the rest of its old month in the new one too.

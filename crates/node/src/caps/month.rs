@@ -16,6 +16,8 @@ use crate::disk::TrafficFile;
 
 /// The count on the disk is ahead by this share of the cap at most, and is written again when half of that is used.
 const LEASES_PER_CAP: u64 = 200;
+/// No run is older than this program, so a clock that shows an earlier month has yet to be set.
+const EARLIEST_MONTH: Date = Date::constant(2026, 1, 1);
 
 /// The month's data is used up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,7 +58,8 @@ impl Usage {
         let month = today.first_of_month();
         let known = self.others.iter().flatten().find(|(other, _)| *other == month).map(|&(_, bytes)| bytes);
         let since_turn = self.bytes.saturating_sub(self.bytes_at_turn);
-        let was_behind = self.others.iter().flatten().any(|&(other, _)| self.month < other && other < month);
+        let mut begun = self.others.iter().flatten().map(|&(other, _)| other).chain([EARLIEST_MONTH]);
+        let was_behind = begun.any(|other| self.month < other && other < month);
         let bytes = match known {
             _ if month == self.month => return self,
             _ if month == next_month(self.month) => known.unwrap_or(0),
@@ -184,6 +187,19 @@ mod tests {
         assert_eq!(Usage { bytes: behind.bytes + 300, ..behind }.on(date(2027, 2, 5)).bytes, 300, "in a new month");
         let corrected = Usage::new(date(2027, 1, 1), 500).on(date(2037, 1, 5)).on(today);
         assert_eq!(Usage { bytes: 800, ..corrected }.on(date(2027, 3, 5)).bytes, 0, "it was never behind");
+    }
+
+    #[test]
+    fn what_a_new_folder_moves_before_its_clock_is_first_set_counts_in_the_true_month() {
+        assert_eq!(Usage::new(date(1970, 1, 1), 300).on(date(2027, 1, 5)).bytes, 300);
+        assert_eq!(Usage::new(date(1970, 1, 1), 300).on(date(1970, 3, 5)).bytes, 0, "it is never set");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue LATE 7")]
+    fn what_a_new_folder_moves_while_its_clock_is_some_months_behind_counts_in_the_true_month() {
+        let counted = Usage::new(date(2026, 6, 1), 300).on(date(2027, 1, 5)).bytes;
+        assert!(counted == 300, "known issue LATE 7: it stays in the wrong month");
     }
 
     #[test]
