@@ -59,7 +59,7 @@ pub fn door(bytes: &[u8]) {
         assert!(answer.accept(&gate, &PEER, &ada.key).ok().is_none_or(|pass| pass.volunteer == ada));
     }
     match door::decode(bytes) {
-        Ok(Progress::Whole(_, Knock::Enter(pass) | Knock::Charter(pass))) => {
+        Ok(Progress::Whole(_, Knock::Enter(pass) | Knock::Charter(pass) | Knock::Directory(pass))) => {
             assert!(gate.judge(&pass.peer, &pass).is_err() || (pass.peer == PEER && pass.volunteer == ada));
             assert!(!gate.hear_of(pass));
         }
