@@ -261,10 +261,10 @@ The reader of these twelve commits wrote none of them. The first four rows are t
 
 | change | was the old test wrong? | is the new one as strict? | reviewer |
 | --- | --- | --- | --- |
-| An export that says that a newer checkpoint "may exist" (6e99274, `outside/checker.py`) | Only for a checkpoint behind a cut, or on peers that are off | It was not: those words excused any stale export, in `lone-holder` too. Now the record must show that no peer that ran, was awake and was on the export's side had called it saved, or had held it while in touch. Seven planted records pass the rule of 6e99274 and fail this one | not yet |
-| A calm's lag had the client's longest batch on top (6e99274) | Only for a client whose batch takes most of a second, or more | It was not: `fixed-seed` got 1.6 s. Now it is 1 s, or the longest batch and 0.4 s if that is more, so all 20 basic cases have 1 s again. Two planted records pass the rule of 6e99274 and fail this one | not yet |
-| The minute after a `fill` ended excused a blackout's loss (afce8ba, `blackouts.rs`) | No record had shown it wrong | It was not. The end of a `fill` counts for nothing again. That of a quota or a stall, which were new, and of a `disk_full` line still does. A planted record passes the rule of afce8ba and fails this one | not yet |
-| A peer under a `quota` had `cannot_mark` from the quota's start (afce8ba) | The fault was new | It was not: such a peer can write its mark until a state or an update has not fitted. Now the record must show that this process was writing a state under the quota, or was keeping a journal. The record has no line for a refused write, so a holder is let off up to an epoch early. Its vote and its copies count as absent from the start, as they take new files | not yet |
+| An export that says that a newer checkpoint "may exist" (6e99274, `outside/checker.py`) | Only for a checkpoint behind a cut, or on peers that are off | It was not: those words excused any stale export, in `lone-holder` too. Now the record must show that no peer that ran, was awake and was on the export's side had called it saved, or had held it while in touch. Seven planted records pass the rule of 6e99274 and fail this one | checked by another: it only takes checkpoints out of the old excuse, and `cut` records the sides as the rule reads them. A broken pair does not count as out of reach, which errs on the strict side |
+| A calm's lag had the client's longest batch on top (6e99274) | Only for a client whose batch takes most of a second, or more | It was not: `fixed-seed` got 1.6 s. Now it is 1 s, or the longest batch and 0.4 s if that is more, so all 20 basic cases have 1 s again. Two planted records pass the rule of 6e99274 and fail this one | checked by another: for every batch time the allowance is at most that of 6e99274 |
+| The minute after a `fill` ended excused a blackout's loss (afce8ba, `blackouts.rs`) | No record had shown it wrong | It was not. The end of a `fill` counts for nothing again. That of a quota or a stall, which were new, and of a `disk_full` line still does. A planted record passes the rule of afce8ba and fails this one | checked by another: for fills and `disk_full` lines it is the rule from before afce8ba |
+| A peer under a `quota` had `cannot_mark` from the quota's start (afce8ba) | The fault was new | It was not: such a peer can write its mark until a state or an update has not fitted. Now the record must show that this process was writing a state under the quota, or was keeping a journal. The record has no line for a refused write, so a holder is let off up to an epoch early. Its vote and its copies count as absent from the start, as they take new files | checked by another: every moment that it excuses was excused before, and the saving is judged as before |
 | The check from outside gets sets of cases, and `outside/bugs/` (2d38be6) | Not a replacement | Yes. No case or rule changed. Only the new scripts are let off types and six lints | the reader |
 | The lab empties folders, and its checker counts deletions of abandoned checkpoints (49f6ea8) | The fault is new | Yes. An emptied folder is treated as a wiped one, and its old key as absent. A voter listed under two keys counts once, which is stricter. Deletions that had passed in silence were counted, and were later blamed | the reader |
 | Scenarios for quotas, hung disks, failed reads and broken pairs (3287e15) | No rule changed | Yes. An excuse's evidence also counts the voters who lost their votes | the reader |
@@ -341,5 +341,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Let the check from outside excuse what an early recovery gives up, if it warned and the bytes remain | Yes. The case orders that loss, and what an order gives up may be excused if the bytes remain. | Yes, but for that excuse, which only `recovered-too-soon` gets. It newly demands a warning and a notice. Made-up records in which the recovery is undone, or something is lost after it, are still caught. The excuse would also cover an update that the absent peers had lost among themselves before the order; whatever they called saved must still be on a disk. |
 | Let a calm's newest epoch await its anchor in the check from outside | Yes. Since the fix of WRONG 5 each new epoch is unbacked until its anchor, so no swarm that trains could pass. | Yes, in what it means. It accepts an unbacked answer, but only within 3 s of a backed ancestor from the same peer, and `backed` now says more. Backed answers were up to 2.3 s apart, so a busy machine may fail it wrongly. CI plays no such calm. |
 | List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |
-| The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Reviewer: not yet. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
+| The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Yes, as a reviewer found. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
 | `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
+| Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Reviewer: not yet. The list of counted steps is still exact, and the check of each step's rows is the same |

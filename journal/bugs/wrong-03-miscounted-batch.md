@@ -25,7 +25,7 @@ and `test_the_gradient_of_an_interrupted_step_is_not_handed_in_with_the_next_bat
 
 ## Cost
 
-A prefetcher must be declared, and then costs that many batches at the end of each pass. One whose lead varies is refused, and so is a loop that fetches several batches
+A prefetcher must be declared, and then costs that many batches and one more at the end of each pass. One whose lead varies is refused, and so is a loop that fetches several batches
 and then steps for each. The sampler reads private attributes of PyTorch's. If they change, loaders with workers are refused until their lead is given as `ahead`.
 
 ## Attacks
@@ -40,3 +40,13 @@ A loader with workers that is left in mid-pass has always drawn such batches, so
 
 A step that raised because its `loss` had several values had already taken its batch, so its gradient was then kept for the next pass. The loss is now read
 first: `test_nor_is_that_of_a_step_whose_loss_was_no_number`, which failed before.
+
+Against the second fix, these loops were neither refused nor warned, and left no worker behind: workers, persistent or not, one that raises for some batches followed by `skip()`,
+accumulation under `GradScaler` and autocast, a compiled step, and models of four float types. Three unsound loops had a gradient counted under other rows. Each is mended, and has a test that failed before:
+
+- `next(iter(loader))` in mid-pass began a new pass, whose first rows the loop's own batch then got. A pass's first step now hands nothing in if the loop may hold a batch
+  of an earlier pass whose iterator still exists. With persistent workers that costs one batch after each pass that is left before a step.
+- Behind a prefetcher, a second step for one batch named the last of the pass. That one no longer counts either, and a pass in which none would is refused.
+- A step that raised before it took its batch cleared the gradient, and `step(batches=2)` then counted that batch without it. The step after one that raised now hands nothing in, if any batch was left.
+
+The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.

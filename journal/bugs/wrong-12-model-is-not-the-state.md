@@ -29,3 +29,5 @@ A second Ctrl-C within the same load still cuts it short, until the next step.
 ## Attacks
 
 Not refused, rightly: `torch.compile` of the model, of one layer and of `step`, before or after the `Optimizer` is made, and a change of type.
+The hash brought no warning for a model that joined as `bfloat16`, `float16` or `float64`, with buffers, a frozen tensor and an empty one. It shows the parameters as they are at the step:
+a loop that changes them through `.data` and puts the same bits back before then, as sharpness-aware training does, hands in the gradient that it chose to.

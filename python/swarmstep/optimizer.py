@@ -119,6 +119,8 @@ class Optimizer(Member, torch.optim.Optimizer):
                 vars(self).pop(name, None)
             # The step may have taken its batch, and the next would hand its gradient in with other rows.
             self.zero_grad()
+            if self._sampler is not None:
+                self._sampler.spoil()
             raise
 
     def _step(

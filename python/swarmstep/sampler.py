@@ -1,6 +1,7 @@
 """A DataLoader's batches of rows, and the account of which of them each step has used."""
 
 import inspect
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from itertools import cycle, islice
@@ -30,24 +31,37 @@ class Sampler:
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
+        # The iterators of earlier passes from which the loop may still have a batch, or get one.
+        self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
         self._restart()
 
     def _restart(self) -> None:
         self._drawn: deque[Batch] = deque()
         self._loader: dict[str, Any] = {}
-        self._count = 0
-        self._is_miscounted = False
+        self._iterator: Callable[[], object] = lambda: None
+        self._count = self._count_at_step = 0
+        self._is_miscounted = self._is_spoiled = False
+
+    def spoil(self) -> None:
+        """The gradients are gone. If no step has taken their batches, the next would count them without."""
+        self._is_spoiled |= bool(self._drawn)
 
     def abandon(self) -> None:
         """Ends the pass. If no step has taken some of its batches, the gradients may be of rows that none will name."""
         if self._drawn or self._is_miscounted:
             self._clear_gradients()
+        may_hold_one = self._count != self._count_at_step or self._count == self._batches
+        if self._drawn and may_hold_one and (iterator := self._iterator()) is not None:
+            self._rivals.add(iterator)
         self._restart()
 
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
         self.abandon()
-        drawn, self._loader = self._drawn, _calling_loader()
+        # With no DataLoader, an object that lasts as long as this generator stands for the iterator.
+        drawn, mark = self._drawn, _Mark()
+        self._iterator = weakref.ref(_calling_loader(mark))
+        self._loader = vars(self._iterator())
         if not self._loader.get("_in_order", True):
             raise DataSetError("with in_order=False no step could tell which rows its batch has: leave in_order on")
         for size in islice(cycle(self._sizes), self._batches):
@@ -85,17 +99,28 @@ class Sampler:
                 "step(batches=N) after accumulating N, and skip() for a batch that is left out, and begin the loader "
                 "again. If something beside the DataLoader always fetches N batches ahead, call sampler(..., ahead=N)"
             )
-        # Those that are left may then be with the prefetcher, or may have been left out.
-        return [] if is_at_end and ahead > 0 else taken
+        # Those that are left may then be with the prefetcher, or may have been left out. No later step can tell either.
+        is_in_doubt = is_at_end and ahead > 0
+        if is_in_doubt and len(self._drawn) + count == self._count:
+            self._is_miscounted = True
+            raise DataSetError("behind a prefetcher no step of so short a pass would count: give it more batches")
+        is_void = is_in_doubt or self._is_spoiled or bool(self._rivals)
+        self._is_spoiled, self._count_at_step = is_in_doubt, self._count
+        self._rivals.clear()
+        return [] if is_void else taken
 
 
-def _calling_loader() -> dict[str, Any]:
-    """The attributes of the DataLoader's iterator that is asking for a batch, or none if something else is.
+class _Mark:
+    pass
+
+
+def _calling_loader(default: object) -> object:
+    """The DataLoader's iterator that is asking for a batch, or `default` if something else is.
 
     PyTorch has no public way to tell how many batches its workers hold. If these private names change, they seem to
-    hold none, and steps are refused. The iterator itself is not kept, as that would keep its workers running.
+    hold none, and steps are refused. The iterator must not be kept, as that would keep its workers running.
     """
     frame = inspect.currentframe()
     while frame is not None and frame.f_code.co_name != "_next_index":
         frame = frame.f_back
-    return getattr(frame.f_locals.get("self"), "__dict__", {}) if frame is not None else {}
+    return frame.f_locals.get("self", default) if frame is not None else default

@@ -195,7 +195,71 @@ def test_behind_a_prefetcher_no_gradient_is_handed_in_with_other_rows_than_its_o
             assert left_out is not None
             return
         assert named[-1] in ([], [rows.tolist()])
-    assert left_out is not None or [len(it) for it in named] == [1, 1, 1, 0, 1]
+    assert left_out is not None or [len(it) for it in named] == [1, 1, 1, 0, 0]
+
+
+def rows_named(optimizer):
+    """Keeps the rows that each step names, in place of handing them in."""
+    named = []
+    optimizer._hand_in = lambda _parts, _scale, batches, _loss: named.append([it.rows for it in batches])
+    return named
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_behind_a_prefetcher_a_second_step_for_one_batch_does_not_name_the_last_of_the_pass(office, workers):
+    model, optimizer = begin(office)
+    sampler, named = optimizer.sampler(DATA, 1, batches=3, ahead=1), rows_named(optimizer)
+    batches = one_ahead(iter(DataLoader(range(len(DATA)), batch_sampler=sampler, num_workers=workers)))
+    for steps in (1, 2):
+        rows = next(batches)
+        for _ in range(steps):
+            model(DATA[rows]).sum().backward()
+            optimizer.step()
+            assert named[-1] in ([], [rows.tolist()])
+
+
+def test_a_pass_that_is_too_short_for_any_step_to_count_behind_its_prefetcher_is_refused(office):
+    model, optimizer = begin(office)
+    model(DATA[next(one_ahead(iter(optimizer.sampler(DATA, 1, batches=2, ahead=1))))]).sum().backward()
+    with pytest.raises(swarmstep.DataSetError, match="more batches"):
+        optimizer.step()
+
+
+@pytest.mark.parametrize("options", [None, {}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True}])
+def test_a_look_at_the_loader_in_mid_pass_does_not_give_the_loops_batch_other_rows(office, options):
+    model, optimizer = begin(office)
+    sampler, named = optimizer.sampler(DATA, 1, batches=3), rows_named(optimizer)
+    loader = sampler if options is None else DataLoader(range(len(DATA)), batch_sampler=sampler, **options)
+    for rows in loader:
+        next(iter(loader))
+        model(DATA[rows]).sum().backward()
+        optimizer.step()
+        break
+    assert named == [[]]
+
+
+@pytest.mark.parametrize("options", [{}, {"num_workers": 2}, {"num_workers": 2, "persistent_workers": True}])
+def test_passes_that_are_left_after_a_step_lose_no_batch(office, options):
+    model, optimizer = begin(office)
+    loader = DataLoader(range(len(DATA)), batch_sampler=optimizer.sampler(DATA, 1), **options)
+    named = rows_named(optimizer)
+    for _ in range(3):
+        rows = next(iter(loader))
+        model(DATA[rows]).sum().backward()
+        optimizer.step()
+        assert named[-1] == [rows.tolist()]
+
+
+def test_a_batch_whose_gradient_a_failed_step_cleared_is_not_counted_with_the_next(office):
+    model, optimizer = begin(office)
+    batches, named = iter(optimizer.sampler(DATA, 1)), rows_named(optimizer)
+    model(DATA[next(batches)]).sum().backward()
+    with pytest.raises(RuntimeError):
+        optimizer.step(loss=torch.ones(16))
+    for count in (2, 1):
+        model(DATA[rows := next(batches)]).sum().backward()
+        optimizer.step(batches=count)
+    assert named == [[], [rows]]
 
 
 def test_a_loader_that_gives_batches_out_of_order_is_refused(office):
