@@ -12,6 +12,9 @@ const BLOCK_LEN: usize = 2048;
 /// LAMB takes a direction whose squared length is below this for zero. It is what is left of gradients that ceased long
 /// ago, and dividing by it would give a rate beyond `f32`.
 const FAINTEST_SQUARES: f64 = 1e-50;
+/// LAMB counts a tensor's mean squared weight up to this. A step is otherwise a share of the weights however large they
+/// are, so that a gradient which is only noise makes them grow exponentially.
+const LARGEST_MEAN_SQUARE: f64 = 100.0;
 
 impl Model {
     /// The state after step `number`, given the state before it and the mean gradient. `number` counts closed
@@ -135,7 +138,7 @@ impl Walk<'_> {
         let mut update = self.update.ahead();
         let mut planes = self.planes.each_ref().map(Editor::ahead);
         let (mut weight_squares, mut direction_squares) = (0.0, 0.0);
-        let mut is_idle = true;
+        let (mut is_idle, most_squares) = (true, LARGEST_MEAN_SQUARE * left as f64);
         while left > 0 {
             let len = next_block(&mut left, planes.iter().map(Reader::ahead));
             let [weights, means, squares] = planes.each_mut().map(|plane| plane.take(len));
@@ -148,7 +151,7 @@ impl Walk<'_> {
             }
         }
         if weight_squares > 0.0 && direction_squares > FAINTEST_SQUARES {
-            (weight_squares / direction_squares).sqrt().min(if is_idle { 1.0 } else { f64::INFINITY })
+            (weight_squares.min(most_squares) / direction_squares).sqrt().min(if is_idle { 1.0 } else { f64::INFINITY })
         } else {
             1.0
         }
