@@ -344,3 +344,10 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Yes, as a reviewer found. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
 | `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
 | Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Reviewer: not yet. The list of counted steps is still exact, and the check of each step's rows is the same |
+| The lab's checker counts `answered_too_soon` and `unbacked_below_saved` as violations (WRONG 6) | Yes, too lax. | Reviewer: not yet. Stricter, with one allowance: a peer that knows better counts once it has been in reach for 5 s, and only against a first answer. The rest is `epoch_forgotten`, as all of it passed before. Five of the checker's own tests expected those records to pass: they now expect the violation, and keep their other cases |
+| The lab's checker lets a started peer wait beside a running branch, and for a seat (WRONG 6) | Yes: it demanded the unbacked first answer that is the bug. | Reviewer: not yet. Looser in time, as the fix is. A wait for a quorum needs the record to show none, as before, but no longer that nobody runs; a wait for a newer state likewise. The new excuse `next_epoch` lasts from when a peer has caught up until 10 s after the second seal, and at most 60 s or three epochs. A swarm's minute after a wait now also begins at its anchor, as first answers may follow a skip. The checker's test of a wait beside a running branch now has both outcomes, and that of a full disk uses the wait for voters, which still needs that nobody runs |
+| `one_of_two_voters_that_finds_nobody…` becomes two tests, and the case `many-musters` gets `go_on_alone` (WRONG 6) | Yes: they relied on an unbacked first answer, which only `go_on_alone` now gives. | Reviewer: not yet. With that in the charter, each has its old steps and assertions. The second test is of the default: the peer waits, and answers once the other is back |
+| `a_newcomer_gets_the_charter_by_a_host_name…` starts the first peer again, on another port (WRONG 6) | Yes: one of three voters was gone, so Ben's answer was unbacked. | Reviewer: not yet. The invitation's addresses are still dead, and Ben is still on a new port and must dial an address that he remembers |
+| In `unanchored.rs` the newcomer at the limit waits and tells nothing (WRONG 6) | Yes: it demanded an answer with two of three voters away. | Reviewer: not yet. The newcomer must still catch up with the stopped round, which its wait for a seat shows, and then get a seat and wait for a quorum. It must still be backed, beyond the stop, a minute after the voters return |
+| In `exodus` six of the nine come back, where five did (WRONG 6) | Yes: six of ten voters are no quorum, so it demanded unbacked first answers. | Reviewer: not yet. The same steps, times and assertions, with the fewest who are a quorum. That fewer wait is tested in `first_answers.rs` |
+| The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Reviewer: not yet. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |

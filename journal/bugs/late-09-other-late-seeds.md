@@ -16,7 +16,7 @@ Every change of the protocol shifts the seeds, so those named here and in [fuzzi
 - The host waits only a second for members that it has not heard from (10244652).
 - An address moves 0.2 s before its peer sleeps, and nobody is told (77005631).
 - At 400M a newcomer on DSL must fetch updates beside the state, and takes 19 minutes where the state alone needs 11.
-- Peers that were in a round with a sole server wait 13 s for it though it has restarted under a new id. In seed 10247738 that and 28 downloads take 53 s of the minute.
+- Peers that were in a round with a sole server wait 13 s for it though it has restarted under a new id, if that round had begun. In seed 10247738 such a wait and 28 downloads took 53 s of the minute.
   Its storm broke no promise under 200 other seeds, but one of them took 58 s.
 - Not traced: seeds 10201597, 10262202, 13004784 and 14000872.
 

@@ -1,6 +1,6 @@
 # WRONG 6: an old or empty disk answers before it has caught up
 
-**Open.** A peer that has just started can tell an epoch below its own earlier ones, or one that lacks the saved checkpoint.
+**Narrowed.** A first answer now has a quorum, and so all that is saved. After a lost disk its number can still be lower than an earlier one, if nobody in reach knows of that.
 
 ## How it showed
 
@@ -9,27 +9,46 @@ simulated storms a wiped or old disk told a lower epoch; in 93 it called it back
 
 ## Cause
 
-`Peer::wait` clears a started peer once it is in any running round, a minority's too, and clears one of fewer than four voters after a minute alone.
-The backed answers were not traced. Most likely the higher epoch was an unbacked branch's, and only the lost disk had its mark.
+`Peer::wait` cleared a started peer once it was in any running round, a minority's too, and cleared one of fewer than four voters after a minute alone.
+The backed answers had a second cause. The swarm skips to a mark that is ahead, but a peer that had lost its own copy of that mark answered before the skip.
 
 ## Fix
 
-Not tried. Let the first answer after a start wait until it is backed, unless the charter has `go_on_alone`. A waiting peer must still fetch, store, serve,
-vote once it has caught up, and answer `export` and `recover`. [WRONG 14](wrong-14-idle-swarm-never-backed.md) had to be fixed first, or a peer in an idle swarm would wait for ever, and is.
-
-The price: a minority takes no restarted peers, and with under four voters all must be there. Tests that rely on an unbacked first answer,
-such as `one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked` and the case `many-musters`, must be replaced.
+- `Peer::hold_first_answer`: a peer tells no epoch until an anchor names a round that lists this life of it, and it holds that anchor's head. Only `go_on_alone` lifts this.
+  Meanwhile it follows any running round, stores, serves and votes as before, and says that it waits for a `seat`, a `quorum` or the `votes`.
+- Until then it notes the highest epoch that it hears of (`Hearsay`): in hails, on branches that it follows, in anchors, and as the swarm's highest mark, which
+  briefs and notices now carry. It reports that as its mark, so that the swarm skips there, and answers only from there. A mark now counts while its peer is still catching up.
+- Three things keep that wait from lasting. A round whose close is far off is begun again for a guest that has just started. A round with a stale anchor that lists such
+  a peer is anchored after 8 s and not 30, since it may close no epoch before. And a mark that could not be written is tried again while the peer is held back.
+- A round that has yet to begin is left once its deciders are lost, and not after 13 s. Seed 10247738 had only seconds to spare, and the longer notices shifted its storm.
 
 ## Tests
 
-`an_old_disk_behind_a_cut_tells_no_lower_epoch` and `a_peer_that_restarts_behind_a_cut_tells_no_epoch_that_lacks_the_saved_checkpoint`, in
-`crates/lab/tests/known_issues.rs`. The lab's checker counts these as the excuses `answered_too_soon` and `unbacked_below_saved`.
+`crates/lab/tests/first_answers.rs`. The first two were this bug's expected failures. In the case of `nor_if_it_starts_together_with_a_peer_that_has_its_mark`, cc74701 tells a lower epoch on five seeds of eight.
+The lab's checker has lost the excuses `answered_too_soon` and `unbacked_below_saved`: both are violations now.
 
 ## Cost
 
-None, as nothing was changed.
+Seconds from a restart to the first answer, as the mean of six simulated seeds on good links:
+
+| who restarts | an epoch takes | cc74701 | now |
+| --- | --- | --- | --- |
+| the only peer | 20 s | 1.7 | 1.7 |
+| all of three | 7 s | 1.9 | 1.9 |
+| one of three | 7 s | 0.5 | 4.6 |
+| one of eight | 20 s | 0.4 | 20.4 |
+
+- A peer answers only once it is seated, which takes up to an epoch. It could not contribute sooner, and its first contribution is no later than it was. With a quarter of the 400M model on crowded links, catching up
+  took 202 s for 137. That can pass promise 4's minute: the checker counts it as `next_epoch`, since a newcomer may be refused until an epoch's end.
+- **Where there is no quorum, nobody who starts trains or sums.** In a run of two or three voters that is so while any one of them is away, where a minute's wait used to do. Peers that were running go on,
+  unless all who can be dialled have restarted. `go_on_alone = true` gives up this fix for a run that would rather train.
+- Notices and briefs have one more field (wire 17).
 
 ## What is left
 
-A peer that restarts while it cannot reach the quorum may tell an epoch that lacks what is saved. With an old or empty disk, the number may also be lower than
-one it told before. Wait for `backed` before you use a first answer: the weights are then the quorum's, though after a lost disk the number can still be lower.
+A peer gets ahead on a branch that no quorum backs, and then loses its disk. If all who saw that branch are away when it comes back, or have been back for only a few seconds,
+its first answer has the quorum's number, which is lower. The weights are right, and have all that is saved. The checker counts this as `epoch_forgotten`, and the expected failure is `nor_if_all_who_knew_of_that_branch_are_away`.
+
+To the peer and the quorum, that run is the same as one in which the branch never was, so they must answer alike in both. Two designs would do that safely, and neither is bearable. A peer could tell only
+numbers that a quorum has reserved, which ends training without a quorum ([LIMIT 8](no-complete-fix.md#limit-8-two-branches-may-each-have-a-seal-for-one-epoch)). Or the swarm could skip past every number that any branch can have
+reached, which is over 65,536, at every start of every peer, since an old disk looks like a sound one. If you need numbers that never fall, go by the backed ones or by `saved`.

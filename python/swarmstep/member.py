@@ -159,8 +159,8 @@ class Member:
     def backed(self) -> bool:
         """Whether a quorum of the voters has reached `epoch`, and has been on its branch since this peer was there.
 
-        It is false for about a second after each new epoch, and often for a moment after a start. A loop whose epochs
-        are quicker than that would never see it true. So after five seconds of that, one read waits for up to two.
+        It is false for about a second after each new epoch. A loop whose epochs are quicker than that would never see
+        it true. So after five seconds of that, one read waits for up to two.
         """
         now = time.monotonic()
         if not self._awaits_anchor():

@@ -60,33 +60,6 @@ fn saves_after(played: &Played, after_s: f64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 6")]
-fn an_old_disk_behind_a_cut_tells_no_lower_epoch() {
-    let events = "{ at_s = 90, do = 'partition', class = 'old' },
-                  { at_s = 90, do = 'restore', class = 'old', age_s = 50, for_s = 5 }";
-    let falls = plays(RUN, &[class("sound", 2, 0), class("old", 1, 0)], events, 240).any(|played| {
-        let before = told(&played, "old").filter(|told| told.0 < 90.0).last().expect("it has told some").1;
-        told(&played, "old").any(|(t, epoch, _)| t > 90.0 && epoch < before)
-    });
-    assert!(!falls, "known issue WRONG 6: the peer tells a lower epoch than before");
-}
-
-#[test]
-#[should_panic(expected = "known issue WRONG 6")]
-fn a_peer_that_restarts_behind_a_cut_tells_no_epoch_that_lacks_the_saved_checkpoint() {
-    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0 },
-                  { at_s = 120, do = 'wipe', class = 'few', for_s = 5 }";
-    let lacks = plays(RUN, &[class("most", 7, 0), class("few", 3, 0)], events, 200).any(|played| {
-        let (history, (epoch, state)) = (History::of(&played.lines), saved(&played, 120.0));
-        let checkpoint = history.checkpoint(epoch, state).expect("a seal names it");
-        let started = played.lines.iter().find(|line| line.t > 120.0 && line.entry == Entry::Online).expect("one does");
-        told(&played, started.peer.as_ref().expect("it is a peer's line"))
-            .any(|(t, _, seal)| t > started.t && !history.descends(seal, checkpoint))
-    });
-    assert!(!lacks, "known issue WRONG 6: an answer after a start lacks a checkpoint that was saved before it");
-}
-
-#[test]
 #[should_panic(expected = "known issue HANG 4")]
 fn saving_begins_though_the_first_volunteer_has_quit() {
     let classes = [class("founder", 1, 0), class("first", 1, 0), class("later", 0, 6)];

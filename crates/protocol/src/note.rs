@@ -107,7 +107,7 @@ pub enum Wait {
         /// That checkpoint's.
         epoch: Epoch,
     },
-    /// Everybody in reach has just started, and too few of them are voters.
+    /// It has just started, and too few of those in reach are voters.
     Quorum {
         /// The voters in reach who have their vote files.
         present: u32,
@@ -127,6 +127,11 @@ pub enum Wait {
         /// How many are away.
         away: u32,
     },
+    /// It has just started, and is a guest of a running round, or has yet to apply the seal that seats it. Only an anchor
+    /// of a round that lists it proves anything.
+    Seat,
+    /// It has just started, and its running round lists a quorum, which has yet to anchor it.
+    Votes,
     /// A file on its disk cannot be read, and leads further than any state in reach.
     Disk {
         /// How far.

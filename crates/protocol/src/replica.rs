@@ -300,6 +300,8 @@ impl Replica {
     fn announce(&mut self, cx: &mut Context) {
         let Some(Held { seal, state, applied }) = self.held.as_ref().filter(|_| self.is_ready()) else { return };
         if self.is_held_back {
+            // A peer whose mark has failed gets no seat, and without one it would be held back for good.
+            self.mark.raise(cx, self.mark.epoch());
             (self.near_since, self.has_arrived) = (None, false);
             return;
         }

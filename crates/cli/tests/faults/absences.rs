@@ -57,7 +57,7 @@ pub fn last_return_s(run: &Run) -> f64 {
 
 fn the_last_peer_trains_alone_and_the_others_join_it_again(run: &Run) {
     let absences = run.absences();
-    assert_eq!((absences.len(), run.survivors().count()), (9, 6));
+    assert_eq!((absences.len(), run.survivors().count()), (9, 7));
     let back_s = absences.iter().map(|absence| absence.during_s.end).fold(f64::MAX, f64::min);
     let alone_s = absences[0].during_s.start + 1.0..back_s;
     assert!(run.sealed(&alone_s) >= 2, "{}", run.report);

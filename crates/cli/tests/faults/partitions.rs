@@ -44,7 +44,10 @@ fn assert_parted_and_met(run: &Run, side_count: usize) -> Option<u32> {
             let told = |line: &Line| if let Entry::Discarded { epochs } = line.entry { epochs } else { 0 };
             let told: u64 = run.lines_of(peer, &(apart_s.start..f64::MAX)).map(told).sum();
             let lost = run.applied(peer, &(0.0..f64::MAX)).iter().filter(|seal| !kept.contains(seal)).count() as u64;
-            assert!(told >= lost && (told == 0) == (lost == 0), "{peer} lost {lost} epochs, and told of {told}");
+            // As the sides meet, a peer of the one that wins may go over to another for a moment.
+            let strays = |line: &Line| matches!(line.entry, Entry::CaughtUp { seal, .. } if !kept.contains(&seal));
+            let has_left = lost > 0 || run.lines_of(peer, &(apart_s.start..f64::MAX)).any(strays);
+            assert!(told >= lost && (told > 0) == has_left, "{peer} lost {lost} epochs, and told of {told}");
             winners.extend(kept.contains(own.last().unwrap()).then_some(*side));
             assert!(run.has_counted(peer, &(apart_s.end..f64::MAX)), "{peer} never counts again");
         }

@@ -19,6 +19,8 @@ const FIND_ROOM_S: f64 = 10.0;
 const WAIT_S: f64 = 60.0;
 /// How long it may take from the end of a wait to the first answer: a round, an anchor and a skip.
 const FIRST_ANSWER_S: f64 = 10.0;
+/// A guest that has caught up later than this before a seal may be too late for that seal's roster.
+const CHECK_IN_S: f64 = 3.0;
 /// A checkpoint must be saved if its epoch began this long after the last churn. Earlier rosters may lack a newcomer.
 const ROSTERED_S: f64 = CALM_S / 2.0;
 /// It takes so many peers to save a checkpoint.
@@ -48,6 +50,13 @@ struct Peer {
     resumed_at_s: Option<f64>,
     /// What it has stopped waiting for, and when, until its next answer.
     waited: Option<(Wait, f64)>,
+    /// When it first said that it has caught up and waits for a seat, until its next answer.
+    guest_since_s: Option<f64>,
+}
+
+/// Whether every first answer waits for this, also after another wait has ended.
+fn is_last_step(wait: Wait) -> bool {
+    matches!(wait, Wait::Seat | Wait::Votes)
 }
 
 impl Peer {
@@ -68,7 +77,15 @@ impl Peer {
     }
 
     fn waits_for(&self, t: f64) -> Option<Wait> {
-        self.wait.or(self.waited.filter(|(_, ended_s)| t - ended_s <= FIRST_ANSWER_S).map(|(wait, _)| wait))
+        self.wait.filter(|&wait| !is_last_step(wait)).or(self.just_waited_for(t)).or(self.wait)
+    }
+
+    fn just_waited_for(&self, t: f64) -> Option<Wait> {
+        self.waited.filter(|(_, ended_s)| t - ended_s <= FIRST_ANSWER_S).map(|(wait, _)| wait)
+    }
+
+    fn waits_for_quorum(&self, t: f64) -> bool {
+        self.waits_for(t).is_some_and(|wait| wait == Wait::Quorum || is_last_step(wait))
     }
 
     fn download_s(&self, bytes: Option<u64>) -> f64 {
@@ -151,7 +168,10 @@ impl<'a> Swarm<'a> {
             }
             return;
         }
-        if let (Entry::Applied { .. } | Entry::CaughtUp { .. }, Some(name)) = (&line.entry, &line.peer) {
+        // The first answers may come only after a skip, by when the cause of the wait has gone.
+        if let (Entry::Anchored(_) | Entry::Applied { .. } | Entry::CaughtUp { .. }, Some(name)) =
+            (&line.entry, &line.peer)
+        {
             self.note_resumption(name, line.t);
         }
         if let Some(name) = &line.peer
@@ -172,21 +192,26 @@ impl<'a> Swarm<'a> {
         match line.entry {
             Entry::Online => {
                 if peer.exit != Some(Exit::Sleep) {
-                    (peer.at, peer.wait, peer.waited) = (None, None, None);
+                    (peer.at, peer.wait, peer.waited, peer.guest_since_s) = (None, None, None, None);
                 }
                 peer.has_joined &= !peer.exit.is_some_and(Exit::clears_disk);
             }
             Entry::Offline { how } => peer.exit = Some(how),
             Entry::Waiting { wait } => {
-                (peer.wait, peer.waited) = (wait, peer.wait.map(|ended| (ended, line.t)));
+                let ended = peer.wait.filter(|&ended| !is_last_step(ended) || peer.just_waited_for(line.t).is_none());
+                (peer.wait, peer.waited) = (wait, ended.map(|ended| (ended, line.t)).or(peer.waited));
+                peer.guest_since_s = peer.guest_since_s.or((wait == Some(Wait::Seat)).then_some(line.t));
                 peer.left_at_s = peer.left_at_s.or((wait == Some(Wait::State)).then_some(line.t));
             }
             Entry::Link { down_mbit, .. } => (peer.down_mbit, peer.link_changed_at_s) = (down_mbit, Some(line.t)),
             _ if peer.writes.follow(&line.entry) => {
-                peer.disk_full_until_s = Some(if peer.writes.are_blocked() { f64::INFINITY } else { line.t })
+                peer.disk_full_until_s = Some(if peer.writes.are_blocked() { f64::INFINITY } else { line.t });
+                // It is seated only if it can write its mark.
+                peer.guest_since_s = peer.guest_since_s.map(|_| line.t);
             }
             Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => {
                 (peer.at, peer.left_at_s, peer.waited) = (Some((epoch, seal)), None, None);
+                peer.guest_since_s = None;
                 peer.has_joined |= epoch > 0;
             }
             _ => {}
@@ -207,8 +232,13 @@ impl<'a> Swarm<'a> {
             // No lab event raises a mark above what was sealed, or keeps a file from being read twice.
             Wait::Mark | Wait::Disk => false,
             Wait::State => self.holdings.lack_state(members),
+            Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
+            // A running branch that lacks the head gets no votes for a minute either.
+            Wait::NewerState if members.iter().any(is_running) => {
+                t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_head(members)
+            }
             _ if members.iter().any(is_running) => false,
-            Wait::Quorum | Wait::Unanchored => self.holdings.lack_quorum(members),
+            Wait::Unanchored => self.holdings.lack_quorum(members),
             Wait::Voters => t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_voter(members),
             Wait::NewerState => {
                 t - self.able_since_s(members) <= CALM_S + WAIT_S && self.holdings.lack_newer_state(members)
@@ -244,7 +274,7 @@ impl<'a> Swarm<'a> {
         let circle = self.circles.iter().find(|circle| circle.members.contains(&name));
         let members = circle.map(|circle| self.members(circle)).unwrap_or_default();
         if self.holdings.is_full_voter(name) && self.has_cause(Wait::Quorum, &members, t) {
-            let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.waits_for(t) == Some(Wait::Quorum));
+            let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.waits_for_quorum(t));
             waiting.filter(|(name, _)| members.contains(name)).for_each(|(_, peer)| peer.resumed_at_s = Some(t));
         }
         // A peer cannot finish starting while its disk hangs, so to a swarm at rest it arrives only now.
@@ -349,13 +379,18 @@ impl<'a> Swarm<'a> {
             let fault = match (wait, newest) {
                 (Some(wait), _) if *causes.entry(wait).or_insert_with(|| self.has_cause(wait, members, t)) => {
                     let excuse = match wait {
-                        Wait::Quorum | Wait::Unanchored => Excuse::NoQuorum,
+                        Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored => Excuse::NoQuorum,
                         Wait::State => Excuse::NoState,
                         _ => Excuse::BlackoutsMinute,
                     };
                     let evidence =
                         || format!("waits for {wait} among {}; {}", members.len(), self.absent_voters(members));
                     findings.excuse(excuse, t, Some(name), peer.epoch(), evidence);
+                    continue;
+                }
+                (_, Some(((_, seal), _))) if self.awaits_boundary(peer, seal, t) => {
+                    let evidence = || "has caught up, and waits for the next roster to list it".into();
+                    findings.excuse(Excuse::NextEpoch, t, Some(name), peer.epoch(), evidence);
                     continue;
                 }
                 (Some(wait), _) if !has_just_left => format!("waits for {wait} without cause"),
@@ -380,6 +415,16 @@ impl<'a> Swarm<'a> {
             findings.add(CatchingUp, t, Some(name), peer.epoch(), evidence);
             self.blamed.insert(name);
         }
+    }
+
+    /// Whether the round that could first seat a guest, on the branch of `newest`, is still to come, is under way, or has
+    /// only just begun. That may take a minute, or three epochs if those are longer.
+    fn awaits_boundary(&self, peer: &Peer, newest: Digest, t: f64) -> bool {
+        let longest_s = if self.epoch_s < f64::MAX { CALM_S.max(3.0 * self.epoch_s) } else { CALM_S };
+        peer.guest_since_s.is_some_and(|since_s| {
+            let later = self.history.ancestry(newest).take_while(|known| known.t > since_s + CHECK_IN_S);
+            t - since_s <= longest_s && later.skip(1).all(|known| t - known.t <= FIRST_ANSWER_S)
+        })
     }
 
     /// The epoch of a checkpoint on this branch that was due a minute ago, in the calm, if neither it nor a later one is

@@ -59,15 +59,6 @@ impl<'a> Saves<'a> {
         self.all.iter().filter(is_theirs).any(|saved| saved.line.t <= t && self.history.descends(saved.seal, seal))
     }
 
-    /// Whether a checkpoint was saved, but an order or a fork has released the swarm from it.
-    pub fn is_released(&self, seal: Digest, t: f64) -> bool {
-        if self.history.orders(t).next().is_none() && !self.forks.has(0, t) {
-            return false;
-        }
-        let mut saves = self.all.iter().filter(|saved| saved.seal == seal && saved.line.t <= t).peekable();
-        saves.peek().is_some() && !saves.any(|saved| self.binds(saved, t))
-    }
-
     fn binds(&self, saved: &Saved, t: f64) -> bool {
         let mut later_orders = self.history.orders(t).filter(|(_, order)| order.era > saved.era);
         !self.forks.dispute(saved.era, saved.line.t, t)

@@ -14,6 +14,8 @@ pub enum Excuse {
     NoState,
     /// After a blackout a peer says that it waits for those who are away, and somebody is.
     BlackoutsMinute,
+    /// A peer that has just started has caught up, and says that it waits for a seat. The epoch after that boundary is still open.
+    NextEpoch,
     /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch.
     ThinLink,
     /// A peer is behind while its disk takes no writes, and so may tell no epoch.
@@ -28,12 +30,8 @@ pub enum Excuse {
     GivenUpByOrder,
     /// More voters came back on old disks than the log bears, and it has forked.
     Forked,
-    /// An empty or old disk tells a lower epoch than its peer once did, and all who know better are away.
+    /// An empty or old disk tells a lower epoch than its peer once did, and all who know better are away or only just back.
     EpochForgotten,
-    /// The same, though a peer that knows better is online.
-    AnsweredTooSoon,
-    /// A first answer after a start is not backed, and lacks a saved checkpoint.
-    UnbackedBelowSaved,
     /// A newcomer stays out of a running swarm, since the peers that its invitation names are gone.
     NewcomerShutOut,
     /// Peers train and save nothing, and some of the voters that they lack left in good order or are back with new keys.
@@ -46,7 +44,6 @@ impl Excuse {
     /// The open bug for which this is let pass. `None` if no system could do better, or the design orders it.
     pub fn known_issue(self) -> Option<&'static str> {
         match self {
-            Self::AnsweredTooSoon | Self::UnbackedBelowSaved => Some("WRONG 6"),
             Self::NewcomerShutOut => Some("LATE 1"),
             Self::VotersNotReplaced => Some("HANG 4"),
             Self::BlackoutLoss | Self::CannotMark | Self::CopyJustLost => Some("CHECK 2"),

@@ -144,12 +144,17 @@ impl<'a> Holdings<'a> {
     /// one with the head that the voters anchored last.
     pub fn lack_newer_state(&self, peers: &[&Name]) -> bool {
         let is_away = |(name, peer): (&&Name, &Holding)| peer.exit != Some(Exit::End) && !peers.contains(name);
-        let has_head =
-            |anchor: &Anchored| self.states(peers).into_iter().any(|seal| self.history.descends(seal, anchor.head));
-        let lack_head = self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor));
+        let lack_head = self.lack_head(peers);
         // Nobody can tell a key that is gone from a peer that is away.
         (self.peers.iter().any(is_away) || self.keys.is_any_gone())
             && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
+    }
+
+    /// Whether these peers have no state with the head that the voters anchored last.
+    pub fn lack_head(&self, peers: &[&Name]) -> bool {
+        let has_head =
+            |anchor: &Anchored| self.states(peers).into_iter().any(|seal| self.history.descends(seal, anchor.head));
+        self.newest().is_some_and(|anchor| anchor.number > 0 && !has_head(anchor))
     }
 
     /// Whether a voter is not among these peers. The newest anchor may be known only to its leader, and a disk that was

@@ -9,6 +9,8 @@ use crate::scenario::Activity;
 
 /// A process that was told to quit may write lines for this long, even if its successor's `online` comes sooner.
 const SHUTDOWN_S: f64 = 5.0;
+/// How long a peer that comes online, or whose cut heals, may take to find the swarm and tell it its mark.
+const GET_IN_TOUCH_S: f64 = 5.0;
 
 #[derive(Default)]
 struct Life {
@@ -20,12 +22,17 @@ struct Life {
     highest: u64,
     /// How many partitions it is in.
     cuts: usize,
+    /// When it last left one, and when it last came online.
+    healed_at_s: f64,
+    online_at_s: f64,
     /// The time to which its disk was last put back.
     restored_to_s: f64,
     /// When and how it last went offline.
     exit: Option<(f64, Exit)>,
     /// From when lines are a new process's, which holds nothing yet.
     restarts_at_s: Option<f64>,
+    /// Whether this process has told an epoch.
+    has_answered: bool,
     /// The state that this process has now.
     state: Option<Digest>,
     /// Every state that this process has had.
@@ -38,11 +45,14 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
     for line in lines {
         let Some(peer) = &line.peer else { continue };
         if let Entry::Applied { epoch, .. } | Entry::CaughtUp { epoch, .. } = line.entry {
-            excuse_forgotten_epoch(&lives, peer, line, epoch, findings);
+            check_forgotten_epoch(&lives, peer, line, epoch, findings);
         }
         let life = lives.entry(peer).or_insert_with(|| Life { restarts_at_s: Some(line.t), ..Life::default() });
         if life.restarts_at_s.take_if(|at_s| *at_s <= line.t).is_some() {
             life.restart(initial_state);
+        }
+        if line.entry == Entry::Online {
+            life.online_at_s = line.t;
         }
         match line.entry {
             Entry::Offline { how } => {
@@ -52,7 +62,7 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
                 }
             }
             Entry::Cut { .. } => life.cuts += 1,
-            Entry::Healed { .. } => life.cuts = life.cuts.saturating_sub(1),
+            Entry::Healed { .. } => (life.cuts, life.healed_at_s) = (life.cuts.saturating_sub(1), line.t),
             Entry::Restored { age_s } => life.restored_to_s = line.t - age_s,
             Entry::Online => match life.exit.take() {
                 None | Some((_, Exit::Sleep)) => {}
@@ -90,15 +100,20 @@ pub(super) fn check(lines: &[Line], history: &History, findings: &mut Findings) 
     }
 }
 
-/// Counts an answer that is not below the mark on a peer's disk, but below one that it had on an earlier disk.
-fn excuse_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line, epoch: u64, findings: &mut Findings) {
+/// Judges an answer that is not below the mark on a peer's disk, but below one that it had on an earlier disk.
+fn check_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line, epoch: u64, findings: &mut Findings) {
     let Some(own) = lives.get(peer).filter(|own| (own.mark..own.highest).contains(&epoch)) else { return };
     let knows_better = |life: &Life| life.exit.is_none() && life.cuts + own.cuts == 0 && life.mark >= own.highest;
+    let back_for_s = |life: &Life| line.t - life.online_at_s.max(life.healed_at_s).max(own.healed_at_s);
     let fault = || format!("had told epoch {} before its disk was replaced", own.highest);
-    match lives.iter().filter(|(_, life)| knows_better(life)).map(|(name, _)| name).min() {
-        Some(other) => findings.let_off(Excuse::AnsweredTooSoon, line, epoch, || {
-            format!("{}, and {other} is online at epoch {}", fault(), lives[other].mark)
-        }),
+    let others = lives.iter().filter(|(_, life)| knows_better(life) && back_for_s(life) >= GET_IN_TOUCH_S);
+    // Later answers only follow from the first.
+    match others.map(|(name, _)| name).min().filter(|_| !own.has_answered) {
+        Some(other) => {
+            let (mark, for_s) = (lives[other].mark, back_for_s(&lives[other]));
+            let evidence = format!("{}, and {other}, at epoch {mark}, has been in reach for {for_s:.1} s", fault());
+            findings.blame(EpochsAndTags, line, epoch, evidence);
+        }
         None => findings.let_off(Excuse::EpochForgotten, line, epoch, fault),
     }
 }
@@ -106,7 +121,7 @@ fn excuse_forgotten_epoch(lives: &HashMap<&Name, Life>, peer: &Name, line: &Line
 impl Life {
     /// The initial state follows from the invitation, so a peer that was never further needs no catching up for it.
     fn restart(&mut self, initial_state: Option<Digest>) {
-        self.restarts_at_s = None;
+        (self.restarts_at_s, self.has_answered) = (None, false);
         self.state = initial_state.filter(|_| self.mark == 0);
         self.held = self.state.into_iter().collect();
     }
@@ -121,7 +136,7 @@ impl Life {
         }
         (self.mark, self.highest) = (self.mark.max(epoch), self.highest.max(epoch));
         self.marks.push((line.t, self.mark));
-        self.state = Some(state);
+        (self.state, self.has_answered) = (Some(state), true);
         self.held.insert(state);
     }
 

@@ -80,11 +80,16 @@ fn a_record_with_a_branch_a_skip_restarts_and_checkpoints_is_clean() {
 }
 
 #[test]
-fn an_epoch_may_fall_after_a_wipe_and_after_nothing_else() {
+fn an_epoch_may_fall_after_a_wipe_if_all_who_know_better_are_away_and_after_nothing_else() {
     for how in [Exit::Wipe, Exit::Kill, Exit::Quit, Exit::Corrupt, Exit::Sleep] {
         let mut script = clean();
         restart(&mut script, 21.0, "q", how);
         script.add(23.0, "q", caught_up("a2"));
+        match how {
+            Exit::Wipe => assert_broken(&script, EpochsAndTags, Some("q"), "has been in reach for 23.0 s"),
+            _ => assert_broken(&script, EpochsAndTags, Some("q"), "fell from 3 to 2"),
+        }
+        script.all(20.5, &["p", "r"], Entry::Offline { how: Exit::Sleep });
         match how {
             Exit::Wipe => assert_kept(&script),
             _ => assert_broken(&script, EpochsAndTags, Some("q"), "fell from 3 to 2"),
@@ -101,6 +106,8 @@ fn an_old_disk_lets_an_epoch_fall_to_where_it_was_on_that_disk_and_no_further() 
     restart(&mut script, 31.0, "q", Exit::Restore);
     script.add(31.0, "q", Entry::Restored { age_s: 9.0 });
     script.add(34.0, "q", caught_up("a3"));
+    assert_broken(&script, EpochsAndTags, Some("q"), "had told epoch 4");
+    script.all(30.5, &["p", "r"], Entry::Offline { how: Exit::Sleep });
     assert_kept(&script);
     script.add(33.0, "q", caught_up("a2"));
     assert_broken(&script, EpochsAndTags, Some("q"), "fell from 3 to 2");

@@ -158,12 +158,16 @@ fn unless_denied() -> bool {
 pub enum Wait {
     /// Any state that descends from the floor.
     State,
-    /// Enough voters to start a swarm that is at rest.
+    /// Enough voters to back its first answer.
     Quorum,
     /// A newer state than the best that it can get.
     NewerState,
     /// The voters who are away, for a minute.
     Voters,
+    /// A roster that lists it.
+    Seat,
+    /// An anchor of a running round that lists it and a quorum.
+    Votes,
     /// A file of its own that it cannot read.
     Disk,
     /// A quorum, since its branch has gone as far as one may without.

@@ -116,6 +116,8 @@ fn waiting(wait: protocol::Wait) -> Wait {
         protocol::Wait::Quorum { .. } => Wait::Quorum,
         protocol::Wait::NewerState { .. } => Wait::NewerState,
         protocol::Wait::Voters { .. } => Wait::Voters,
+        protocol::Wait::Seat => Wait::Seat,
+        protocol::Wait::Votes => Wait::Votes,
         protocol::Wait::Disk { .. } => Wait::Disk,
         protocol::Wait::Unanchored { .. } => Wait::Unanchored,
         protocol::Wait::Mark { .. } => Wait::Mark,

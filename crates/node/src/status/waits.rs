@@ -13,6 +13,8 @@ const GRACE: Duration = Duration::from_secs(3);
 const SWARM_GRACE: Duration = Duration::from_secs(5);
 /// An anchor takes several syncs of other peers' disks even when all is well.
 const VOTES_GRACE: Duration = Duration::from_secs(10);
+/// Every newcomer waits for the end of an epoch.
+const SEAT_GRACE: Duration = Duration::from_secs(30);
 const RECOVER: &str = "the organiser can run swarmstep recover";
 
 /// Why a peer tells no new epoch and does not train. It prints as a sentence that says what to do.
@@ -31,7 +33,7 @@ pub enum Wait {
         /// Whether it stops waiting after a minute.
         goes_on: bool,
     },
-    /// Everybody in reach has just started, and too few of them are voters.
+    /// It has just started, and too few of those in reach are voters.
     Quorum {
         /// The voters in reach who have their vote files.
         present: u32,
@@ -57,6 +59,8 @@ pub enum Wait {
         /// How many.
         away: u32,
     },
+    /// It has caught up with a running round, and tells no epoch until the next roster lists it.
+    Seat,
     /// Enough voters are in reach, but have yet to say where the run goes on from.
     Votes,
     /// A file in its folder cannot be read, and leads further than any state in reach.
@@ -79,14 +83,13 @@ pub enum Wait {
 impl Wait {
     pub(super) fn of(peer: &Peer, snapshot: &Snapshot, charter: &Charter) -> Option<Self> {
         let Some(wait) = snapshot.assurance.waits else {
-            let is_only_voter = peer.anchors().voters().list().len() == 1 && peer.is_one_of_few_voters();
             let wait = match snapshot.round {
                 Some(round) => round.seated.then_some(Self::Votes),
-                None => (!is_only_voter).then_some(Self::Swarm),
+                None => (!peer.is_only_voter()).then_some(Self::Swarm),
             };
             return wait.filter(|_| snapshot.is_held_back);
         };
-        let goes_on = charter.go_on_alone || peer.is_one_of_few_voters();
+        let goes_on = charter.go_on_alone;
         Some(match wait {
             protocol::Wait::Quorum { .. } if peer.is_unclaimed() => Self::Copied { goes_on },
             protocol::Wait::Quorum { .. } if peer.anchors().id() == AnchorId::default() => Self::FirstPeer { goes_on },
@@ -94,6 +97,8 @@ impl Wait {
             protocol::Wait::State { epoch } => Self::State { epoch: epoch.0 },
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
             protocol::Wait::Voters { away } => Self::Voters { away },
+            protocol::Wait::Seat => Self::Seat,
+            protocol::Wait::Votes => Self::Votes,
             protocol::Wait::Disk { epoch } => Self::Disk { epoch: epoch.0 },
             protocol::Wait::Unanchored { since } => Self::Unanchored { since: since.0 },
             protocol::Wait::Mark { epoch } => Self::Mark { epoch: epoch.0 },
@@ -103,6 +108,7 @@ impl Wait {
     fn grace(self) -> Duration {
         match self {
             Self::Swarm => SWARM_GRACE,
+            Self::Seat => SEAT_GRACE,
             Self::Votes => VOTES_GRACE,
             _ => GRACE,
         }
@@ -117,9 +123,9 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Swarm => f.write_str(
-                "waiting to find the swarm: after a start, this peer goes on only with peers that are running, or with \
-                 a quorum of the voters. If the run is going on, ask its organiser or a volunteer for the address of a \
-                 peer that is online, and start this one with that as --peer",
+                "waiting to find the swarm: after a start, this peer goes on only with a quorum of the voters. If the \
+                 run is going on, ask its organiser or a volunteer for the address of a peer that is online, and start \
+                 this one with that as --peer",
             ),
             Self::FirstPeer { .. } => write!(
                 f,
@@ -158,6 +164,10 @@ impl fmt::Display for Wait {
                 f,
                 "waiting for the voters who are away ({away}), as they may know more of the run than the disks in reach: \
                  start the peers that were online last. After a minute the run goes on without them"
+            ),
+            Self::Seat => f.write_str(
+                "waiting for a seat in the next round: after a start, this peer tells no epoch until a quorum has \
+                 confirmed a round that lists it",
             ),
             Self::Votes => write!(
                 f,

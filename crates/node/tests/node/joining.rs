@@ -2,12 +2,13 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_node::status::{Phase, Wait};
 use swarmstep_node::trust::{Notice, Organiser, Place};
 use swarmstep_node::{Config, Invitation, JoinError, Node, StartError, StopError, deliver, disk};
-use swarmstep_protocol::{PeerKey, Seal};
+use swarmstep_protocol::{Charter, PeerKey, Seal};
 use tempfile::tempdir;
 
 use crate::toy::{
@@ -80,10 +81,14 @@ fn a_newcomer_gets_the_charter_by_a_host_name_and_later_needs_none_of_the_invita
     first.leave();
     ben.leave();
 
-    // On another port, so that it is Ben who has to find the laptop.
-    let listen = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    // On another port, so that it is Ben who has to find the laptop. The first peer's vote is needed, but the address
+    // that the invitation names stays dead.
+    let ports = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [listen, elsewhere] = ports.map(|port| port.local_addr().unwrap());
+    let first = Volunteer::start(Config { listen: elsewhere, ..invited(&home.path().join("first"), None) });
     let mut ben = Volunteer::start(Config { listen, ..invited(&folder, None) });
     train_together(&mut ben, &laptop);
+    first.leave();
     laptop.leave();
     ben.leave();
 }
@@ -145,10 +150,37 @@ fn a_copy_of_a_running_peers_folder_leaves_and_says_why() {
 }
 
 #[test]
-fn one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked() {
+fn one_of_two_voters_that_finds_nobody_says_so_and_answers_once_the_other_is_back() {
     let home = tempdir().unwrap();
-    let (first, folder) = (Volunteer::start(founder(&home.path().join("first"))), home.path().join("ben"));
+    let (first_folder, folder) = (home.path().join("first"), home.path().join("ben"));
+    let first = Volunteer::start(founder(&first_folder));
     let mut ben = Volunteer::start(newcomer(&folder, first.node.listen_address()));
+    until_voters(&[&first_folder, &folder], 2);
+    let (before, _) = ben.until(|seal| seal.closed >= 1);
+    ben.leave();
+    first.leave();
+    let mut ben = Volunteer::start(invited(&folder, None));
+    let waiting =
+        status_when(&ben.node.handle(), |status| status.waiting.is_some() && status.waits_for != Some(Wait::Swarm));
+    assert_eq!(waiting.waits_for, Some(Wait::Quorum { present: 1, needed: 2, voters: 2, goes_on: false }));
+    assert_eq!((waiting.phase, waiting.epoch), (Phase::Waiting, None));
+    let config = invited(&first_folder, invitation("toy", "ada").with_peers([ben.node.listen_address().into()]));
+    let first = Volunteer::start(Config { public_address: Some(config.listen), ..config });
+    let (resumed, _) = ben.until(|_| true);
+    assert!(resumed.epoch >= before.epoch);
+    ben.leave();
+    first.leave();
+}
+
+#[test]
+fn with_go_on_alone_one_of_two_voters_that_finds_nobody_says_so_and_then_trains_alone_unbacked() {
+    let home = tempdir().unwrap();
+    let office = Organiser::with_secret([1; 32], Arc::new(Charter { go_on_alone: true, ..(*charter("toy")).clone() }));
+    let invite = |name: &str| office.invite(&name.parse().unwrap(), 0);
+    let (first_folder, folder) = (home.path().join("first"), home.path().join("ben"));
+    let (charter, invitation) = (Some(office.charter().clone()), Some(invite("ada")));
+    let first = Volunteer::start(Config { charter, invitation, ..founder(&first_folder) });
+    let mut ben = Volunteer::start(invited(&folder, invite("ben").with_peers([first.node.listen_address().into()])));
     until_voters(&[&folder], 2);
     let (before, _) = ben.until(|seal| seal.closed >= 1);
     ben.leave();

@@ -242,9 +242,11 @@ fn is_signed(cx: &Context, from: &PeerKey, report: &Report, checked: Option<&Rep
 }
 
 /// Whether a round is the place for the next anchor. After a time with no quorum there may be better branches about, which
-/// an anchor would shut out. So one that is not closing epochs is left until every known address has been tried.
+/// an anchor would shut out. So one that is not closing epochs is left until every known address has been tried. If it
+/// lists peers that have just started it is left for less, as they train only once it is anchored.
 fn is_settled(cx: &Context, position: &Position, rounds: &Rounds) -> bool {
     let is_sealing = position.plan.term == 0 && position.head.update.is_some();
-    let is_old = rounds.get(position.plan.id).is_some_and(|round| cx.since(round.at) > PATROL);
+    let patience = if position.plan.elders().any(|card| card.started.is_some()) { ANCHOR_EVERY } else { PATROL };
+    let is_old = rounds.get(position.plan.id).is_some_and(|round| cx.since(round.at) > patience);
     position.at_rest || cx.anchors.age(cx.now).is_some() || cx.anchors.newest().is_order() || is_sealing || is_old
 }

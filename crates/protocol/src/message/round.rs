@@ -147,6 +147,8 @@ pub struct Notice {
     pub outlook: Outlook,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
     pub working: Option<(Millis, u32)>,
+    /// See [`Brief::mark`].
+    pub mark: Epoch,
     /// See [`Brief::copies`].
     pub copies: Option<(Epoch, u32)>,
     /// Peers that are fetching a large state, and whom the receiver must dial if it is to serve them.
@@ -199,7 +201,7 @@ pub struct Counts {
     pub receipt: Option<Hash>,
     /// The members whom another seal now would leave too far behind.
     pub lagging: Lagging,
-    /// The highest mark among the ready members.
+    /// The highest mark among the members.
     pub mark: Epoch,
     /// The second round's owners that take nothing from this group.
     pub stuck: Vec<Seat>,
@@ -220,6 +222,8 @@ pub struct Brief {
     pub horizon: Millis,
     /// How many peers are present, if a majority of the deciders is.
     pub heads: Option<u32>,
+    /// The highest mark in the swarm, to which it will skip if that is ahead.
+    pub mark: Epoch,
     /// The saved checkpoint's epoch, and how many of those present say that they hold it.
     pub copies: Option<(Epoch, u32)>,
 }

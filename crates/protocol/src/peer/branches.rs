@@ -12,10 +12,16 @@ impl Peer {
         self.cx.anchors.newest().tier(self.replica.tip()) > Tier::BelowFloor
     }
 
-    /// Leaves a round that is not on the tip, or whose branch an anchor has ended.
+    /// Leaves a round that is not on the tip, whose branch an anchor has ended, or that has lost its deciders before it began.
     pub(super) fn leave_outdated_round(&mut self) {
         let (tip, may_go_on) = (self.replica.tip().hash(), self.may_go_on());
         self.round.take_if(|round| round.parent.hash() != tip || !may_go_on);
+        // Nothing has been computed in it, and others may be mustering without the state that this peer has.
+        if self.turnout().is_some_and(|turnout| !turnout.lively) {
+            let cx = &self.cx;
+            self.round
+                .take_if(|round| !round.is_running(cx) && round.plan.decider_ids().iter().all(|&id| cx.was_lost(id)));
+        }
     }
 
     /// Whether no other round draws it: its own is lively, is one that nobody could have made up, and is on the branch of

@@ -59,6 +59,8 @@ impl Peer {
             return self.cx.refuse(Some(from), Refusal::Malformed);
         }
         self.lobby.on_hail(&mut self.cx, from, &hail);
+        let mark = card.started.map_or(tip.epoch, |started| started.mark.max(tip.epoch));
+        self.hearsay.hear(self.cx.anchors.newest(), mark);
         if hail.answer {
             self.hail(card.contact, false);
         }

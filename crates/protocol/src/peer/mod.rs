@@ -20,7 +20,7 @@ use swarmstep_tensor::Stage;
 use self::papers::Desk;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 pub use self::waiting::Assurance;
-use self::waiting::Clearance;
+use self::waiting::{Clearance, Hearsay};
 use crate::action::{Action, JobId};
 use crate::anchor::Anchoring;
 use crate::checkpoints::Checkpoints;
@@ -57,6 +57,7 @@ pub struct Peer {
     checkpoints: Checkpoints,
     anchoring: Anchoring,
     clearance: Clearance,
+    hearsay: Hearsay,
     /// When it last asked for anchors, and whether it has warned of a log that conflicts with its own.
     asked_anchors_at: Option<Time>,
     has_conflict: bool,
@@ -105,6 +106,7 @@ impl Peer {
             checkpoints,
             anchoring,
             clearance: Clearance::default(),
+            hearsay: Hearsay::default(),
             asked_anchors_at: None,
             has_conflict: false,
             refused_logs: BTreeMap::new(),
@@ -324,7 +326,7 @@ impl Peer {
             has_missed_straggler,
             announced,
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
-            mark,
+            mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,
             offers: self.training.offers(),
             uplink: &self.uplink,

@@ -28,7 +28,8 @@ pub struct Snapshot {
     pub has_conflict: bool,
     /// The checkpoints on its disk that may have been saved, and that the run has left behind. Oldest first.
     pub set_aside: Vec<Rank>,
-    /// Whether its last try at writing its mark failed, or does not end. If so it announces no new epoch.
+    /// Whether its last try at writing its mark failed, or does not end. If so it announces no new epoch. Before its
+    /// first answer it writes no mark, and the same is said of its vote file.
     pub cannot_mark: bool,
     /// Its round, if that is working.
     pub round: Option<RoundSnapshot>,
@@ -94,9 +95,9 @@ impl Peer {
         self.anchoring.is_unclaimed()
     }
 
-    /// Whether it is one of so few voters that it goes on without the others, after a while.
-    pub fn is_one_of_few_voters(&self) -> bool {
-        self.cx.anchors.voters().are_few() && self.is_voter()
+    /// Whether it is a quorum by itself.
+    pub fn is_only_voter(&self) -> bool {
+        self.cx.anchors.voters().list().len() == 1 && self.is_voter()
     }
 
     /// Where it stands.
@@ -120,7 +121,8 @@ impl Peer {
             is_held_back: self.replica.is_held_back && (self.is_ready() || !self.may_go_on()),
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),
-            cannot_mark: self.replica.mark.is_failing(&self.cx),
+            cannot_mark: self.replica.mark.is_failing(&self.cx)
+                || !self.replica.has_announced() && self.anchoring.working_file().is_none(),
             round,
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,

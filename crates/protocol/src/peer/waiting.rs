@@ -1,12 +1,14 @@
 //! What a peer tells its user besides the epoch: whether a quorum backs it, and what it waits for after a start.
 //!
-//! A peer that has just started cannot know how far the run has got. It may join a round that is running. If everybody in
-//! reach has just started, only an anchor can begin one, since a quorum is sure to know of the last saved checkpoint.
+//! A peer that has just started cannot know how far the run has got, nor whether its disk is the one that it had. Only a
+//! quorum is sure to know of the last saved checkpoint. So it tells no epoch until an anchor names a round that lists it.
+//! Meanwhile it follows any round that is running, and votes. If everybody in reach has just started, only an anchor can
+//! begin one.
 
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::{AnchorId, AnchorLog, Tier, Voter};
+use crate::anchor::{AnchorBody, AnchorId, AnchorLog, Tier, Voter};
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, RoundId};
 use crate::note::{Note, Wait};
@@ -52,15 +54,38 @@ pub(super) struct Clearance {
     was_quorate: bool,
     /// Since when it has been going on along a branch that lacks the anchored head.
     astray_since: Option<Time>,
+    /// Whether it has seen a running round work, and has been in none since that waits for an anchor.
+    has_joined: bool,
+}
+
+/// The highest epoch that a peer has heard of between its start and its first quorum. It may have told that epoch itself,
+/// with a disk that is gone. So its first answer is no lower, and the swarm skips there as it does to a mark.
+#[derive(Default)]
+pub(super) struct Hearsay {
+    epoch: Epoch,
+    /// Later numbers cannot be its own, and a rival branch that runs on must not keep it waiting.
+    is_closed: bool,
+}
+
+impl Hearsay {
+    pub fn hear(&mut self, anchor: &AnchorBody, epoch: Epoch) {
+        if !self.is_closed && epoch <= anchor.epoch_limit() {
+            self.epoch = self.epoch.max(epoch);
+        }
+    }
+
+    /// An order can lower what is believed.
+    pub fn epoch(&self, anchor: &AnchorBody) -> Epoch {
+        self.epoch.min(anchor.epoch_limit())
+    }
 }
 
 impl Peer {
     /// Works out whether it may go on and what to tell its user, before anything is announced.
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
-        let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
-        let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
-        let is_astray = !self.replica.is_held_back && self.cx.anchors.newest().tier(self.replica.tip()) < Tier::HasHead;
+        let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
+        let is_astray = goes_on && self.cx.anchors.newest().tier(self.replica.tip()) < Tier::HasHead;
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
         let lists_this_waking =
             |plan: &Plan| plan.seat_of(self.cx.me.id).is_some_and(|seat| plan.card(seat).wakes == self.cx.wakes);
@@ -85,6 +110,9 @@ impl Peer {
             // The tip has the head, so an earlier seal that leads to the tip leads to the head.
             Some(told) => Some(told.rank()).filter(|&it| it.epoch < anchored.epoch && replica.tip().has_behind_it(it)),
         };
+        let waits = self.hold_first_answer(has_quorum, waits);
+        let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
+        let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
@@ -101,7 +129,48 @@ impl Peer {
         }
     }
 
-    /// Clears the peer to go on if it may, and otherwise says why not.
+    /// Until its first answer, holds the peer back whenever that answer would lack a quorum or might be lower than an
+    /// earlier one. `waits` is what it would wait for otherwise.
+    fn hold_first_answer(&mut self, has_quorum: bool, waits: Option<Wait>) -> Option<Wait> {
+        if self.replica.has_announced() {
+            return waits;
+        }
+        let (anchor, has_joined) = (self.cx.anchors.newest(), self.clearance.has_joined);
+        let round_mark = self.round.as_ref().map_or(Epoch(0), |round| round.mark);
+        for epoch in [anchor.reached, self.replica.tip().epoch, round_mark] {
+            self.hearsay.hear(anchor, epoch);
+        }
+        let may_tell = has_quorum && has_joined || self.cx.charter.go_on_alone && !self.replica.is_held_back;
+        self.hearsay.is_closed |= may_tell;
+        // Without a quorum a swarm skips only so far, and `go_on_alone` must not wait for one.
+        let lowest = if has_quorum { self.hearsay.epoch(anchor) } else { Epoch(0) };
+        self.replica.is_held_back |= !may_tell || self.replica.position().is_none_or(|seal| seal.epoch < lowest);
+        let is_too_far = matches!(waits, Some(Wait::Mark { .. } | Wait::Unanchored { .. }));
+        if !(self.replica.is_held_back && has_joined && self.is_ready()) || is_too_far {
+            return waits;
+        }
+        // A skip takes a moment, as it does for a mark of its own.
+        if has_quorum {
+            return None;
+        }
+        // Between two rounds it still lacks what it did.
+        let Some(round) = &self.round else { return self.replica.assurance.waits };
+        let voters = self.cx.anchors.voters();
+        let present = voters.list().iter().filter(|voter| voter.is_in(&round.plan)).count() as u32;
+        let (needed, voters) = (voters.quorum() as u32, voters.list().len() as u32);
+        // A large update takes long to fetch, and the voters need it too.
+        let is_arriving = self.replica.position().is_some_and(|seal| seal.hash() != round.parent.hash())
+            && self.replica.assurance.waits != Some(Wait::Votes);
+        Some(match round.seat {
+            None => Wait::Seat,
+            Some(_) if present < needed => Wait::Quorum { present, needed, voters },
+            Some(_) if self.is_newly_astray() => Wait::NewerState { epoch: anchor.head.epoch },
+            Some(_) if is_arriving => Wait::Seat,
+            Some(_) => Wait::Votes,
+        })
+    }
+
+    /// Clears the peer to go on if it is in a running round, and otherwise says why it is not.
     fn wait(&mut self) -> Option<Wait> {
         let (cx, anchor) = (&self.cx, self.cx.anchors.newest());
         if !self.may_go_on() {
@@ -123,10 +192,10 @@ impl Peer {
             return self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| self.replica.is_held_back);
         };
         let able_since = *self.clearance.able_since.get_or_insert(cx.now);
-        let is_one_of_few = cx.anchors.voters().are_few() && self.is_voter();
-        let may_go_alone = (is_one_of_few || cx.charter.go_on_alone) && cx.since(able_since) >= GRACE;
+        let may_go_alone = cx.charter.go_on_alone && cx.since(able_since) >= GRACE;
         // Papers may be old mail, so a round counts as running only once it has answered.
-        self.replica.is_held_back &= !(round.is_running(cx) && round.has_worked() || may_go_alone);
+        self.clearance.has_joined = round.is_running(cx) && (round.has_worked() || self.clearance.has_joined);
+        self.replica.is_held_back &= !(self.clearance.has_joined || may_go_alone);
         if !self.replica.is_held_back {
             let mark = self.replica.mark.epoch();
             if mark > anchor.epoch_limit().max(round.parent.epoch) {
@@ -146,15 +215,19 @@ impl Peer {
 
     /// Whether it is too soon to vote. Once its own minute is over it votes, and waits for the others to.
     pub(super) fn withholds_vote(&self) -> bool {
-        match self.replica.assurance.waits {
+        match self.replica.assurance.waits.filter(|_| !self.clearance.has_joined) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
             Some(Wait::NewerState { .. } | Wait::Voters { .. }) => {
                 self.clearance.quorate_since.is_none_or(|at| self.cx.since(at) < GRACE)
             }
             // A round that slept through a blackout is running, and still the holders have their minute to come back.
-            _ => self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE),
+            _ => self.is_newly_astray(),
         }
+    }
+
+    fn is_newly_astray(&self) -> bool {
+        self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE)
     }
 
     pub(super) fn is_voter(&self) -> bool {

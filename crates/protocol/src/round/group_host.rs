@@ -43,6 +43,7 @@ pub(super) struct Word<'a> {
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub working: Option<(Time, u32)>,
+    pub mark: Epoch,
     pub copies: Option<(Epoch, u32)>,
     pub draft: Option<&'a (Hash, Manifest)>,
 }
@@ -92,7 +93,9 @@ impl GroupHost {
             complaints.shrink_to_fit();
         }
         // Nobody skips to such a mark, so its peer can never take part.
-        entry.ready &= entry.mark <= cx.anchors.newest().epoch_limit().max(terms.epoch);
+        if entry.mark > cx.anchors.newest().epoch_limit().max(terms.epoch) {
+            (entry.ready, entry.mark) = (false, Epoch(0));
+        }
         let seat = plan.seat_of(from).filter(|_| entry.seated);
         let (holding, mut offered) = (entry.holding.take(), std::mem::take(&mut entry.offered));
         let has_cut = !offered.is_empty();
@@ -231,6 +234,7 @@ impl GroupHost {
                     swarm_layout,
                     outlook: word.outlook,
                     working,
+                    mark: word.mark,
                     copies: word.copies,
                     newcomers,
                 };
@@ -264,7 +268,7 @@ impl GroupHost {
             named: self.samples_in(self.named()),
             receipt: self.receipt.as_ref().map(|(id, _)| *id),
             lagging: Lagging::of(lagging),
-            mark: entries.filter(|entry| entry.ready).map(|entry| entry.mark).max().unwrap_or_default(),
+            mark: entries.map(|entry| entry.mark).max().unwrap_or_default(),
             stuck: stuck.into_iter().take(MAX_COMPLAINTS).collect(),
         }
     }

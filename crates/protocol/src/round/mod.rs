@@ -85,6 +85,8 @@ pub(crate) struct Round {
     vouched_at: Time,
     /// When the round was last known to have a majority of its deciders, and how many heads it had.
     working: Option<(Time, u32)>,
+    /// See [`Brief::mark`](crate::message::Brief::mark).
+    pub mark: Epoch,
     /// See [`Brief::copies`](crate::message::Brief::copies).
     pub copies: Option<(Epoch, u32)>,
     member: Member,
@@ -122,6 +124,7 @@ impl Round {
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
+            mark: Epoch(0),
             copies: None,
             member: Member::new(cx, &plan),
             group_host: None,
@@ -212,6 +215,7 @@ impl Round {
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             working: self.working,
+            mark: self.mark,
             copies: self.copies,
             draft,
         };

@@ -39,7 +39,7 @@ impl Round {
                     self.working = self.working.max(working);
                     // A delegate has it at first hand.
                     if self.delegate.is_none() {
-                        self.copies = notice.copies;
+                        (self.copies, self.mark) = (notice.copies, notice.mark);
                     }
                 }
             }
@@ -53,7 +53,7 @@ impl Round {
                     && delegate.follower.on_answer(cx, plan, from, brief.view)
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
-                    self.copies = brief.copies;
+                    (self.copies, self.mark) = (brief.copies, brief.mark);
                     delegate.on_brief(cx.now, self.seat, brief);
                 }
             }

@@ -75,17 +75,19 @@ pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: 
     voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
 }
 
-/// Whether the round should begin again for a member that has woken since its roster was made, and so is not backed
-/// until there is another. That is so only if no seal will soon bring one, and there is a quorum to anchor it.
+/// Whether the round should begin again for a peer that has started or woken since its roster was made, and so is not
+/// backed until there is another. That is so only if no seal will soon bring one. For one that has woken there must also
+/// be a quorum to anchor it.
 pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
     let gap = if host.offered() == Samples(0) { UPKEEP_GAP } else { WAKING_GAP };
     let has_woken = |card: &Card| {
         plan.card_of(&card.contact.id.key).is_some_and(|it| it.contact.id == card.contact.id && it.wakes < card.wakes)
     };
+    let has_started = |card: &Card| card.started.is_some() && plan.seat_of(card.contact.id).is_none();
     host.age(cx) >= gap
         && is_time_for_upkeep(cx, host, plan, upload)
-        && host.register.present().any(has_woken)
-        && cx.anchors.voters().have_quorum_in(plan)
+        && (host.register.present().any(has_started)
+            || host.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
 }
 
 fn is_time_for_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {

@@ -154,7 +154,8 @@ fn a_wiped_peer_that_goes_on_alone_must_be_found_at_its_old_address() {
     script.close(40.0, "b1", "a0", &["r"]);
     assert_broken(&script, CatchingUp, Some("r"), "is at epoch 1");
     script.add(21.0, "r", moved());
-    assert_kept(&script);
+    // It should have waited, wherever it is.
+    assert!(matches!(&check(&script.record())[..], [it] if it.evidence.starts_with("had told epoch 3")));
 }
 
 #[test]

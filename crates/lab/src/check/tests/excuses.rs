@@ -115,7 +115,6 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
         (two_voters_gone(Exit::Kill), Excuse::VotersAway, None),
         (two_voters_gone(Exit::Quit), Excuse::VotersNotReplaced, Some("HANG 4")),
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
-        (lower_epoch(&["p"]), Excuse::AnsweredTooSoon, Some("WRONG 6")),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
         (behind_on_a_full_disk(), Excuse::CannotMark, Some("CHECK 2")),
         (saved_just_after_a_loss(), Excuse::CopyJustLost, Some("CHECK 2")),
@@ -130,7 +129,6 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
 fn a_record_fails_if_only_an_open_bug_excuses_it() {
     let scripts = [
         two_voters_gone(Exit::Quit),
-        lower_epoch(&["p"]),
         newcomer_whose_invitation_leads_nowhere(),
         blackout_whose_holder_stays_away(),
         behind_on_a_full_disk(),

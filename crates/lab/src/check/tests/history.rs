@@ -338,7 +338,7 @@ fn a_backed_answer_needs_an_anchor_of_the_last_minute() {
 }
 
 #[test]
-fn an_answer_from_below_a_saved_checkpoint_needs_a_running_branch_and_must_be_unconfirmed() {
+fn an_answer_from_below_a_saved_checkpoint_is_caught_whether_or_not_it_is_confirmed() {
     let with_answer = |answer, is_running: bool| {
         let mut script = five();
         script.add(-9.0, "lost", Entry::Online);
@@ -349,17 +349,14 @@ fn an_answer_from_below_a_saved_checkpoint_needs_a_running_branch_and_must_be_un
         script.add(53.0, "s", answer);
         script
     };
-    assert_kept(&with_answer(unbacked("a1"), true));
-    assert_only(&with_answer(unbacked("a1"), false), FreshAnswers, "started a branch from below");
-    assert_only(
-        &with_answer(caught_up("a1"), true),
-        FreshAnswers,
-        "answered from below the checkpoint saved at epoch 2",
-    );
+    for (answer, is_running) in [(unbacked("a1"), true), (unbacked("a1"), false), (caught_up("a1"), true)] {
+        let evidence = "answered from below the checkpoint saved at epoch 2";
+        assert_broken(&with_answer(answer, is_running), FreshAnswers, Some("s"), evidence);
+    }
 }
 
 #[test]
-fn one_of_three_voters_may_go_on_alone_but_not_from_below_a_checkpoint_that_it_knew_of() {
+fn one_of_three_voters_may_not_go_on_from_below_a_saved_checkpoint_whatever_its_disk_knew() {
     for how in [Exit::Restore, Exit::Kill] {
         let mut script = clean();
         add_anchor(&mut script, -9.0, anchor(1, "a0", "a0", ALL));
@@ -372,10 +369,7 @@ fn one_of_three_voters_may_go_on_alone_but_not_from_below_a_checkpoint_that_it_k
         restart(&mut script, 22.0, "p", how);
         let answer = skip(&mut script, 24.0, "c4", "a1", false);
         script.add(25.0, "p", answer);
-        match how {
-            Exit::Restore => assert_kept(&script),
-            _ => assert_only(&script, FreshAnswers, "which it knew of"),
-        }
+        assert_only(&script, FreshAnswers, "answered from below the checkpoint saved at epoch 3");
     }
 }
 
@@ -493,11 +487,11 @@ fn a_peer_whose_disk_is_full_has_no_branch_for_a_waiting_one_to_join() {
         script.add(50.8, "p", Entry::DiskFull { on: is_full });
         script.all(51.0, &FIVE[1..], Entry::Offline { how: Exit::Kill });
         script.add(52.0, "q", Entry::Online);
-        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Quorum) });
+        script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Voters) });
         end(&mut script, 113.0);
         match is_full {
             true => assert_kept(&script),
-            false => assert_only(&script, CatchingUp, "waits for quorum without cause"),
+            false => assert_only(&script, CatchingUp, "waits for voters without cause"),
         }
     }
 }
@@ -652,13 +646,38 @@ fn an_order_makes_a_quorum_only_once_the_organiser_could_have_dialled_somebody()
 }
 
 #[test]
-fn a_peer_may_not_wait_for_a_quorum_beside_a_running_branch() {
-    let mut script = five();
-    script.all(51.0, &FIVE[1..], Entry::Offline { how: Exit::Kill });
-    script.add(52.0, "q", Entry::Online);
-    script.add(53.0, "q", Entry::Waiting { wait: Some(Wait::Quorum) });
-    end(&mut script, 113.0);
-    assert_only(&script, CatchingUp, "waits for quorum without cause");
+fn beside_a_running_branch_a_peer_may_wait_for_a_quorum_only_if_there_is_none() {
+    for wait in [Wait::Quorum, Wait::Seat, Wait::Votes] {
+        for (gone, has_quorum) in [(&FIVE[1..], false), (&FIVE[1..2], true)] {
+            let mut script = five();
+            script.all(51.0, gone, Entry::Offline { how: Exit::Kill });
+            script.add(52.0, "q", Entry::Online);
+            script.add(53.0, "q", Entry::Waiting { wait: Some(wait) });
+            end(&mut script, 114.0);
+            match has_quorum {
+                true => assert_only(&script, CatchingUp, "without cause"),
+                false => assert_kept(&script),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_guest_that_has_caught_up_may_wait_for_the_next_epoch_and_no_longer() {
+    for (sealed_at_s, is_excused) in [(80.0, true), (106.0, true), (100.0, false)] {
+        let mut script = five();
+        restart(&mut script, 51.0, "u", Exit::Kill);
+        script.add(90.0, "u", Entry::Waiting { wait: Some(Wait::Seat) });
+        script.seal_epoch(sealed_at_s, "a7", "a6", ALL);
+        script.all(sealed_at_s, &FIVE[..4], unbacked("a7"));
+        script.seal_epoch(sealed_at_s + 5.0, "a8", "a7", ALL);
+        script.all(sealed_at_s + 5.0, &FIVE[..4], unbacked("a8"));
+        end(&mut script, 114.0);
+        match is_excused {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "waits for seat without cause"),
+        }
+    }
 }
 
 #[test]

@@ -181,13 +181,14 @@ impl SwarmHost {
         let heads = self.turnout(cx, plan, uplink);
         let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
+        let mark = self.mark(cx.anchors.newest().epoch_limit());
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
-                let brief =
-                    Brief { view, orders, ask: entry.ask.clone(), outlook, horizon, heads, copies: self.copies.count };
+                let (ask, copies) = (entry.ask.clone(), self.copies.count);
+                let brief = Brief { view, orders, ask, outlook, horizon, heads, mark, copies };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))

@@ -1,0 +1,145 @@
+//! After a start a peer tells no epoch until it has caught up, whatever its disk.
+
+use swarmstep_lab::record::{Digest, Entry, History, Line, Wait};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played};
+
+const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
+
+/// Trainers on good links, some online at the launch and some not.
+fn class(name: &str, count: usize, spare: usize) -> String {
+    format!("{{ name = '{name}', count = {count}, spare = {spare}, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}")
+}
+
+/// One play for each seed. The first class has the founder.
+fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> impl Iterator<Item = Played> + use<> {
+    let classes = classes.join(", ");
+    let text = format!("duration_s = {duration_s}\nrun = {{ {run} }}\nclass = [{classes}]\nevent = [{events}]");
+    (1..=20).map(move |seed| {
+        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap();
+        let played = sim::play(&scenario, &Options::default());
+        assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
+        played
+    })
+}
+
+fn is_of(line: &Line, class: &str) -> bool {
+    line.peer.as_ref().is_some_and(|peer| peer.starts_with(class))
+}
+
+/// What peers of a class have told their users: when, the epoch, and its seal.
+fn told<'a>(played: &'a Played, class: &'a str) -> impl Iterator<Item = (f64, u64, Digest)> {
+    played.lines.iter().filter(move |line| is_of(line, class)).filter_map(|line| match line.entry {
+        Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => Some((line.t, epoch, seal)),
+        _ => None,
+    })
+}
+
+/// The newest checkpoint that had been called saved by then: its epoch and its state.
+fn saved(played: &Played, by_s: f64) -> (u64, Digest) {
+    let saved = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match line.entry {
+        Entry::Saved { epoch, state, .. } => Some((epoch, state)),
+        _ => None,
+    });
+    saved.max_by_key(|&(epoch, _)| epoch).expect("something is saved")
+}
+
+/// What the peer of a class told last before a time, and first after it.
+fn told_around(played: &Played, class: &str, at_s: f64) -> (u64, u64) {
+    let before = told(played, class).filter(|told| told.0 <= at_s).last().expect("it has told some");
+    (before.1, told(played, class).find(|told| told.0 > at_s).expect("it answers again").1)
+}
+
+#[test]
+fn an_old_disk_behind_a_cut_tells_no_lower_epoch() {
+    let events = "{ at_s = 90, do = 'partition', class = 'old' },
+                  { at_s = 90, do = 'restore', class = 'old', age_s = 50, for_s = 5 }";
+    let falls = plays(RUN, &[class("sound", 2, 0), class("old", 1, 0)], events, 240).any(|played| {
+        let before = told(&played, "old").filter(|told| told.0 < 90.0).last().expect("it has told some").1;
+        told(&played, "old").any(|(t, epoch, _)| t > 90.0 && epoch < before)
+    });
+    assert!(!falls, "the peer tells a lower epoch than before");
+}
+
+#[test]
+fn a_peer_that_restarts_behind_a_cut_tells_no_epoch_that_lacks_the_saved_checkpoint() {
+    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0 },
+                  { at_s = 120, do = 'wipe', class = 'few', for_s = 5 }";
+    let lacks = plays(RUN, &[class("most", 7, 0), class("few", 3, 0)], events, 200).any(|played| {
+        let (history, (epoch, state)) = (History::of(&played.lines), saved(&played, 120.0));
+        let checkpoint = history.checkpoint(epoch, state).expect("a seal names it");
+        let started = played.lines.iter().find(|line| line.t > 120.0 && line.entry == Entry::Online).expect("one does");
+        told(&played, started.peer.as_ref().expect("it is a peer's line"))
+            .any(|(t, _, seal)| t > started.t && !history.descends(seal, checkpoint))
+    });
+    assert!(!lacks, "an answer after a start lacks a checkpoint that was saved before it");
+}
+
+#[test]
+fn a_peer_that_starts_beside_a_minority_says_that_it_waits_for_a_quorum_and_answers_once_there_is_one() {
+    let events = "{ at_s = 60, do = 'kill', class = 'most', share = 1.0, for_s = 100 },
+                  { at_s = 70, do = 'kill', class = 'back', for_s = 5 }";
+    for played in plays(RUN, &[class("few", 2, 0), class("back", 1, 0), class("most", 4, 0)], events, 240).take(4) {
+        assert!(played.report.passed(), "{}", played.report);
+        assert!(told(&played, "few").any(|(t, ..)| t > 130.0 && t < 160.0), "those who run go on");
+        let last = played.lines.iter().rfind(|line| line.t < 160.0 && is_of(line, "back") && is_wait(line));
+        assert_eq!(last.expect("it says").entry, Entry::Waiting { wait: Some(Wait::Quorum) });
+        let (first_s, ..) = told(&played, "back").find(|told| told.0 > 70.0).expect("it answers again");
+        assert!((160.0..190.0).contains(&first_s), "at {first_s} s");
+    }
+}
+
+fn is_wait(line: &Line) -> bool {
+    matches!(line.entry, Entry::Waiting { .. })
+}
+
+#[test]
+fn a_peer_that_restarts_answers_within_half_a_minute_though_no_epoch_closes() {
+    let slow = |name, count| class(name, count, 0).replace("samples_per_s = 6", "samples_per_s = 1");
+    let run = "target_samples = 6000, padding_mb = 0.1, checkpoint_every = 2";
+    let events = "{ at_s = 100, do = 'kill', class = 'back', for_s = 5 }";
+    for played in plays(run, &[slow("others", 7), slow("back", 1)], events, 135).take(4) {
+        assert!(History::of(&played.lines).seals().all(|seal| seal.closed <= 1), "only the one at the launch");
+        let is_backed = |line: &Line| matches!(line.entry, Entry::CaughtUp { backed: true, .. });
+        assert!(played.lines.iter().any(|line| line.t > 105.0 && is_of(line, "back") && is_backed(line)));
+    }
+}
+
+/// Two fast peers get far ahead of five slow ones behind a cut, from 60 s until 150 s. One of them loses its disk.
+fn ahead_behind_a_cut(events: &str) -> impl Iterator<Item = Played> + use<> {
+    let fast = |name| class(name, 1, 0).replace("samples_per_s = 6", "samples_per_s = 40");
+    let events = format!("{{ at_s = 60, do = 'partition', class = 'slow', share = 1.0, for_s = 90 }}, {events}");
+    plays(RUN, &[class("slow", 5, 0), fast("witness"), fast("wiped")], &events, 220)
+}
+
+#[test]
+fn an_empty_disk_tells_no_lower_epoch_than_it_did_on_an_unbacked_branch_that_it_has_seen_again() {
+    let events =
+        "{ at_s = 120, do = 'wipe', class = 'wiped', for_s = 5 }, { at_s = 145, do = 'kill', class = 'witness' }";
+    for played in ahead_behind_a_cut(events).take(4) {
+        let (before, after) = told_around(&played, "wiped", 120.0);
+        assert!(told_around(&played, "slow", 150.0).0 < before, "it was ahead");
+        assert!(after >= before, "epoch {after} after {before}");
+    }
+}
+
+#[test]
+fn nor_if_it_starts_together_with_a_peer_that_has_its_mark() {
+    let events = "{ at_s = 140, do = 'wipe', class = 'wiped', for_s = 20 },
+                  { at_s = 140, do = 'kill', class = 'witness', for_s = 20 }";
+    for played in ahead_behind_a_cut(events).take(8) {
+        let (before, after) = told_around(&played, "wiped", 140.0);
+        assert!(after >= before, "epoch {after} after {before}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 6")]
+fn nor_if_all_who_knew_of_that_branch_are_away() {
+    let events =
+        "{ at_s = 140, do = 'wipe', class = 'wiped', for_s = 20 }, { at_s = 140, do = 'kill', class = 'witness' }";
+    for played in ahead_behind_a_cut(events) {
+        let (before, after) = told_around(&played, "wiped", 140.0);
+        assert!(after >= before, "known issue WRONG 6: epoch {after} after {before}");
+    }
+}
