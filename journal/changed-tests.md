@@ -351,3 +351,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | In `unanchored.rs` the newcomer at the limit waits and tells nothing (WRONG 6) | Yes: it demanded an answer with two of three voters away. | Reviewer: not yet. The newcomer must still catch up with the stopped round, which its wait for a seat shows, and then get a seat and wait for a quorum. It must still be backed, beyond the stop, a minute after the voters return |
 | In `exodus` six of the nine come back, where five did (WRONG 6) | Yes: six of ten voters are no quorum, so it demanded unbacked first answers. | Reviewer: not yet. The same steps, times and assertions, with the fewest who are a quorum. That fewer wait is tested in `first_answers.rs` |
 | The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Reviewer: not yet. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
+| The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Reviewer: not yet. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
+| `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Reviewer: not yet. The same machines, faults and assertions |

@@ -40,7 +40,7 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 
 - A peer answers only once it is seated, which takes up to an epoch. It could not contribute sooner, and its first contribution is no later than it was. With a quarter of the 400M model on crowded links, catching up
   took 202 s for 137. That can pass promise 4's minute: the checker counts it as `next_epoch`, since a newcomer may be refused until an epoch's end.
-- **Where there is no quorum, nobody who starts trains or sums.** In a run of two or three voters that is so while any one of them is away, where a minute's wait used to do. Peers that were running go on,
+- **Where there is no quorum, nobody who starts trains or sums.** In a run of two or three voters that is so while any one of them is away, where a minute's wait used to do, and a newcomer waits too. Peers that were running go on,
   unless all who can be dialled have restarted. `go_on_alone = true` gives up this fix for a run that would rather train.
 - Notices and briefs have one more field (wire 17).
 

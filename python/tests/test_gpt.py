@@ -41,7 +41,9 @@ def test_peers_end_bit_identical_and_match_adamw_while_one_is_killed_and_another
     torch.manual_seed(0)
     model = GPT(SHAPE)
     settings = "".join(f"{key} = {value}\n" for key, value in ADAMW.items())
-    office.init(model, f"[optimizer]\n{settings}", target_samples=TARGET, rows=len(data), staleness=0)
+    # With one of three voters killed there is no quorum, which a newcomer would otherwise wait for.
+    keys = {"target_samples": TARGET, "rows": len(data), "staleness": 0, "go_on_alone": True}
+    office.init(model, f"[optimizer]\n{settings}", **keys)
 
     first = Volunteer(office, "first", 4)
     steady, doomed = (Volunteer(office, *who, first["address"]) for who in [("steady", 3), ("doomed", 5)])

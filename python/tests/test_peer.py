@@ -144,7 +144,7 @@ def test_one_peer_after_another_catches_up_with_a_lone_donor_whose_epochs_are_ve
     office.keep_busy(first, pause_s=0.01)
     for name in ["ann", "bob", "cat", "dan", "eve"]:
         epoch = first.epoch
-        with office.join(name, first.address) as peer:
+        with office.join(name, first.address, vote=False) as peer:
             assert peer.epoch >= epoch
 
 

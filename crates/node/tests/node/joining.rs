@@ -228,8 +228,11 @@ fn a_revocation_handed_to_one_peer_expels_a_volunteer_from_a_training_swarm_for_
     let at = |name: &str| home.path().join(name);
     let mut first = Volunteer::start(founder(&at("first")));
     let door = first.node.listen_address();
-    let [ben, cleo, mut eve, mut asleep] = [("ben", "ben"), ("cleo", "cleo"), ("eve", "eve"), ("asleep", "eve")]
-        .map(|(folder, name)| Volunteer::start(invited(&at(folder), through(name, door))));
+    let [ben, cleo, mut eve] =
+        ["ben", "cleo", "eve"].map(|name| Volunteer::start(invited(&at(name), through(name, door))));
+    // So the three who are not revoked are a quorum, which Cleo needs when she returns.
+    until_voters(&[&at("first"), &at("ben"), &at("cleo")], 4);
+    let mut asleep = Volunteer::start(invited(&at("asleep"), through("eve", door)));
     train_together(&mut eve, &ben);
     asleep.until(|_| true);
     asleep.leave();
