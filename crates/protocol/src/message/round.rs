@@ -132,6 +132,20 @@ pub struct Orders {
     pub layout: Layout,
     /// The set to sum, once it is named.
     pub set: Option<Set>,
+    /// Whether owners keep dropping out.
+    pub churn: Churn,
+}
+
+/// How often a round's owners drop out, as the swarm's host sees it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Churn {
+    /// Seldom.
+    #[default]
+    Low,
+    /// Often, and links are so thin that every owner is needed.
+    High,
+    /// Often, and a few strong owners can do the work of all.
+    FewOwners,
 }
 
 /// See [`RoundMessage::Notice`].
@@ -141,6 +155,8 @@ pub struct Notice {
     pub view: View,
     /// For the group's sum.
     pub orders: Orders,
+    /// See [`Brief::dropout_ago`].
+    pub dropout_ago: Option<Millis>,
     /// Where owners send their chunks of that sum.
     pub swarm_layout: Option<Layout>,
     /// What the swarm expects.
@@ -220,6 +236,10 @@ pub struct Brief {
     pub outlook: Outlook,
     /// How far ahead curves should reach.
     pub horizon: Millis,
+    /// How long ago one who could own in the second round last dropped out.
+    pub dropout_ago: Option<Millis>,
+    /// How long ago the target was first offered, and in how long it was then expected to be with the owners.
+    pub offered: Option<(Millis, Millis)>,
     /// How many peers are present, if a majority of the deciders is.
     pub heads: Option<u32>,
     /// The highest mark in the swarm, to which it will skip if that is ahead.

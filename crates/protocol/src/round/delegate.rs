@@ -9,6 +9,7 @@ use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
 use super::member::Status;
 use super::owner::Owner;
+use super::swarm_host::Deadline;
 use crate::context::Context;
 use crate::ids::Seat;
 use crate::layout::Layout;
@@ -27,6 +28,8 @@ pub(super) struct Delegate {
     /// From the last brief.
     pub ask: Ask,
     pub layout: Option<Layout>,
+    /// For it to go on with, should it become the host.
+    pub deadline: Deadline,
     horizon: Duration,
     pulses: Pulses,
 }
@@ -54,6 +57,7 @@ impl Delegate {
             owner: Owner::default(),
             ask: Ask::default(),
             layout: None,
+            deadline: Deadline::default(),
             horizon: FIRST_HORIZON,
             pulses: Pulses::default(),
         }
@@ -72,6 +76,7 @@ impl Delegate {
 
     pub fn on_brief(&mut self, now: Time, seat: Option<Seat>, brief: Brief) {
         self.owner.obey(seat, &brief.orders);
+        self.deadline.on_brief(now, brief.offered);
         self.follower.outlook = Dated::new(now, brief.outlook);
         (self.ask, self.layout, self.horizon) = (brief.ask, Some(brief.orders.layout), brief.horizon.get());
     }

@@ -3,15 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, Stage};
 
 use super::hosting::{MAX_ENTRIES, Tenure, Told};
 use super::reducer::Reducer;
+use super::swarm_host::Dropouts;
 use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet, sum_has_room};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
-use crate::message::{Ask, CheckIn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
+use crate::message::{Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -23,6 +24,10 @@ use crate::time::{Time, ms};
 const MAX_COMPLAINTS: usize = 64;
 /// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
 const FEEDING_PATIENCE: Duration = ms(6000);
+/// How many own a group's chunks under [`Churn::FewOwners`].
+const FEW_OWNERS: usize = 3;
+/// While churn is high, a set gets this long, and the time to send its sum, before a larger one is named.
+const NAMING_GAP: Duration = ms(1500);
 
 struct Entry {
     check_in: CheckIn,
@@ -40,6 +45,7 @@ struct Entry {
 /// What has come down from the swarm's key, to be passed on.
 pub(super) struct Word<'a> {
     pub ask: &'a Ask,
+    pub dropouts: Dropouts,
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub working: Option<(Time, u32)>,
@@ -62,6 +68,7 @@ pub(super) struct GroupHost {
     excluded: Vec<Hash>,
     /// For the named set, with its id.
     receipt: Option<(Hash, Receipt)>,
+    named_at: Time,
 }
 
 impl GroupHost {
@@ -76,6 +83,7 @@ impl GroupHost {
             complete: Vec::new(),
             excluded: Vec::new(),
             receipt: None,
+            named_at: cx.now,
         }
     }
 
@@ -139,17 +147,22 @@ impl GroupHost {
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
+        let candidates = self.candidates(cx, plan);
+        // To dismiss an owner would have every member send those chunks again, and some members have gone.
+        let owners = self.reducer.fixed_owners();
+        let kept = candidates.iter().filter(|(seat, _)| owners.contains(seat)).count();
+        self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
         self.bar_stuck_owners(cx);
         self.reducer.bar_overdue(cx);
-        for failing in self.reducer.staff(cx, self.candidates(cx, plan)) {
+        for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
-        self.reduce(cx, word.ask);
+        self.reduce(cx, word.ask, word.dropouts.churn);
         self.notify(cx, plan, view, word);
     }
 
     /// Names all that is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
-    fn reduce(&mut self, cx: &Context, ask: &Ask) {
+    fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
         self.excluded.clone_from(&ask.exclude);
         let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
         let (mut samples, mut spans) = (Samples(0), 0);
@@ -164,7 +177,10 @@ impl GroupHost {
             self.reducer.name(None);
         }
         let named = self.samples_in(self.named());
-        if named < ask.samples && named < self.samples_in(&self.complete) {
+        let gap = NAMING_GAP + self.reducer.time_to_send(cx.charter.bytes(Stage::GroupSum));
+        let is_recent = churn != Churn::Low && named > Samples(0) && cx.now - self.named_at < gap;
+        if named < ask.samples && named < self.samples_in(&self.complete) && !is_recent {
+            self.named_at = cx.now;
             self.reducer.name(Some(Set { inputs: self.complete.clone(), divisor: None }));
         }
         let id = self.reducer.set().map(|set| Receipt::id_from(self.samples_in(&set.inputs), set.id()));
@@ -202,7 +218,7 @@ impl GroupHost {
         let candidate = |&seat: &Seat| {
             let entry = self.entries.get(&plan.contact(seat).id).filter(|entry| entry.seat.is_some());
             let reported = entry.map(|entry| (&entry.check_in.entry.card, entry.check_in.entry.may_own));
-            self.tenure.candidate(cx, plan, seat, reported)
+            self.tenure.candidate(cx, plan, seat, reported).filter(|_| entry.is_some() || self.reducer.presumes(seat))
         };
         let seats = plan.groups[self.group as usize].seats.iter();
         seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect()
@@ -231,6 +247,7 @@ impl GroupHost {
                 let notice = Notice {
                     view,
                     orders,
+                    dropout_ago: word.dropouts.last_ago(cx.now),
                     swarm_layout,
                     outlook: word.outlook,
                     working,

@@ -40,7 +40,7 @@ use self::delegate::Delegate;
 use self::group_host::{GroupHost, Word};
 use self::member::Member;
 pub(crate) use self::member::Status;
-use self::swarm_host::{Draft, Forbearance, SwarmHost};
+use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
 use crate::context::Context;
 use crate::ids::{Contact, Epoch, Seat};
 use crate::message::Turnout;
@@ -58,6 +58,9 @@ use crate::transfer::{Exchange, Uplink};
 /// silent hosts.
 const STALLED_AFTER: Duration = ms(13_000);
 
+/// No deadline is shorter than this.
+const LONG_ROUND: Duration = ms(100_000);
+
 /// A sign of life takes up to two heartbeats to come down both keys.
 pub(crate) const LIVELY_FOR: Duration = ms(3500);
 
@@ -66,6 +69,15 @@ pub(crate) enum Outcome {
     Sealed(UncheckedSeal),
     /// It should begin again with this roster.
     Regroup(Roster),
+}
+
+/// What one round hands on to the next.
+#[derive(Clone, Copy, Default)]
+struct Past {
+    forbearance: Forbearance,
+    dropouts: Dropouts,
+    /// How many rounds for this same epoch lasted long enough to have met their deadline.
+    long_rounds: u32,
 }
 
 pub(crate) struct Round {
@@ -77,8 +89,7 @@ pub(crate) struct Round {
     pub entered_at: Time,
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
-    /// Handed on from the round before.
-    pub forbearance: Forbearance,
+    past: Past,
     /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.
@@ -120,7 +131,7 @@ impl Round {
             seat,
             entered_at: cx.now,
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
-            forbearance: Forbearance::default(),
+            past: Past::default(),
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
@@ -141,6 +152,14 @@ impl Round {
             plan,
             parent,
         }
+    }
+
+    /// Takes over from the round that this peer has just left.
+    pub fn succeed(&mut self, now: Time, left: &Self) {
+        let was_long = now - left.vouched_at > LONG_ROUND;
+        let is_same_epoch = left.parent.hash() == self.parent.hash();
+        let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
+        self.past = Past { long_rounds, ..left.past };
     }
 
     /// How many are present, unless the round has stalled.
@@ -212,6 +231,7 @@ impl Round {
         let draft = self.draft.as_ref().filter(|_| outlook == Outlook::Drafted);
         let word = Word {
             ask: &delegate.ask,
+            dropouts: self.past.dropouts,
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             working: self.working,
@@ -234,7 +254,7 @@ impl Round {
             return;
         }
         host.advance(cx, &self.plan, exchange, &mut self.bequest);
-        host.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.forbearance);
+        host.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.forbearance);
         host.brief(cx, &self.plan, delegate.follower.view, status.uplink);
         if host.followers().count() > 1 {
             delegate.follower.claim(cx, &self.plan);

@@ -13,12 +13,12 @@ use crate::context::Context;
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS};
 use crate::ids::{PeerId, Samples, Seat};
 use crate::layout::{Layout, SliceId};
-use crate::message::{Holding, Level, Orders, Part};
+use crate::message::{Churn, Holding, Level, Orders, Part};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::receipt::{Receipt, Set, Voucher};
 
-/// The most group sums that one peer may send parts of in a round.
+/// The most group sums of which one peer's parts are kept. A further one takes the place of its oldest.
 const MAX_SUMS_PER_SENDER: usize = 32;
 
 #[derive(Default)]
@@ -33,7 +33,10 @@ pub(super) struct Owner {
     part_bytes: u64,
     /// How many each input has.
     samples: BTreeMap<Hash, Samples>,
-    inputs_from: BTreeMap<PeerId, usize>,
+    /// The inputs of which each peer sent the first part, oldest first.
+    inputs_from: BTreeMap<PeerId, Vec<Hash>>,
+    /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
+    has_seen_churn: bool,
     summing: Option<(JobId, Hash, Samples, Vec<u32>)>,
     sums: Option<Sums>,
     holding: Option<Holding>,
@@ -60,6 +63,7 @@ impl Owner {
             });
         }
         self.set.clone_from(&orders.set);
+        self.has_seen_churn |= orders.churn != Churn::Low;
     }
 
     fn has_all_of(&self, input: Hash) -> bool {
@@ -77,9 +81,9 @@ impl Owner {
             Level::Group => (Contribution::id_from(from.key, samples, part.input), MAX_CONTRIBUTIONS),
             Level::Swarm => (Receipt::id_from(samples, part.input), MAX_SUMS_PER_SENDER),
         };
-        let inputs = self.inputs_from.entry(from).or_default();
         let new = !self.parts.contains_key(&input);
-        if !cx.charter.fits(part.level.parts(), part.index, &payload) || new && *inputs >= most_inputs {
+        let is_excess = new && self.inputs_from.get(&from).is_some_and(|inputs| inputs.len() >= most_inputs);
+        if !cx.charter.fits(part.level.parts(), part.index, &payload) || is_excess && part.level == Level::Group {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
@@ -87,7 +91,10 @@ impl Owner {
             cx.refuse(Some(from), Refusal::UnsoundGradient);
             return false;
         }
-        *inputs += usize::from(new);
+        if is_excess && !self.evict_oldest(from) {
+            return false;
+        }
+        self.inputs_from.entry(from).or_default().extend(new.then_some(input));
         self.samples.insert(input, samples);
         if let Entry::Vacant(place) = self.parts.entry(input).or_default().entry(part.index) {
             self.part_bytes += payload.bytes();
@@ -103,6 +110,17 @@ impl Owner {
             holding.inputs.insert(at, input);
             cx.wake_soon();
         }
+        true
+    }
+
+    /// Forgets a sender's oldest input that is not in the named set. False if there is none.
+    fn evict_oldest(&mut self, sender: PeerId) -> bool {
+        let is_unnamed = |input: &Hash| self.set.as_ref().is_none_or(|set| !set.inputs.contains(input));
+        let inputs = self.inputs_from.entry(sender).or_default();
+        let Some(oldest) = inputs.iter().position(is_unnamed).map(|at| inputs.remove(at)) else { return false };
+        self.part_bytes -= self.parts.remove(&oldest).unwrap_or_default().values().map(Payload::bytes).sum::<u64>();
+        self.samples.remove(&oldest);
+        self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
         true
     }
 
@@ -157,7 +175,7 @@ impl Owner {
 
     /// Whether its chunks were taken from it after it had begun to receive them.
     pub fn is_relieved(&self) -> bool {
-        self.slice.is_empty() && self.has_parts()
+        self.slice.is_empty() && self.has_parts() && !self.has_seen_churn
     }
 
     pub fn has_parts(&self) -> bool {
@@ -181,13 +199,33 @@ mod tests {
         cx.charter = Arc::new(Charter { model: Model::flat(48, 1.0).with_chunk_len(1), ..Charter::clone(&CHARTER) });
         cx.one_state = one_state;
         let layout = Layout::deal(48, &[(Seat(0), BytesPerSecond(0))], None);
-        owner.obey(Some(Seat(0)), &Orders { layout, set: None });
+        owner.obey(Some(Seat(0)), &Orders { layout, set: None, churn: Churn::Low });
         for index in [0, 0, 1, 2, 3, 4] {
             let (input, samples) = (Hash::default(), Some(Samples(1)));
             let part = Part { round: RoundId::default(), level: Level::Group, input, samples, index };
             assert!(owner.on_part(&mut cx, peer(1), part, chunks(1.0).remove(0)));
         }
         cx.actions.iter().filter(|action| matches!(action, Action::Shelve(_))).count()
+    }
+
+    #[test]
+    fn a_senders_newest_sum_takes_the_place_of_its_oldest_that_is_not_named() {
+        let (mut cx, mut owner) = (context(peer(0)), Owner::default());
+        let layout = Layout::deal(cx.charter.model.gradient_chunks(), &[(Seat(0), BytesPerSecond(0))], None);
+        let sum = |nth: usize| Hash::of_value("sum", &nth);
+        let input = |nth| Receipt::id_from(Samples(1), sum(nth));
+        let set = Some(Set { inputs: vec![input(0)], divisor: None });
+        owner.obey(Some(Seat(0)), &Orders { layout, set, churn: Churn::Low });
+        for nth in 0..=MAX_SUMS_PER_SENDER {
+            for (index, chunk) in (0..).zip(chunks(1.0)) {
+                let (round, samples) = (RoundId::default(), Some(Samples(1)));
+                let part = Part { round, level: Level::Swarm, input: sum(nth), samples, index };
+                assert!(owner.on_part(&mut cx, peer(1), part, chunk));
+            }
+        }
+        let held = owner.holding().unwrap().inputs;
+        assert_eq!([0, 1, 2, MAX_SUMS_PER_SENDER].map(|nth| held.contains(&input(nth))), [true, false, true, true]);
+        assert_eq!(owner.parts.len(), MAX_SUMS_PER_SENDER);
     }
 
     #[test]

@@ -2,6 +2,7 @@
 //! names the set, and gathers the vouchers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use swarmstep_tensor::{Format, Hash, Stage};
 
@@ -9,7 +10,7 @@ use super::relief::Relief;
 use crate::context::{Context, work_patience};
 use crate::ids::{BytesPerSecond, PeerId, Seat};
 use crate::layout::{Layout, SliceId};
-use crate::message::{Holding, Orders};
+use crate::message::{Churn, Holding, Orders};
 use crate::note::{Failing, Refusal};
 use crate::payload::Manifest;
 use crate::receipt::{self, ReceiptError, Set, Voucher};
@@ -30,6 +31,9 @@ pub(super) struct Reducer {
     /// Whether parts may be under way, so that a chunk must stay where it is unless its owner fails.
     fixed: bool,
     relief: Relief,
+    churn: Churn,
+    /// How many own chunks under [`Churn::FewOwners`].
+    few: usize,
     set: Option<Set>,
     holdings: BTreeMap<Seat, Holding>,
     /// Since when some owners have vouched for the set, and others have not.
@@ -46,6 +50,8 @@ impl Reducer {
             candidates: Vec::new(),
             fixed: inherited.is_some(),
             relief: Relief::default(),
+            churn: Churn::Low,
+            few: 0,
             set: None,
             holdings: BTreeMap::new(),
             uneven_since: None,
@@ -71,12 +77,43 @@ impl Reducer {
 
     /// What to tell a follower. The set is long, and of use only to one who `owns`.
     pub fn orders(&self, owns: bool) -> Option<Orders> {
-        Some(Orders { layout: self.layout.clone()?, set: self.set().filter(|_| owns).cloned() })
+        Some(Orders { layout: self.layout.clone()?, set: self.set().filter(|_| owns).cloned(), churn: self.churn })
     }
 
     /// From now on, a chunk moves only if its owner fails.
     pub fn fix(&mut self) {
         self.fixed = true;
+    }
+
+    /// Tells it of the round's churn, and how many are `few` owners.
+    pub fn set_churn(&mut self, churn: Churn, few: usize) {
+        (self.churn, self.few) = (churn, few);
+    }
+
+    /// Whether to count on a seat that has not reported to a new host. While churn is high, too many never will.
+    pub fn presumes(&self, seat: Seat) -> bool {
+        self.churn != Churn::FewOwners || self.owners().contains(&seat)
+    }
+
+    /// How long its owners take to send so many bytes between them.
+    pub fn time_to_send(&self, bytes: u64) -> Duration {
+        let owners = self.candidates.iter().filter(|(seat, _)| self.is_owner(*seat));
+        let speed = owners.fold(0u32, |sum, (_, uplink)| sum.saturating_add(uplink.0));
+        if speed == 0 { Duration::ZERO } else { BytesPerSecond(speed).time_for(bytes) }
+    }
+
+    /// Keeps the few strongest candidates, and before them its fixed owners.
+    fn keep_few(&self, candidates: &mut Vec<(Seat, BytesPerSecond)>) {
+        let owners = self.fixed_owners();
+        let rank = |seat: Seat| (owners.contains(&seat), self.relief.best_speed(seat));
+        candidates.sort_by_key(|&(seat, _)| std::cmp::Reverse(rank(seat)));
+        candidates.truncate(self.few);
+        candidates.sort_unstable();
+    }
+
+    /// The owners to whom parts may be under way.
+    pub fn fixed_owners(&self) -> BTreeSet<Seat> {
+        if self.fixed { self.owners() } else { BTreeSet::new() }
     }
 
     pub fn on_holding(&mut self, cx: &mut Context, from: PeerId, seat: Seat, holding: Option<Holding>) {
@@ -106,10 +143,15 @@ impl Reducer {
     pub fn staff(&mut self, cx: &Context, mut candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
         let mut failings = Vec::new();
         self.relief.note_speeds(&candidates);
-        if self.fixed {
+        if self.churn != Churn::Low {
+            self.relief.lift_old_bars(cx.now);
+        } else if self.fixed {
             self.relief.bar_collapsed(cx, &candidates, &self.candidates);
         }
         candidates.retain(|&(seat, _)| self.relief.failing_of(seat).is_none());
+        if self.churn == Churn::FewOwners {
+            self.keep_few(&mut candidates);
+        }
         if candidates.is_empty() {
             candidates.push((self.seat, BytesPerSecond(0)));
         }

@@ -24,6 +24,8 @@ const DOUBT_CHUNKS: u64 = 24;
 /// This leaves no doubt at all where most have 35 Mbit/s.
 const DOUBT_WAIVED: Duration = ms(1500);
 const MAX_DOUBT: Duration = ms(8000);
+/// How long a bar lasts while churn is high. Most are then earned by an absence, the owner's own or another's.
+const BAR_LIFE: Duration = ms(10_000);
 
 /// Those who may own chunks, each with its uplink.
 pub(super) type Candidates = [(Seat, BytesPerSecond)];
@@ -32,6 +34,8 @@ pub(super) type Candidates = [(Seat, BytesPerSecond)];
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Relief {
     barred: BTreeMap<Seat, Failing>,
+    /// When each bar was first seen while churn was high.
+    lapsing: BTreeMap<Seat, Time>,
     /// The best speed that each candidate has had on its card.
     best: BTreeMap<Seat, BytesPerSecond>,
     /// Since when each owner has seemed to have each failing, without a break.
@@ -60,6 +64,24 @@ impl Relief {
                 self.next_relief_at = cx.now + RELIEF_GAP * self.relieved;
             }
         }
+    }
+
+    /// Lifts the bars that have lasted for long enough, but for forgery.
+    pub fn lift_old_bars(&mut self, now: Time) {
+        for (&seat, _) in self.barred.iter().filter(|(_, failing)| **failing != Failing::Forged) {
+            self.lapsing.entry(seat).or_insert(now);
+        }
+        for (seat, _) in self.lapsing.extract_if(.., |_, since| now - *since >= BAR_LIFE) {
+            if self.barred.get(&seat) != Some(&Failing::Forged) {
+                self.barred.remove(&seat);
+            }
+            self.relieved = self.relieved.saturating_sub(1);
+        }
+    }
+
+    /// The best speed that was noted for a seat.
+    pub fn best_speed(&self, seat: Seat) -> BytesPerSecond {
+        self.best.get(&seat).copied().unwrap_or_default()
     }
 
     pub fn note_speeds(&mut self, candidates: &Candidates) {

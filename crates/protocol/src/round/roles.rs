@@ -36,8 +36,7 @@ impl Round {
             delegate.on_new_host();
         }
         if delegate.follower.is_hosted_by(plan, self.seat) {
-            let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
-            self.swarm_host.get_or_insert_with(|| SwarmHost::new(cx, plan, &self.parent, seat, failed, layout));
+            self.swarm_host.get_or_insert_with(|| SwarmHost::new(cx, plan, &self.parent, seat, delegate, self.past));
         } else {
             self.swarm_host = None;
         }

@@ -1,7 +1,7 @@
 //! Passes a round's messages and chunks to and from the roles that they concern.
 
 use super::Round;
-use super::swarm_host::Draft;
+use super::swarm_host::{Draft, Dropouts};
 use crate::action::JobId;
 use crate::context::Context;
 use crate::ids::PeerId;
@@ -40,6 +40,7 @@ impl Round {
                     // A delegate has it at first hand.
                     if self.delegate.is_none() {
                         (self.copies, self.mark) = (notice.copies, notice.mark);
+                        self.past.dropouts = Dropouts::as_told(cx.now, notice.orders.churn, notice.dropout_ago);
                     }
                 }
             }
@@ -54,6 +55,7 @@ impl Round {
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
                     (self.copies, self.mark) = (brief.copies, brief.mark);
+                    self.past.dropouts = Dropouts::as_told(cx.now, brief.orders.churn, brief.dropout_ago);
                     delegate.on_brief(cx.now, self.seat, brief);
                 }
             }

@@ -6,8 +6,9 @@ use swarmstep_tensor::Hash;
 
 use super::receipts::Receipts;
 use crate::context::Context;
-use crate::ids::{PeerId, Samples, Seat};
+use crate::ids::{BytesPerSecond, PeerId, Samples, Seat};
 use crate::message::{Ask, Counts, GroupTally, Orders};
+use crate::plan::Plan;
 use crate::roster::Card;
 use crate::round::hosting::Told;
 use crate::time::Time;
@@ -44,6 +45,11 @@ impl Entries {
         self.0.contains_key(&peer)
     }
 
+    /// The uplinks of those of `seats` who are present.
+    pub fn uplinks_of(&self, plan: &Plan, seats: &[Seat]) -> impl Iterator<Item = BytesPerSecond> {
+        seats.iter().filter_map(|&seat| self.0.get(&plan.contact(seat).id)).map(|entry| entry.card.uplink)
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &GroupTally> + Clone {
         self.0.values().filter_map(|entry| entry.group.as_ref())
     }
@@ -77,6 +83,13 @@ impl Entries {
             (entry.ask.exclude, entry.excluded_for) =
                 standing.chain(new).collect::<BTreeMap<_, _>>().into_iter().unzip();
             entry.ask.receipt = receipt;
+        }
+    }
+
+    /// Tells every group to sum all that it has.
+    pub fn ask_for_everything(&mut self) {
+        for entry in self.0.values_mut() {
+            entry.ask.samples = entry.group.as_ref().map_or(Samples(0), |group| group.counts.offered);
         }
     }
 

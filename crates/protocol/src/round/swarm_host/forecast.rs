@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::ids::Samples;
 use crate::message::GroupTally;
 use crate::progress::{FIRST_HORIZON, Outlook};
 use crate::round::follower::HEARTBEAT;
@@ -30,15 +31,24 @@ impl Forecast {
         }
     }
 
-    /// Adds up the groups' curves. If they do not reach the target, the groups are to look further ahead.
-    pub fn update<'a>(&mut self, cx: &Context, heads: usize, groups: impl Iterator<Item = &'a GroupTally>) {
+    /// Adds up the groups' curves, to the `aim` if they reach it. If they do not reach the target,
+    /// the groups are to look further ahead.
+    pub fn update<'a>(
+        &mut self,
+        cx: &Context,
+        aim: Samples,
+        heads: usize,
+        groups: impl Iterator<Item = &'a GroupTally>,
+    ) {
         let (mut first, mut extra) = (Vec::new(), Vec::new());
         // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
         for group in groups {
             first.extend(group.first.steps());
             extra.extend(group.extra.steps());
         }
-        self.set(cx.now, Outlook::forecast(cx.charter.target, heads, first, extra));
+        let ample = (aim > cx.charter.target).then(|| Outlook::forecast(aim, heads, first.clone(), extra.clone()));
+        let ample = ample.filter(|&outlook| outlook != Outlook::Unknown);
+        self.set(cx.now, ample.unwrap_or_else(|| Outlook::forecast(cx.charter.target, heads, first, extra)));
         self.horizon = match self.outlook.within() {
             Some(within) => within + within / 2 + ms(6000),
             None if cx.now - self.horizon_set_at >= HEARTBEAT => MAX_HORIZON.min(self.horizon * 3),

@@ -5,6 +5,8 @@
 //! [`stragglers`]. All that it wants of the others goes out in briefs.
 
 mod copies;
+mod deadline;
+mod dropouts;
 mod entries;
 mod forbearance;
 mod forecast;
@@ -20,6 +22,8 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use self::copies::Copies;
+pub(super) use self::deadline::Deadline;
+pub(super) use self::dropouts::Dropouts;
 use self::entries::Entries;
 pub(crate) use self::forbearance::Forbearance;
 use self::forecast::Forecast;
@@ -28,13 +32,14 @@ use self::reserve::Reserve;
 use self::stragglers::Stragglers;
 pub(super) use self::sum::Draft;
 use self::sum::Sum;
+use super::Past;
 use super::cadence::{self, Stocktaking};
+use super::delegate::Delegate;
 use super::follower::HEARTBEAT;
 use super::hosting::{MAX_ENTRIES, Tenure};
 use crate::context::{Context, SILENCE};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
-use crate::layout::Layout;
-use crate::message::{Brief, GroupTally, RoundMessage, Tally, View};
+use crate::message::{Brief, Churn, GroupTally, RoundMessage, Tally, View};
 use crate::note::{Hold, Note, Refusal, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -58,6 +63,10 @@ pub(super) struct SwarmHost {
     copies: Copies,
     forecast: Forecast,
     reserve: Reserve,
+    dropouts: Dropouts,
+    deadline: Deadline,
+    /// See [`Past::long_rounds`].
+    long_rounds: u32,
     sum: Sum,
     /// The update that each decider last said it had rehearsed, and the state that it got.
     pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
@@ -72,7 +81,8 @@ pub(super) struct SwarmHost {
 }
 
 impl SwarmHost {
-    pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
+    pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, delegate: &Delegate, past: Past) -> Self {
+        let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
         Self {
             seat,
             tenure: Tenure::new(cx.now, failed),
@@ -81,6 +91,9 @@ impl SwarmHost {
             copies: Copies::default(),
             forecast: Forecast::new(cx.now),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
+            dropouts: past.dropouts,
+            long_rounds: past.long_rounds,
+            deadline: delegate.deadline,
             sum: Sum::new(cx, seat, layout),
             rehearsals: BTreeMap::new(),
             stragglers: Stragglers::new(cx, plan, parent),
@@ -118,7 +131,15 @@ impl SwarmHost {
         if let Some(draft) = bequest.as_ref().filter(|draft| exchange.has_sound_update(cx, draft.root)) {
             self.inherit(cx, plan, draft);
         }
-        self.entries.expire(cx).for_each(|peer| self.register.strike(peer));
+        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        for peer in self.entries.expire(cx) {
+            self.register.strike(peer);
+            if plan.seat_of(peer).is_some_and(|seat| owners.contains(&seat)) {
+                self.dropouts.on_dropout(cx.now);
+            }
+        }
+        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, owners));
+        self.sum.reducer.set_churn(self.dropouts.churn, dropouts::few_owners(plan));
         self.register.expire(cx);
         self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
@@ -136,9 +157,17 @@ impl SwarmHost {
         } else if self.is_proposing() || self.ask_for_sums(cx) {
             self.forecast.set(cx.now, Outlook::Closing);
         } else {
-            self.forecast.update(cx, plan.roster.0.len(), self.entries.groups());
+            self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), self.entries.groups());
             self.stragglers.on_open(cx.now);
         }
+        if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
+            self.deadline.start(cx.now, within);
+        }
+    }
+
+    /// How many samples to have with the groups' owners.
+    fn aim(&self, cx: &Context) -> Samples {
+        dropouts::aim(cx.charter.target, self.dropouts.churn, self.deadline.running_for(cx.now))
     }
 
     /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
@@ -158,7 +187,8 @@ impl SwarmHost {
         self.sum.bar_barren_owners(cx, exchange);
         let candidate = |&seat: &Seat| {
             let entry = self.entries.0.get(&plan.contact(seat).id);
-            self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.card, entry.may_own)))
+            let candidate = self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.card, entry.may_own)));
+            candidate.filter(|_| entry.is_some() || self.sum.reducer.presumes(seat))
         };
         let candidates = plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
         for failing in self.sum.reducer.staff(cx, candidates) {
@@ -168,7 +198,16 @@ impl SwarmHost {
 
     /// Tells the groups to sum what they have, if that is enough. True if it is.
     fn ask_for_sums(&mut self, cx: &Context) -> bool {
-        let ripe = self.reserve.is_ripe(cx.now, self.entries.counts().map(|counts| counts.complete).sum());
+        let complete = self.entries.counts().map(|counts| counts.complete).sum();
+        if self.dropouts.churn != Churn::Low {
+            // Some group is always mending, so each sums what it has while it can.
+            if self.offered() >= cx.charter.target {
+                self.entries.ask_for_everything();
+                self.sum.reducer.fix();
+            }
+            return complete >= self.aim(cx);
+        }
+        let ripe = self.reserve.is_ripe(cx.now, complete);
         if ripe {
             self.entries.ask_for_sums(cx.charter.target);
             self.sum.reducer.fix();
@@ -180,6 +219,8 @@ impl SwarmHost {
     pub fn brief(&mut self, cx: &mut Context, plan: &Plan, view: View, uplink: &Uplink) {
         let heads = self.turnout(cx, plan, uplink);
         let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
+        let (offered, copies) = (self.deadline.to_brief(cx.now), self.copies.count);
+        let dropout_ago = self.dropouts.last_ago(cx.now);
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
         let mark = self.mark(cx.anchors.newest().epoch_limit());
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
@@ -187,8 +228,8 @@ impl SwarmHost {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
             let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
-                let (ask, copies) = (entry.ask.clone(), self.copies.count);
-                let brief = Brief { view, orders, ask, outlook, horizon, heads, mark, copies };
+                let ask = entry.ask.clone();
+                let brief = Brief { view, orders, ask, outlook, horizon, dropout_ago, offered, heads, mark, copies };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
@@ -214,7 +255,9 @@ impl SwarmHost {
         let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
         let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
         let upload = uplink.time_for(bytes).max(middle.unwrap_or_default());
-        let wedged = cx.since(self.distant_at) > CLOSING_PATIENCE + 8 * upload + cx.slowness();
+        let patience = CLOSING_PATIENCE + 8 * upload + cx.slowness();
+        let wedged = cx.since(self.distant_at) > patience
+            || self.deadline.has_passed(cx.now, 2 * patience + self.stragglers.patience, self.long_rounds);
         let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();
         let quorate = 2 * deciders > plan.deciders.len() && self.entries.groups().next().is_some();
         if quorate {

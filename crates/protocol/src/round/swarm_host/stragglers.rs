@@ -56,7 +56,7 @@ fn hold(situation: Situation) -> Option<Hold> {
 
 pub(super) struct Stragglers {
     grace: Duration,
-    patience: Duration,
+    pub patience: Duration,
     /// When the round last lacked samples.
     open_at: Time,
     /// When a straggler was last starved, if that was since then.
