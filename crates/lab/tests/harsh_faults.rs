@@ -83,10 +83,9 @@ fn a_host_whose_disk_hangs_stops_a_swarm_for_less_than_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 21")]
 fn one_hung_disk_stops_a_swarm_with_two_dialable_peers_for_less_than_half_a_minute() {
     let stop_s = longest_stop_s(1, 1);
-    assert!(stop_s < 30.0, "known issue HANG 21: no epoch closes for {stop_s:.0} s");
+    assert!(stop_s < 30.0, "no epoch closes for {stop_s:.0} s");
 }
 
 /// With no broken pair, these two minutes have some 64 epochs.

@@ -217,6 +217,8 @@ pub struct Counts {
     pub receipt: Option<Hash>,
     /// The members whom another seal now would leave too far behind.
     pub lagging: Lagging,
+    /// The seated members who have checked in and are on no roll. Whether they lag is known.
+    pub unfit: Vec<Seat>,
     /// The highest mark among the members.
     pub mark: Epoch,
     /// The second round's owners that take nothing from this group.

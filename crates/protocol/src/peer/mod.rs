@@ -24,7 +24,7 @@ use self::waiting::{Clearance, Hearsay};
 use crate::action::{Action, JobId};
 use crate::anchor::Anchoring;
 use crate::checkpoints::Checkpoints;
-use crate::context::{Context, HEARTBEAT};
+use crate::context::{Context, HEARTBEAT, work_patience};
 use crate::event::Event;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::lobby::Lobby;
@@ -318,13 +318,16 @@ impl Peer {
         let pace = self.training.pace(&self.cx, upload).filter(|_| ready && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
         let syncing_for = self.checkpoints.syncing_since().map(|since| self.cx.since(since));
-        let (behind_for, announced) = (self.replica.behind_for(&self.cx).or(syncing_for), self.replica.has_announced());
+        let syncing_for = syncing_for.filter(|&time| time <= work_patience(self.cx.charter.bytes(Stage::Update)));
+        // To hold a seal back does not mend a disk.
+        let behind_for = self.replica.behind_for(&self.cx).or(syncing_for);
+        let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx));
         let status = Status {
             card,
             ready,
             behind_for,
             has_missed_straggler,
-            announced,
+            announced: self.replica.has_announced(),
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,

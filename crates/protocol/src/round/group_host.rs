@@ -285,6 +285,7 @@ impl GroupHost {
             named: self.samples_in(self.named()),
             receipt: self.receipt.as_ref().map(|(id, _)| *id),
             lagging: Lagging::of(lagging),
+            unfit: self.entries.values().filter(|it| !it.check_in.entry.ready).filter_map(|it| it.seat).collect(),
             mark: entries.map(|entry| entry.mark).max().unwrap_or_default(),
             stuck: stuck.into_iter().take(MAX_COMPLAINTS).collect(),
         }

@@ -379,4 +379,5 @@ fn is_well_formed(group: &GroupTally) -> bool {
         && group.first.is_well_formed()
         && group.extra.is_well_formed()
         && group.counts.stuck.len() <= MAX_ENTRIES
+        && group.counts.unfit.len() <= MAX_ENTRIES
 }

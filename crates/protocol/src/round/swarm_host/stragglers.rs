@@ -9,7 +9,7 @@ use super::entries::Entries;
 use super::forbearance::Forbearance;
 use super::register::Register;
 use crate::context::{Context, SILENCE};
-use crate::ids::PeerId;
+use crate::ids::{PeerId, Seat};
 use crate::message::{Lag, Lagging};
 use crate::note::Hold;
 use crate::plan::Plan;
@@ -105,10 +105,10 @@ impl Stragglers {
         if lagging.lag == Some(Lag::Starved) {
             self.starved_at = Some(cx.now);
         }
-        // A member that is on no roll, while its bytes still come, is behind. Or the last seal is still queued to it, or
+        // A member that has not checked in, while its bytes still come, is behind. Or the last seal is still queued to it, or
         // its check-ins are stuck behind its uploads.
         let is_there = |peer| !cx.was_lost(peer) && cx.silence_of(peer) < SILENCE;
-        let doubts = || lagging.is_seated || absent(plan, register).any(is_there);
+        let doubts = || lagging.is_seated || absent(plan, entries, register).any(is_there);
         let situation = Situation {
             lagging,
             has_unheard: age < HEARTBEAT && (self.is_expected || register.heads() < plan.roster.0.len()),
@@ -131,9 +131,11 @@ fn patience(plan: &Plan, update_bytes: u64) -> Duration {
     CATCH_UP_TIME + 4 * Duration::from_secs(spreading_s)
 }
 
-/// The members of the roster who are on no group's roll.
-fn absent(plan: &Plan, register: &Register) -> impl Iterator<Item = PeerId> {
-    plan.roster.0.iter().map(|member| member.card.contact.id).filter(|&peer| !register.has(peer))
+/// The members of the roster who have checked in nowhere.
+fn absent(plan: &Plan, entries: &Entries, register: &Register) -> impl Iterator<Item = PeerId> {
+    let is_unfit = |seat| entries.counts().any(|counts| counts.unfit.contains(&Seat(seat)));
+    let members = plan.roster.0.iter().map(|member| member.card.contact.id).zip(0..);
+    members.filter(move |&(peer, seat)| !register.has(peer) && !is_unfit(seat)).map(|(peer, _)| peer)
 }
 
 #[cfg(test)]
