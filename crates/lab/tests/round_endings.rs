@@ -51,7 +51,6 @@ fn a_round_that_moves_at_the_pace_of_its_links_is_not_given_up_by_a_host_with_a_
 
 /// Of two peers only one decides, so the middle decider is the host itself.
 #[test]
-#[should_panic(expected = "known issue LATE 8")]
 fn a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate() {
     let text = "duration_s = 2400
         run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
@@ -59,5 +58,5 @@ fn a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate() {
                  { name = 'weak', count = 1, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
     let played = play(1, text, &Options::default());
     let musters = played.lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }));
-    assert_eq!(musters.count(), 0, "known issue LATE 8: healthy rounds were given up");
+    assert_eq!(musters.count(), 0, "healthy rounds were given up");
 }

@@ -185,7 +185,7 @@ impl Peer {
             self.anchoring.rounds.enter(self.cx.now, tip.clone(), plan.clone());
             let mut round =
                 Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
-            left.iter().for_each(|left| round.succeed(self.cx.now, left));
+            left.iter().for_each(|left| round.succeed(&self.cx, left));
             self.desk.has_sat |= round.seat.is_some();
             self.round = Some(round);
             self.deliver_strays(id);

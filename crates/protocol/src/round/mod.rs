@@ -76,7 +76,7 @@ pub(crate) enum Outcome {
 struct Past {
     forbearance: Forbearance,
     dropouts: Dropouts,
-    /// How many rounds for this same epoch lasted long enough to have met their deadline.
+    /// How many rounds for this same epoch stalled after long enough to have met their deadline.
     long_rounds: u32,
 }
 
@@ -155,8 +155,8 @@ impl Round {
     }
 
     /// Takes over from the round that this peer has just left.
-    pub fn succeed(&mut self, now: Time, left: &Self) {
-        let was_long = now - left.vouched_at > LONG_ROUND;
+    pub fn succeed(&mut self, cx: &Context, left: &Self) {
+        let was_long = cx.now - left.vouched_at > LONG_ROUND && cx.now - left.alive_at() >= LIVELY_FOR;
         let is_same_epoch = left.parent.hash() == self.parent.hash();
         let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
         self.past = Past { long_rounds, ..left.past };

@@ -52,6 +52,8 @@ use crate::transfer::{Exchange, Uplink};
 /// A round that has been about to close for this long, and a few transfers and jobs besides, is no longer called
 /// working. Its peers then muster, which deals every role anew.
 const CLOSING_PATIENCE: Duration = ms(25_000);
+/// Owners that claim to need longer than this for one upload between them are not believed.
+const MAX_OWNERS_UPLOAD: Duration = ms(600_000);
 /// How many who are next in line are given a draft's evidence.
 const HEIRS: usize = 2;
 
@@ -254,7 +256,9 @@ impl SwarmHost {
         speeds.sort_unstable();
         let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
         let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
-        let upload = uplink.time_for(bytes).max(middle.unwrap_or_default());
+        // And they fetch the draft from the owners, who may be slower than any of them.
+        let owners = self.sum.reducer.time_to_send(bytes).min(MAX_OWNERS_UPLOAD);
+        let upload = uplink.time_for(bytes).max(middle.unwrap_or_default()).max(owners);
         let patience = CLOSING_PATIENCE + 8 * upload + cx.slowness();
         let wedged = cx.since(self.distant_at) > patience
             || self.deadline.has_passed(cx.now, 2 * patience + self.stragglers.patience, self.long_rounds);
