@@ -70,7 +70,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
 | [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | fixed |
 | [HANG 7](hang-07-forked-peer-holds-up-the-quorum.md) | a forked peer's hails kept the true quorum from starting | fixed |
-| [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **open** |
+| [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **narrowed** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
 | [HANG 10](hang-10-one-slow-disk-stops-saving.md) | one slow disk among three holders stopped the saving | fixed |
 | [HANG 11](hang-11-lamb-idle-tensor.md) | LAMB ended a run once a tensor had had no gradient for 900 epochs | fixed |
@@ -83,7 +83,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 18](hang-18-unread-standard-error.md) | standard error that nobody reads freezes the peer | fixed |
 | [HANG 19](hang-19-refusals-to-start.md) | a peer does not start on a full disk, or with an unreadable file that it could do without | fixed |
 | [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
-| [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | **narrowed** |
+| [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | fixed |
 
 ## Other broken promises
 

@@ -1,6 +1,6 @@
 # HANG 8: while many peers keep dropping out, a round lasts for minutes
 
-**Open.** With a tenth of a large swarm briefly away at any moment, epochs can take twenty times as long, or stop until it ends.
+**Narrowed.** Every round now ends, and with a tenth of 800 peers away no epoch takes two medians. With a third of a small swarm away, an epoch can still take minutes.
 
 ## How it showed
 
@@ -9,36 +9,45 @@ The checker passes such a run: look at the longest epoch.
 
 ## Cause
 
-All second-round owners, some fifty, must be whole at one instant, and the groups offer barely more than the target. Each owner that is lost takes the count back to 0. The round then decays:
+All second-round owners, some fifty, had to be whole at one instant, and the groups offered barely more than the target. Each owner that was lost took the count back to 0. The round then decayed:
 
-- A bar (`Relief::bar`, `Owner::is_relieved`) lasts for the round, until most groups have one owner left, often on DSL.
-- `GroupHost::reduce` names a new set for each arrival. Honest senders pass `MAX_SUMS_PER_SENDER` and are refused as malformed, and their receivers are barred as stuck.
-- `SwarmHost::turnout` starts its 25 s again whenever the outlook goes back to `Due`, so the round is never given up.
+- Bars lasted for the round, until most groups had one owner left.
+- A group named a new set for each arrival. Honest senders passed `MAX_SUMS_PER_SENDER` and were refused, and their receivers were barred as stuck.
+- The 25 s of `SwarmHost::turnout` began again whenever the count fell, so the round was never given up.
 
 ## Fix
 
-These were tried at b89677d, alone or in pairs, and left the longest epoch at 187 to 300 s: no cap on sums, letting the barred own again, regrouping after 25 s, naming a set at most every 2 s,
-and aiming 60% higher. Evicting a sender's oldest unnamed sum, in place of refusing its newest, is right anyway.
+**A deadline** (`swarm_host/deadline.rs`) runs from when the target is first offered. Nothing restarts it, and the next host inherits it. It is twice the uploads that were then forecast,
+twice the time allowed for a close, and the longest wait for stragglers: a little over two minutes on good links. Each round that misses it gives the epoch's next one as long again, so no link is too slow for it.
 
-A *storm mode* brought it to 40 to 58 s at 800 peers, and 200 storms passed. The swarm's host declares it for the rest of the round when second-round owners have vanished twice in 20 s. Then:
+**An owner** drops a sender's oldest unnamed sum in place of refusing its newest.
 
-- only max(3, groups / 6) peers own in the second round, those that already do and then the strongest; groups deal among their three strongest;
-- an owner is relieved only by an explicit bar, bars for anything but forgery lapse after 10 s, and nobody is barred for a collapsed link;
-- once the target is offered, every group is asked for everything, and names a set at most every 2 s;
-- the forecast aims at 125% of the target, and at 25 points more, up to 200%, after each 5 s with no set.
+**Churn** (`swarm_host/dropouts.rs`) is high from when two who could own in the second round have vanished within 20 s, until none has for 30 s. It outlasts hosts and rounds. While it is:
 
-It must be declared only if so few owners can upload the groups' and deciders' updates in 8 s: without that test an epoch of cable-town went from 90 to 288 s. So it does nothing for thin uplinks or at 400M,
-and it was never run on real processes or against the tests. It is not in the tree. Single runs differ threefold, so compare several seeds.
+- the forecast aims at 125% of the target, and at 25 points more, up to 200%, for each 8 s since the target was offered;
+- from then on every group sums all that it has, and gives a set 1.5 s and the time to send it before it names the next;
+- bars for anything but forgery lapse after 10 s, nobody is barred for a collapsed link, and an owner that is back may own and host again;
+- only max(3, groups / 6) peers own in the second round, and three in a group. This needs uplinks with which so few can send the update to every group and decider in 8 s.
+
+Each of these was tried alone or in pairs, and left the longest epoch at 187 to 300 s. Single runs differ threefold, so compare several seeds.
+
+| longest epoch in seconds, by seed | before | after |
+| --- | --- | --- |
+| 800 peers, a tenth away (`outside/bugs/hang_08_tenth_away.toml`) | 312, 238 | 34 |
+| 300 peers, an eighth away | 135, 114, 119 | 36, 36 |
+| 80 peers on 20 Mbit/s, a tenth away | 174, 106 | 69, 75 |
 
 ## Tests
 
-`a_round_ends_within_a_minute_though_peers_keep_dropping_out`, in `crates/lab/tests/known_issues.rs`: 80 peers, with a larger share away.
-The full size is `outside/bugs/hang_08_tenth_away.toml`.
+`epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out`, in `crates/lab/tests/round_endings.rs`, and the unit tests of `deadline.rs`, `dropouts.rs` and `owner.rs`.
 
 ## Cost
 
-None, as nothing was changed.
+Briefs, notices and orders have new fields. While churn is high an epoch computes a quarter more than it needs, and most of that is not counted: 800 peers take 26 s for one, against 16 s when calm.
+Two chance departures cost that too, for 30 s. A round that loses most of its offered samples, and needs minutes to compute them again, is begun again once.
 
 ## What is left
 
-Training slows or stands still for as long as the dropouts go on, and resumes by itself. No wrong answer or lost data was seen. Ask volunteers on failing links to stay out until those are mended.
+With a third of 80 peers away, and each dropping out twice a minute, a majority of the deciders or a group's three owners seldom last through a close. Rounds are given up and mustered every 10 to 30 s,
+each begins its uploads again, and an epoch takes up to three minutes. One or two owners to a group were no better. Nothing is lost, and the pace comes back when the dropouts end.
+The expected failure is `a_round_ends_within_a_minute_though_peers_keep_dropping_out`, in `crates/lab/tests/known_issues.rs`.

@@ -61,16 +61,16 @@ fn a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate() {
     assert_eq!(musters.count(), 0, "healthy rounds were given up");
 }
 
-/// Undisturbed, an epoch takes 16 s. One peer in eight is away at any moment.
+/// Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
 #[test]
 fn epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out() {
-    let text = "duration_s = 90
+    let text = "duration_s = 80
         run = { target_samples = 12288, padding_mb = 50, checkpoint_every = 10, codec = 'int8' }
         class = [{ name = 'fibre', count = 30, samples_per_s = 3, up_mbit = 300, down_mbit = 500, latency_ms = 10 },
                  { name = 'cable', count = 90, samples_per_s = 3, up_mbit = 35, down_mbit = 300, latency_ms = 25 },
                  { name = 'hidden', count = 180, samples_per_s = 3, up_mbit = 35, latency_ms = 25, reachable = false }]
-        event = [{ at_s = 1, do = 'sleep', count = 3, for_s = 6, every_s = 1 },
+        event = [{ at_s = 1, do = 'sleep', count = 5, for_s = 6, every_s = 1 },
                  { at_s = 1, do = 'partition', count = 1, for_s = 20, every_s = 1 }]";
     let played = play(1, text, &Options::default());
-    assert!(played.report.epoch_s.max < 64.0, "{}", played.report);
+    assert!(played.report.epoch_s.max < 60.0, "{}", played.report);
 }
