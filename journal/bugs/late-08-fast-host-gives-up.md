@@ -1,6 +1,6 @@
 # LATE 8: a host with a fast uplink gave healthy rounds up
 
-**Narrowed.** The host allows for the middle decider's link, but not for a slower peer that it also waits for.
+**Narrowed.** The host allows for slow deciders and owners. Two fast peers among slow ones still lose some rounds, for another reason.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ A closing round was given 25 s and eight uploads at the host's own speed, while 
 ## Fix
 
 The uploads are timed at the middle decider's uplink, if that is slower. A majority is as fast as that one, and one slow or lying
-member cannot stretch the wait.
+member cannot stretch the wait. They are timed at the second round's owners' uplinks together, if that is slower still, up to ten minutes for one:
+a sole decider with a gigabit link gave every round up while it fetched the draft from a mate on DSL.
 
 ## Tests
 
-`a_round_that_moves_at_the_pace_of_its_links_…` in `crates/lab/tests/round_endings.rs`.
+`a_round_that_moves_at_the_pace_of_its_links_…` and `a_fast_host_that_is_the_only_decider_…` in `crates/lab/tests/round_endings.rs`.
 
 ## Cost
 
@@ -25,11 +26,9 @@ In such a swarm, a round that really is wedged is given up later.
 
 ## Attacks
 
-The test's case was played with other mixes of gigabit and DSL peers. With 1 + 2, 1 + 3 and 3 + 2 there was no muster, on one seed each. On three seeds, 2 + 2 had up to one,
-2 + 3 up to five, and 1 + 1 six to eight. With the wait made a thousand times as long, 1 + 1 had none, and 2 + 3 still had up to two, whose cause was not traced.
+The test's case was played with other mixes of gigabit and DSL peers, on three seeds each. 1 + 1 had six to eight musters before the owners were allowed for, and now has none. 2 + 2 has up to one, and 2 + 3 up to seven.
 
 ## What is left
 
-Of two peers only one decides. If that has a gigabit link and its mate has DSL, at 400M it still gives healthy rounds up, and makes 3 to 5 seals where it could make 10. Two fast peers
-with three slow ones lose some rounds too. Nothing saved is lost. With one fast peer, a second slow one ends it. The expected failure is
-`a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate`, in `crates/lab/tests/round_endings.rs`.
+Fast peers measure their uplinks against slow receivers, are barred as collapsed, and step down as hosts. Where two do so at once, the round may lose its host and be mustered again. Epochs go on closing, and nothing saved is lost.
+The expected failure is `two_fast_peers_with_three_slow_ones_give_no_round_up`, in `crates/lab/tests/round_endings.rs`.

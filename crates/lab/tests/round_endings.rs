@@ -61,6 +61,21 @@ fn a_fast_host_that_is_the_only_decider_gives_no_round_up_for_its_slow_mate() {
     assert_eq!(musters.count(), 0, "healthy rounds were given up");
 }
 
+/// The fast peers' uplinks are measured against slow receivers, so both are found to have collapsed and step down.
+#[test]
+#[should_panic(expected = "known issue LATE 8")]
+fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
+    let text = "duration_s = 2400
+        run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
+        class = [{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 },
+                 { name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
+    let musters = (1..=12).any(|seed| {
+        let lines = play(seed, text, &Options::default()).lines;
+        lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
+    });
+    assert!(!musters, "known issue LATE 8: healthy rounds were given up");
+}
+
 /// Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
 #[test]
 fn epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out() {
