@@ -322,12 +322,13 @@ impl Peer {
         // To hold a seal back does not mend a disk.
         let behind_for = self.replica.behind_for(&self.cx).or(syncing_for);
         let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx));
+        let announced = self.replica.has_announced();
         let status = Status {
             card,
             ready,
             behind_for,
             has_missed_straggler,
-            announced: self.replica.has_announced(),
+            announced,
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,
