@@ -29,13 +29,15 @@ twice the time allowed for a close, and the longest wait for stragglers: a littl
 - bars for anything but forgery lapse after 10 s, nobody is barred for a collapsed link, and an owner that is back may own and host again;
 - only max(3, groups / 6) peers own in the second round, and three in a group. This needs uplinks with which so few can send the update to every group and decider in 8 s.
 
-Each of these was tried alone or in pairs, and left the longest epoch at 187 to 300 s. Single runs differ threefold, so compare several seeds.
+Such rules were also tried alone or in pairs, and left the longest epoch at 187 to 300 s. Single runs differ threefold, so compare several seeds.
 
 | longest epoch in seconds, by seed | before | after |
 | --- | --- | --- |
 | 800 peers, a tenth away (`outside/bugs/hang_08_tenth_away.toml`) | 312, 238 | 34 |
 | 300 peers, an eighth away | 135, 114, 119 | 36, 36 |
 | 80 peers on 20 Mbit/s, a tenth away | 174, 106 | 69, 75 |
+
+On 32 real processes, a seventh of them away, the median epoch took 13 s and the longest 20. The deadline has only its unit test: no play was seen to reach it.
 
 ## Tests
 
@@ -45,6 +47,7 @@ Each of these was tried alone or in pairs, and left the longest epoch at 187 to 
 
 Briefs, notices and orders have new fields. While churn is high an epoch computes a quarter more than it needs, and most of that is not counted: 800 peers take 26 s for one, against 16 s when calm.
 Two chance departures cost that too, for 30 s. A round that loses most of its offered samples, and needs minutes to compute them again, is begun again once.
+Epochs an hour, before and after, on one seed each: open-lexicon 177.8 and 175.7, cable-town 69.6 and 78.9, village 182.9 and 182.5, death-mid-round 262.0 and 261.6.
 
 ## What is left
 
