@@ -20,7 +20,8 @@
 1. Not tried. Judge hosts, owners and deciders by how long they take to answer, and let a peer that keeps noticing its own pauses decline those roles.
 2. A link from a new life of a key is not read until the old life has been asked for a sign (`crates/node/src/net/copies.rs`). If none comes, it was a restart.
    If one does, it is passed on to the new life, which leaves and says why if it is the younger. The sign is signed with their own key, so no member can fake it.
-3. On leaving, go on serving the newest update for a bounded time, while a rostered peer is fetching it.
+3. Tried, and not yet in the tree: a peer that is asked to leave stays for up to 4 s while its newest update has a chunk that no neighbour has announced or acknowledged,
+   and that update is under 2 s old or has been asked for since. The test then passed on all 20 seeds. It builds on the resignations of HANG 4, and has not been fuzzed.
 
 ## Tests
 
