@@ -99,7 +99,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
-| [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **open** |
+| [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 
 ## The checks themselves
 

@@ -1,6 +1,6 @@
 # LATE 11: a swarm that lacks a quorum because disks hang names the wrong wait
 
-**Open.** The wait is right, but its peers blame a voter that is away and promise to go on after a minute.
+**Narrowed.** Such a swarm now says that it waits for a quorum. It still cannot meet while the disks of all its dialable peers hang.
 
 ## How it showed
 
@@ -10,25 +10,26 @@ Seed 2041 with `--add hung-disks`, in which ten of fourteen disks hang, ends the
 
 ## Cause
 
-A vote file counts as failing only once a write has failed, and not while one hangs. So such a voter's card and its reports say that it can vote,
-and `lack` in `peer/waiting.rs` counts it towards the quorum.
+A vote file counted as failing only once a write had failed, and not while one hung. So such a voter's card said that it could vote,
+and `lack` in `peer/waiting.rs` counted it towards the quorum.
 
 ## Fix
 
-None was tried. A write of the vote file that is overdue should count as failing, as one of the mark does. That changes who is seated, so it must go through the models.
+`FileWriter::hangs`: a write of the vote file that is overdue, by the rule for the mark, takes the file off the peer's card. That changes only what a swarm at rest says and waits for.
+Who may vote, and who is seated, is as it was.
 
 ## Tests
 
-`a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_minute`, in `crates/lab/tests/known_issues.rs`.
+`a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_minute`, in `crates/lab/tests/first_answers.rs`, was the expected failure. Seeds 30000282, 2041 and 31000005 failed before, and pass.
 
 ## Cost
 
-None, as nothing was changed.
+A new roster when such a write becomes overdue in a swarm at rest, and another when it ends.
 
 ## What is left
 
-If a swarm waits for "the voters who are away" for well over a minute, look for voters whose disks hang. It goes on once enough of them work again.
-Nothing is lost, and no epoch is told meanwhile.
+A voter's disk is seen to hang only once it has something to write, which may be after the minute for absent voters.
 
-Such a swarm may also name no cause, or a missing quorum. With `--add full-disks,failed-reads,hung-disks`, two of the seeds 31000000 to 31000099 fail so: in 31000005 one of
-four voters has a hung disk and one a full one, and in 31000054 the three servers' disks hang as they start. Both go on later. Neither was traced further.
+A peer musters nobody until it has read its own state. If the disks of all who can be dialled hang as they start, the others cannot meet, and say that they wait for a quorum although
+they are one. They go on once one of those disks works. That is seed 31000054 with `--add full-disks,failed-reads,hung-disks`, and the expected failure
+`a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`. No fix was tried: such a peer would have to give its read up, and fetch the state.

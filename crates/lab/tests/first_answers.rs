@@ -143,3 +143,14 @@ fn nor_if_all_who_knew_of_that_branch_are_away() {
         assert!(after >= before, "known issue WRONG 6: epoch {after} after {before}");
     }
 }
+
+#[test]
+fn a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_minute() {
+    let events = "{ at_s = 30, do = 'kill', class = 'gone' },
+                  { at_s = 30, do = 'kill', class = 'sound', share = 1.0, for_s = 2 },
+                  { at_s = 30, do = 'kill', class = 'hung', share = 1.0, for_s = 2 },
+                  { at_s = 50, do = 'stall', class = 'hung', share = 1.0, for_s = 150 }";
+    let misleads = plays(RUN, &[class("sound", 4, 0), class("hung", 2, 0), class("gone", 1, 0)], events, 220)
+        .any(|played| played.report.violations.iter().any(|it| it.evidence.contains("waits for voters without cause")));
+    assert!(!misleads, "after two minutes it still says that it waits one for a voter");
+}

@@ -229,14 +229,12 @@ fn no_epoch_is_sealed_twice_though_the_swarm_is_cut() {
 
 #[test]
 #[should_panic(expected = "known issue LATE 11")]
-fn a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_minute() {
-    let events = "{ at_s = 30, do = 'kill', class = 'gone' },
-                  { at_s = 30, do = 'kill', class = 'sound', share = 1.0, for_s = 2 },
-                  { at_s = 30, do = 'kill', class = 'hung', share = 1.0, for_s = 2 },
-                  { at_s = 50, do = 'stall', class = 'hung', share = 1.0, for_s = 150 }";
-    let misleads = plays(RUN, &[class("sound", 4, 0), class("hung", 2, 0), class("gone", 1, 0)], events, 220)
-        .any(|played| played.report.violations.iter().any(|it| it.evidence.contains("waits for voters without cause")));
-    assert!(!misleads, "known issue LATE 11: after two minutes it still says that it waits one for a voter");
+fn a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts() {
+    let classes = [class("server", 1, 0), class("hidden", 7, 0).replace(" }", ", reachable = false }")];
+    let events = "{ at_s = 30, do = 'kill', share = 1.0, for_s = 5 },
+                  { at_s = 35.001, do = 'stall', class = 'server', for_s = 150 }";
+    let meet = plays(RUN, &classes, events, 180).all(|played| told(&played, "hidden").any(|(t, ..)| t > 35.0));
+    assert!(meet, "known issue LATE 11: seven of eight voters are back, and wait for a quorum");
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::votes::Votes;
 use crate::action::{JobId, Work};
 use crate::branch::Checkpoint;
 use crate::checkpoints::Records;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::note::Note;
 use crate::time::{Time, ms};
 
@@ -101,6 +101,9 @@ pub(super) struct FileWriter {
     /// What the disk surely has.
     synced: Option<VoteFile>,
     writing: Option<(JobId, VoteFile)>,
+    /// When the newest write began, and how long the last one to succeed took.
+    began: Time,
+    took: Duration,
     failed_at: Option<Time>,
 }
 
@@ -119,7 +122,7 @@ impl FileWriter {
             cx.anchors.restore_saved(wanted.saved);
         }
         synced.iter().for_each(|file| cx.note(Note::VoteFile(file.id)));
-        let mut writer = Self { wanted, synced, writing: None, failed_at: None };
+        let mut writer = Self { wanted, synced, writing: None, began: cx.now, took: Duration::ZERO, failed_at: None };
         if writer.wanted.anchor_id() < cx.anchors.id() {
             writer.on_new_anchor(cx);
         }
@@ -169,6 +172,11 @@ impl FileWriter {
         self.failed_at.is_some()
     }
 
+    /// Whether the present write takes far too long even for this disk.
+    pub fn hangs(&self, cx: &Context) -> bool {
+        self.writing.is_some() && cx.since(self.began) > work_patience(0).max(2 * self.took)
+    }
+
     /// The votes on the next anchor that are on the disk. No others may be sent.
     pub fn synced_votes(&self) -> Option<&Votes> {
         self.synced.as_ref().filter(|file| file.anchor_id() == self.wanted.anchor_id()).map(|file| &file.votes)
@@ -190,6 +198,7 @@ impl FileWriter {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
             let (file, handovers) = (Box::new(self.wanted.clone()), cx.anchors.handovers_after(written).to_vec());
             self.writing = Some((cx.run(Work::Votes { file, handovers }), self.wanted.clone()));
+            self.began = cx.now;
         }
     }
 
@@ -199,7 +208,7 @@ impl FileWriter {
                 if self.synced.is_none() {
                     cx.note(Note::VoteFile(file.id));
                 }
-                (self.synced, self.failed_at) = (Some(file), None);
+                (self.synced, self.failed_at, self.took) = (Some(file), None, cx.now - self.began);
             }
             Some(_) => self.failed_at = Some(cx.now),
             None => {}

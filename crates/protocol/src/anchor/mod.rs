@@ -73,8 +73,8 @@ impl Anchoring {
     }
 
     /// The id of this peer's vote file, unless that cannot be written.
-    pub fn working_file(&self) -> Option<FileId> {
-        (!self.file.is_failing()).then_some(self.file.id())
+    pub fn working_file(&self, cx: &Context) -> Option<FileId> {
+        (!self.file.is_failing() && !self.file.hangs(cx)).then_some(self.file.id())
     }
 
     /// Whether this peer has lost its vote by being copied, and has not been seated again.

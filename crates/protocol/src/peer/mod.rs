@@ -232,7 +232,7 @@ impl Peer {
     fn card(&self) -> Card {
         let cx = &self.cx;
         let mark = Some(self.replica.mark.epoch()).filter(|&mark| !self.checkpoints.reached_off_branch(cx, mark));
-        let started = Started { mark: mark.unwrap_or_default(), file: self.anchoring.working_file() };
+        let started = Started { mark: mark.unwrap_or_default(), file: self.anchoring.working_file(cx) };
         Card {
             contact: cx.me,
             uplink: self.uplink.promised(cx),

@@ -122,7 +122,7 @@ impl Peer {
             has_conflict: self.has_conflict,
             set_aside: self.checkpoints.set_aside().collect(),
             cannot_mark: self.replica.mark.is_failing(&self.cx)
-                || !self.replica.has_announced() && self.anchoring.working_file().is_none(),
+                || !self.replica.has_announced() && self.anchoring.working_file(&self.cx).is_none(),
             round,
             download: self.exchange.download(self.cx.now),
             address: self.cx.me.address,
