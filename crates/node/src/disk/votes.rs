@@ -5,6 +5,7 @@
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Anchor, VoteFile};
@@ -18,6 +19,9 @@ use super::place::{Place, Witness};
 pub const VOTES_FILE: &str = "votes";
 /// Each record is a length in four bytes, and a checksummed anchor.
 pub(super) const HANDOVERS_FILE: &str = "handovers.log";
+
+/// See [`retire`].
+const RETIRED: SystemTime = SystemTime::UNIX_EPOCH;
 
 /// Where a vote file is the true one.
 #[derive(Serialize, Deserialize)]
@@ -64,8 +68,23 @@ fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home)
         let place = written.insert(Place::of(file, folder)?).clone();
         file.write_all(&file::checksummed(&(votes, home(place))))
     };
+    // Windows cannot replace a file that is open.
+    let before = cfg!(unix).then(|| File::open(&path).ok()).flatten();
     let place = file::replace(&path, fill).and_then(|()| Place::of(&file::patiently(|| File::open(&path))?, folder));
+    if let Some(before) = before.filter(|_| place.is_ok()) {
+        retire(&before).map_err(FolderError::at(&path))?;
+    }
     Ok(Some(place.map_err(FolderError::at(&path))?) == written)
+}
+
+/// A file that has been replaced lives on if a backup has a hard link to it, and could be put back in its very place. So it
+/// is marked by its time of modification, which leaves the backup's bytes as they were.
+fn retire(replaced: &File) -> io::Result<()> {
+    #[cfg(unix)]
+    if std::os::unix::fs::MetadataExt::nlink(&replaced.metadata()?) == 0 {
+        return Ok(());
+    }
+    replaced.set_modified(RETIRED).and_then(|()| replaced.sync_all())
 }
 
 /// `None` if there is no vote file, or a damaged one.
@@ -87,7 +106,8 @@ fn read_file(folder: &Path) -> io::Result<Option<VoteFile>> {
         }
         Home::Anywhere => true,
     };
-    Ok(Some(if is_home { votes } else { votes.copied() }))
+    let is_retired = file.metadata()?.modified().is_ok_and(|at| at == RETIRED);
+    Ok(Some(if is_home && !is_retired { votes } else { votes.copied() }))
 }
 
 /// The vote file in `folder` if it is intact, and the handovers up to the first that is not. Nothing is changed.

@@ -155,6 +155,16 @@ fn old_files_that_are_put_back_over_their_own_folder_have_no_vote() {
 
 #[test]
 #[cfg(target_os = "linux")]
+fn an_old_vote_file_that_is_put_back_by_a_hard_link_has_no_vote() {
+    let shell = Shell::new(false);
+    shell.run("cp -al peer old");
+    shell.vote();
+    shell.run("ln -f old/votes peer/votes");
+    assert!(!shell.has_vote("peer"), "the old file is taken for the true one");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
 fn a_folder_that_is_started_again_renamed_or_looked_at_keeps_its_vote() {
     for is_alone in [false, true] {
         let shell = Shell::new(is_alone);
@@ -235,15 +245,4 @@ fn a_backup_that_is_claimed_though_its_peer_has_voted_since_has_no_vote() {
     shell.vote();
     claim(&shell.0.path().join("backup")).unwrap();
     assert!(!shell.has_vote("backup"), "known issue LOST 7: a false claim is believed");
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-#[should_panic(expected = "known issue LOST 7")]
-fn an_old_vote_file_that_is_put_back_by_a_hard_link_has_no_vote() {
-    let shell = Shell::new(false);
-    shell.run("cp -al peer old");
-    shell.vote();
-    shell.run("ln -f old/votes peer/votes");
-    assert!(!shell.has_vote("peer"), "known issue LOST 7: the old file is taken for the true one");
 }
