@@ -42,4 +42,7 @@ anchors that they made alone. A false invitation in a consent, and a lock from b
 does not show whether it was made before or after a revocation, and the earlier ones must count. One volunteer's machines can be a quorum in a run that
 has never had four invitations. The expected failure is `a_peer_believes_no_new_anchor_of_a_quorum_that_is_revoked`.
 
+A peer could refuse new anchors once the voters lack a quorum that is not revoked. But it must take their handovers, which may be from before the revocation, and one handover to keys of their
+own choice gets round that. Only the organiser can say where the log ends, and a recovery says just that.
+
 After revoking so many voters, run `swarmstep recover` before inviting them again. It names only voters whose invitations may vote.

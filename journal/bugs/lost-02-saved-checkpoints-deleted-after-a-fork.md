@@ -83,3 +83,11 @@ who signed keep theirs, so the checkpoint is lost only if their disks are lost t
 
 In the first three, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
 checkpoint of every cut for good. In the last, holders that filled up at different times and only declined new checkpoints would never again have one in common.
+
+Other rules were thought through, and none was built:
+
+- For the first two, no rule can tell the holder's history from an ordinary cut's. Old disks can fork the log, and an order can take up a branch, at any later time, so no wait is long enough either.
+- For the third, a holder could keep each checkpoint of a lost branch whose seal names no floor later than the last order's. That would narrow it, at the price of a false warning for each cut soon after a recovery.
+  To end it, a seal would have to name the era that its deciders knew. Both are left to try.
+- For the last, the leader could be forbidden to name a checkpoint more than eight behind the anchored head, so that a holder knows which are safe to delete. But a slow disk has only older ones, and then nothing
+  would be saved. While any checkpoint beyond the floor may be named, a disk of bounded size must give up one that may be.

@@ -22,11 +22,12 @@ somebody present remembered more, which an old disk cannot.
 - A folder that is left behind is still in its place, and cannot learn that its copy has gone on. That matters only for the only voter.
   Its folder has a file that no peer reads, and the vote file records when that was last read. So once the folder is copied neither of the
   two votes, until one is claimed. A folder that nobody copied starts as before. Where reads are not recorded, `init` gives the vote to no folder.
+- A vote file that has been replaced lives on if a backup has a hard link to it. Its time of modification is then set to zero, and such a file counts as a copy.
 - After a blackout a quorum waits its minute whenever a voter is away, except on an order of the organiser's.
 
 ## Tests
 
-- `crates/node/src/disk/tests/votes.rs`: `cp`, `tar`, files put back over their folder, renames, and the folder that is left behind.
+- `crates/node/src/disk/tests/votes.rs`: `cp`, `tar`, files put back over their folder, renames, and the folder that is left behind. `an_old_vote_file_that_is_put_back_by_a_hard_link_has_no_vote` failed before its fix.
 - `crates/cli/tests/organiser/moves.rs`: both copies of a first peer wait and name the command, and the claimed one begins.
 - `crates/lab/tests/old_disks.rs`: the lab's `restore` is the snapshot, and with `by_copy` the copy. The checker demands a new vote file after a copy.
 - The model in `ballots.rs` has voters whose copies run beside them.
@@ -36,7 +37,7 @@ somebody present remembered more, which an old disk cannot.
 
 A move to another file system takes one more command, if the other voters cannot seat the peer. So does the next start of the only voter
 after a backup, `chown -R` or `chmod -R` of its folder, unless it has written its vote file since. If a quorum's folders are all restored, the run waits for `recover`. A blackout from which a
-voter does not return costs 60 s. The vote file's format has changed.
+voter does not return costs 60 s. The vote file's format has changed. A backup by hard links has its vote file's time changed, and no byte.
 
 ## Attacks
 
@@ -60,11 +61,14 @@ every voter would not even do, since all of them may be snapshots, and the only 
 
 After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover` makes it one again.
 
-These leave no more trace than a snapshot does. The first four have expected failures in `crates/node/src/disk/tests/votes.rs`.
+These leave no more trace than a snapshot does. The first three have expected failures in `crates/node/src/disk/tests/votes.rs`.
 
 - A false claim.
 - The only voter's original, left behind by a move that recorded no read: by reflink, by `cp` within one overlayfs, from a read-only
   mount, by a tool that opens files with `O_NOATIME`, or (once the peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
 - Among several voters, the original of a folder that was moved and claimed is one old disk, of which the voters bear some.
-- A vote file that is put back by a hard link; or in place, on a file system that keeps no time of birth.
+- A vote file that is put back by a hard link and then touched; or in place, on a file system that keeps no time of birth.
 - Any copy, if the file system gives a file neither a lasting number nor a time of birth, or another number when it is renamed.
+
+The same argument holds for each. An original whose copying left no trace has the bytes and times that it would have with no copy, and must then vote, or no peer could restart.
+A backup that is claimed falsely is byte for byte a folder that was moved. Only another voter could tell, and a claim is needed just when too few of them can seat the peer.

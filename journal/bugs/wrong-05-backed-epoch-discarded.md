@@ -53,3 +53,6 @@ The expected failure is `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_
 
 Two fixes are untried. An epoch could be backed only by the anchor after the one that reached it, since a quorum then knows of the first; that takes up to 8 s, or a second anchor at once.
 Or a voter could keep the state of its lock's head. It must still follow the longer branch, or no quorum might form.
+
+The first has since been built, and is not in yet. It also needs each anchor to name the backed seal, and a tier for the branches that lack it. In random series of eleven cuts it lost nothing in 403 seeds, against
+5 of 47 without it. But it changes the storm of seed 10247738 in `crates/lab/tests/fuzz.rs` so that the only server is wiped, and that swarm then misses its minute by a second ([LATE 9](late-09-other-late-seeds.md)).

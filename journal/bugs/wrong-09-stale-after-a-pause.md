@@ -34,4 +34,10 @@ So a clock that is set forward more often than that may keep an idle peer from b
 ## What is left
 
 [No fix can be complete](no-complete-fix.md#limit-6-a-pause-that-no-clock-shows). A backed epoch is in the history, but need not be the newest. After a pause under 1.5 s it may be an epoch or so behind. If a virtual machine's
-wall clock stood still too, it may be any number behind, until that clock is set or for up to 24 s. Restart the peer after resuming such a machine, or use `swarmstep export` to get the newest saved checkpoint.
+wall clock stood still too, it may be any number behind, until that clock is set or for up to 24 s.
+
+Two narrower rules were thought through, and neither was built. A lower limit than 1.5 s would end the backing at each late tick of a busy machine, and a message that is held up on its way gives the same
+stale answer with no pause at all. To tie each answer to a quorum's word that was given after the call, every peer would have to ask the voters itself, or wait for a roster that was made since,
+which can take an epoch. With 800 peers that read `backed` at each step, the first is the hot spot that the design avoids, and the second stops the loop.
+
+Restart the peer after resuming such a machine, or use `swarmstep export` to get the newest saved checkpoint.
