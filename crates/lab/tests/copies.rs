@@ -153,7 +153,6 @@ fn a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_lef
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 4")]
 fn voters_whose_disks_fill_one_by_one_are_replaced() {
     let link = "samples_per_s = 5, up_mbit = 50, latency_ms = 10";
     let fills = (0..5).map(|index| format!("{{ at_s = {}, do = 'quota', class = 'full{index}' }}", 50 + 40 * index));
@@ -167,5 +166,5 @@ fn voters_whose_disks_fill_one_by_one_are_replaced() {
         fills.collect::<Vec<_>>().join(", ")
     );
     let played = play(1, &text, &Options::default());
-    assert!(saves(&played).any(|(t, _)| t > 260.0), "known issue HANG 4: voters who cannot vote keep their places");
+    assert!(saves(&played).any(|(t, _)| t > 260.0), "voters who cannot vote keep their places");
 }

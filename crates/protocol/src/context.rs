@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::action::{Action, JobId, Work};
-use crate::anchor::{AnchorLog, InvitationId};
+use crate::anchor::{AnchorLog, InvitationId, Resignations};
 use crate::charter::Charter;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::keys::{Passes, Signer};
@@ -75,6 +75,8 @@ pub(crate) struct Context {
     pub invitation: Option<InvitationId>,
     /// What is final. Only the peer itself adds to this.
     pub anchors: AnchorLog,
+    /// Which of the voters have given up their places.
+    pub resignations: Resignations,
     /// How often this process has noticed that it was frozen, or cut off from the quorum. Checkpoints may have been saved meanwhile.
     pub wakes: u32,
     pub rng: ChaCha8Rng,
@@ -103,6 +105,7 @@ impl Context {
             passes: start.passes.clone(),
             invitation: start.passes.invitation(&start.id.key, &start.passes.own()),
             anchors: AnchorLog::new(&start.charter, start.organiser),
+            resignations: Resignations::default(),
             wakes: 0,
             rng: ChaCha8Rng::seed_from_u64(start.seed),
             now,

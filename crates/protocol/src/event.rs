@@ -53,6 +53,7 @@ pub enum Event {
         /// The highest epoch among those that still cannot be read.
         unreadable: Option<Epoch>,
     },
-    /// The user wants to leave. The protocol stores its state and answers with [`Stop`](crate::Action::Stop).
+    /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
+    /// answers with [`Stop`](crate::Action::Stop).
     Leave,
 }

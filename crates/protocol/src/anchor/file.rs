@@ -17,6 +17,8 @@ use crate::time::{Time, ms};
 
 /// A write that failed, on a full disk say, is tried again after this long.
 const RETRY: Duration = ms(1000);
+/// A voter whose writes have failed or hung for this long gives up its place.
+const OUT_OF_ORDER_AFTER: Duration = ms(15_000);
 
 /// What a peer must remember in order to vote. Losing it makes the peer a new voter.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,8 @@ pub(super) struct FileWriter {
     began: Time,
     took: Duration,
     failed_at: Option<Time>,
+    /// When the first write began since the last that succeeded.
+    trying_since: Option<Time>,
 }
 
 impl FileWriter {
@@ -122,7 +126,15 @@ impl FileWriter {
             cx.anchors.restore_saved(wanted.saved);
         }
         synced.iter().for_each(|file| cx.note(Note::VoteFile(file.id)));
-        let mut writer = Self { wanted, synced, writing: None, began: cx.now, took: Duration::ZERO, failed_at: None };
+        let mut writer = Self {
+            wanted,
+            synced,
+            writing: None,
+            began: cx.now,
+            took: Duration::ZERO,
+            failed_at: None,
+            trying_since: None,
+        };
         if writer.wanted.anchor_id() < cx.anchors.id() {
             writer.on_new_anchor(cx);
         }
@@ -177,6 +189,11 @@ impl FileWriter {
         self.writing.is_some() && cx.since(self.began) > work_patience(0).max(2 * self.took)
     }
 
+    /// Whether no write has succeeded for so long that another peer had better be the voter.
+    pub fn is_out_of_order(&self, cx: &Context) -> bool {
+        self.trying_since.is_some_and(|at| cx.since(at) > OUT_OF_ORDER_AFTER)
+    }
+
     /// The votes on the next anchor that are on the disk. No others may be sent.
     pub fn synced_votes(&self) -> Option<&Votes> {
         self.synced.as_ref().filter(|file| file.anchor_id() == self.wanted.anchor_id()).map(|file| &file.votes)
@@ -197,6 +214,7 @@ impl FileWriter {
         if self.writing.is_none() && rested && is_due {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
             let (file, handovers) = (Box::new(self.wanted.clone()), cx.anchors.handovers_after(written).to_vec());
+            self.trying_since.get_or_insert(cx.now);
             self.writing = Some((cx.run(Work::Votes { file, handovers }), self.wanted.clone()));
             self.began = cx.now;
         }
@@ -209,6 +227,7 @@ impl FileWriter {
                     cx.note(Note::VoteFile(file.id));
                 }
                 (self.synced, self.failed_at, self.took) = (Some(file), None, cx.now - self.began);
+                self.trying_since = None;
             }
             Some(_) => self.failed_at = Some(cx.now),
             None => {}

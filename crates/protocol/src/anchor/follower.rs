@@ -6,6 +6,7 @@ use super::Position;
 use super::body::Tier;
 use super::file::FileWriter;
 use super::log::{ANCHOR_DELAY, ANCHOR_EVERY};
+use super::resignations::Resignation;
 use super::rounds::Rounds;
 use super::voters::{Consent, Voter, Voters};
 use super::votes::{Cast, Lock, Phase, Votes};
@@ -25,7 +26,7 @@ const PASSED_OVER_FOR: Duration = SILENCE.saturating_mul(5);
 const EPOCHS_PER_LEADER: u64 = 16;
 
 /// The part of a report whose change is news.
-type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, bool);
+type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, bool, Vec<Resignation>);
 
 struct Following {
     leader: Contact,
@@ -34,11 +35,13 @@ struct Following {
     pulse: Pulse<Gist>,
     /// The ballot of the last lock that it has sent, and so need not be sent.
     has_lock: Option<Ballot>,
+    /// See [`Call::may_leave`].
+    may_leave: bool,
 }
 
-/// What follows from one round's roster and the voters.
+/// What follows from one round's roster, the voters and their resignations.
 struct Duties {
-    of: (RoundId, Voters),
+    of: (RoundId, Voters, Vec<Resignation>),
     leaders: Vec<Contact>,
     is_nominee: bool,
 }
@@ -64,10 +67,15 @@ impl Follower {
         self.following.iter_mut().for_each(|following| following.has_lock = None);
     }
 
+    /// Whether its leader has let it go.
+    pub fn may_leave(&self) -> bool {
+        self.following.as_ref().is_some_and(|following| following.may_leave)
+    }
+
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call, file: &mut FileWriter) {
         let limit = self.began.0.limit_after(cx.now - self.began.1);
         let Some(following) = self.following.as_mut().filter(|following| following.leader.id == from) else { return };
-        following.spoke = cx.now;
+        (following.spoke, following.may_leave) = (cx.now, call.may_leave);
         if let Some(lock) = call.lock.filter(|lock| cx.anchors.is_next(&lock.body)) {
             if !is_genuine(cx, &lock) {
                 return cx.refuse(Some(from), Refusal::Malformed);
@@ -96,7 +104,7 @@ impl Follower {
             return self.following = None;
         };
         self.following.take_if(|following| following.leader.id != leader.id);
-        let fresh = || Following { leader, spoke: cx.now, pulse: Pulse::default(), has_lock: None };
+        let fresh = || Following { leader, spoke: cx.now, pulse: Pulse::default(), has_lock: None, may_leave: false };
         let following = self.following.get_or_insert_with(fresh);
 
         let able = listed.is_some() && position.may_vote && !file.is_failing();
@@ -106,7 +114,16 @@ impl Follower {
                 .prevote(proposal.ballot, &proposal.body, || is_valid(cx, position, rounds, proposal))
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
-        let gist = (cx.anchors.id(), file.synced_votes().cloned(), able, holds.clone(), file.voter(cx).is_some());
+        let offered = file.voter(cx).filter(|_| !file.is_out_of_order(cx));
+        let resignations = cx.resignations.list();
+        let gist = (
+            cx.anchors.id(),
+            file.synced_votes().cloned(),
+            able,
+            holds.clone(),
+            offered.is_some(),
+            resignations.clone(),
+        );
         if following.pulse.is_due(cx, HEARTBEAT, gist, false) {
             let forgot = listed.is_some_and(|listed| listed.file != file.id());
             let sign = |phase, ballot, value, holds| Cast::sign(&*cx.signer, phase, ballot, value, forgot, holds);
@@ -120,11 +137,12 @@ impl Follower {
                 able,
                 forgot,
                 holds,
-                consent: file.voter(cx).filter(|own| listed != Some(*own)).map(|own| Consent::sign(cx, own)),
+                consent: offered.filter(|own| listed != Some(*own)).map(|own| Consent::sign(cx, own)),
                 ballot: file.votes().ballot(),
                 lock: file.votes().lock().filter(|lock| Some(lock.certificate.ballot) > following.has_lock).cloned(),
                 prevote: votes.and_then(Votes::prevoted).map(|(ballot, it)| sign(Phase::Prevote, ballot, it, false)),
                 precommit: votes.and_then(Votes::precommitted).map(precommit),
+                resignations,
             };
             cx.send_anchoring(leader, AnchorMessage::Report(Box::new(report)));
         }
@@ -134,16 +152,17 @@ impl Follower {
 impl Duties {
     fn refresh<'a>(known: &'a mut Option<Self>, cx: &Context, plan: &Plan) -> &'a Self {
         let (voters, me) = (cx.anchors.voters(), cx.me.id);
-        known.take_if(|known| known.of.0 != plan.id || known.of.1 != *voters);
+        let resignations = cx.resignations.list();
+        known.take_if(|known| known.of.0 != plan.id || known.of.1 != *voters || known.of.2 != resignations);
         known.get_or_insert_with(|| {
             let is_revoked = |key| voters.get(key).is_some_and(|voter| cx.passes.knows_revoked(voter.invitation));
             let mut leaders = voters.leaders(plan);
-            leaders.sort_by_key(|card| is_revoked(&card.contact.id.key));
+            leaders.sort_by_key(|card| (is_revoked(&card.contact.id.key), cx.resignations.has(&card.contact.id.key)));
             let leaders = leaders.into_iter().map(|card| card.contact);
             Self {
-                of: (plan.id, voters.clone()),
+                of: (plan.id, voters.clone(), resignations),
                 leaders: leaders.filter(|leader| leader.id.key != me.key || leader.id == me).collect(),
-                is_nominee: voters.nominees(plan).contains(&me.key),
+                is_nominee: voters.nominees(plan, &cx.resignations).contains(&me.key),
             }
         })
     }
@@ -186,14 +205,16 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
     let Some(round) = rounds.get(body.round) else { return false };
     let reached = [position.replica.position(), Some(position.replica.tip())];
     let voters_follow = |next: &Voters| {
-        let (old, nominees) = (log.voters(), log.voters().nominees(&round.plan));
+        let (old, nominees) = (log.voters(), log.voters().nominees(&round.plan, &cx.resignations));
         let consenting: Vec<Voter> = proposal.consents.iter().map(|consent| consent.voter).collect();
         // The leader may keep a voter that is in touch with it, but may drop none that is in the roster. Nor may it drop
         // this one, whatever the roster says. So the next voters include a quorum of these that was there to vote.
         let is_there = |voter: &Voter| voter.peer == cx.me.id.key || voter.is_in(&round.plan);
         let stays = |voter: &Voter| is_there(voter) || next.get(&voter.peer).is_some();
+        // Only a voter's own signature sets that aside.
+        let resigned = |voter: &Voter| cx.resignations.has(&voter.peer) && next.get(&voter.peer).is_none();
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
-            && old.unrevoked(cx).succeed(stays, &consenting) == *next
+            && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
     };
     *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
         && reached.iter().all(|seal| seal.is_some_and(|seal| seal.has_behind_it(body.head)))

@@ -12,7 +12,7 @@ use super::body::{Anchor, AnchorBody, Proof};
 use super::follower::is_genuine;
 use super::log::ANCHOR_EVERY;
 use super::rounds::Rounds;
-use super::voters::{Consent, MAX_VOTERS, Voter};
+use super::voters::{Consent, MAX_VOTERS, Voter, Voters};
 use super::votes::{Cast, Certificate, Lock, Phase};
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE};
 use crate::context::{Context, HEARTBEAT, SILENCE};
@@ -22,12 +22,18 @@ use crate::message::{AnchorMessage, AnchorProposal, Call, Report};
 use crate::note::Refusal;
 use crate::pulse::Pulse;
 use crate::seal::Ballot;
-use crate::time::Time;
+use crate::time::{Time, ms};
 
 /// A ballot is given up if it has come no further in this long.
 const BALLOT_LIFE: Duration = SILENCE.saturating_mul(2);
 /// How many who are not voters may report.
 const MAX_OTHERS: usize = 4 * MAX_VOTERS;
+/// A voter that resigns is kept for this long, in case many are leaving with it.
+const TOGETHER: Duration = ms(250);
+/// If the rest are no quorum, they are given this long to resign too, as in a swarm that is being switched off.
+const SWITCH_OFF: Duration = ms(1500);
+/// While the rest are a quorum, a resignation brings on a handover only after this long, as an absence would.
+const RESIGNATION_WAITS: Duration = ms(15_000);
 
 struct Reporter {
     id: PeerId,
@@ -36,7 +42,8 @@ struct Reporter {
     report: Report,
     /// The ballots of the proposal and of the lock that it has been sent.
     told: (Option<Ballot>, Option<Ballot>),
-    pulse: Pulse<()>,
+    /// Whether it may leave, and how many have resigned.
+    pulse: Pulse<(bool, usize)>,
 }
 
 #[derive(Default)]
@@ -50,6 +57,10 @@ pub(super) struct Leader {
     last_ballot: Ballot,
     /// Since when it has had a quorum's precommits.
     decided_at: Option<Time>,
+    /// Since when voters who have resigned have been needed for a quorum.
+    short_since: Option<Time>,
+    /// For calling those who could succeed them.
+    recruiting: Pulse<usize>,
     /// See [`Context::wakes`].
     wakes: u32,
 }
@@ -97,8 +108,10 @@ impl Leader {
         }
         self.reporters.retain(|_, reporter| cx.is_present(reporter.id, reporter.at));
         if self.reporters.is_empty() {
+            self.short_since = None;
             return None;
         }
+        self.count_remaining(cx, position);
         if let Some((proposal, _)) = &self.proposal
             && Some(proposal.ballot) > self.lock_ballot()
             && let Some(certificate) = self.gather(cx, proposal.ballot, &proposal.body, |report| report.prevote)
@@ -115,8 +128,59 @@ impl Leader {
         if self.proposal.is_none() {
             self.proposal = self.propose(cx, position, rounds).map(|proposal| (proposal, cx.now));
         }
-        self.call(cx);
+        let releases = self.releases(cx, position);
+        self.call(cx, releases);
         None
+    }
+
+    /// Notes whether the voters who have not resigned are a quorum, and tells the nominees if they are not.
+    fn count_remaining(&mut self, cx: &mut Context, position: &Position) {
+        let (voters, resignations) = (cx.anchors.voters(), cx.resignations.list());
+        let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !cx.resignations.has(&it.peer));
+        let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && !resignations.is_empty();
+        self.short_since = is_short.then(|| self.short_since.unwrap_or(cx.now));
+        if is_short && self.recruiting.is_due(cx, HEARTBEAT, resignations.len(), false) {
+            let call = Call { newest: cx.anchors.id(), proposal: None, lock: None, resignations, may_leave: false };
+            let nominees = cx.anchors.voters().nominees(position.plan, &cx.resignations);
+            let unheard = nominees.iter().filter(|peer| !self.reporters.contains_key(peer));
+            for card in unheard.filter_map(|peer| position.plan.card_of(peer)) {
+                cx.send_anchoring(card.contact, AnchorMessage::Call(call.clone()));
+            }
+        }
+    }
+
+    /// Whether a voter keeps its place, unless it has resigned.
+    fn stays(&self, voter: &Voter, position: &Position) -> bool {
+        voter.is_in(position.plan) || self.reporters.contains_key(&voter.peer)
+    }
+
+    /// Whether those who have resigned may go: the rest are a quorum, or no handover could make them one.
+    fn releases(&self, cx: &Context, position: &Position) -> bool {
+        let Some(since) = self.short_since else { return true };
+        let (voters, resigned) = (cx.anchors.voters(), |voter: &Voter| cx.resignations.has(&voter.peer));
+        let next =
+            |joining: &[Voter]| voters.unrevoked(cx).succeed_without(resigned, |it| self.stays(it, position), joining);
+        if cx.since(since) > SWITCH_OFF {
+            return self.proposal.is_none()
+                && next(&consenting(&self.consents(cx, position))).is_none_or(|next| next == *voters);
+        }
+        voters.nominees(position.plan, &cx.resignations).is_empty() && next(&[]).is_none()
+    }
+
+    /// Who should vote next, if that is worth a handover.
+    fn next_voters(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
+        let (old, stays) = (cx.anchors.voters(), |voter: &Voter| self.stays(voter, position));
+        let without_those_older = |wait: Duration| {
+            let resigned = |voter: &Voter| cx.resignations.age(cx.now, &voter.peer).is_some_and(|age| age >= wait);
+            let old = old.unrevoked(cx);
+            old.succeed_without(resigned, stays, consenting).unwrap_or_else(|| old.succeed(stays, consenting))
+        };
+        let next = without_those_older(Duration::ZERO);
+        let is_due = match self.short_since {
+            Some(since) => cx.since(since) > SWITCH_OFF && next != *old,
+            None => old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS)),
+        };
+        (is_due || old.has_revoked(cx)).then_some(next)
     }
 
     fn lock_ballot(&self) -> Option<Ballot> {
@@ -172,14 +236,12 @@ impl Leader {
         let (log, plan, age) = (&cx.anchors, position.plan, cx.anchors.age(cx.now));
         let floor = self.floor(cx, position);
         let is_prompt = floor != log.newest().floor || position.at_rest;
-        if !is_prompt && age.is_some_and(|age| age < HEARTBEAT) || !is_settled(cx, position, rounds) {
+        let may_wait = !is_prompt && self.short_since.is_none();
+        if may_wait && age.is_some_and(|age| age < HEARTBEAT) || !is_settled(cx, position, rounds) {
             return None;
         }
         let consents = self.consents(cx, position);
-        let consenting: Vec<Voter> = consents.iter().map(|consent| consent.voter).collect();
-        let stays = |voter: &Voter| voter.is_in(plan) || self.reporters.contains_key(&voter.peer);
-        let voters = Some(log.voters().unrevoked(cx).succeed(stays, &consenting))
-            .filter(|next| log.voters().has_revoked(cx) || log.voters().should_hand_over_to(next));
+        let voters = self.next_voters(cx, position, &consenting(&consents));
         let is_news = is_prompt || voters.is_some() || log.newest().round != plan.id;
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
             let consents = if voters.is_some() { consents } else { Vec::new() };
@@ -206,21 +268,25 @@ impl Leader {
         if self.reporters.values().all(|reporter| reporter.report.consent.is_none()) {
             return Vec::new();
         }
-        let (voters, nominees) = (cx.anchors.voters(), cx.anchors.voters().nominees(position.plan));
+        let (voters, nominees) = (cx.anchors.voters(), cx.anchors.voters().nominees(position.plan, &cx.resignations));
         voters.list().iter().map(|voter| &voter.peer).chain(&nominees).filter_map(offered).collect()
     }
 
     /// Sends each voter the proposal and the lock once, and everybody a heartbeat. The lock goes with each later proposal
     /// too: a voter may have missed it, and without it refuses a value whose round it does not know.
-    fn call(&mut self, cx: &mut Context) {
+    fn call(&mut self, cx: &mut Context, releases: bool) {
+        let resignations = cx.resignations.list();
         let proposal = self.proposal.as_ref().map(|(proposal, _)| proposal);
         let latest = (proposal.map(|proposal| proposal.ballot), self.lock_ballot());
         for (key, reporter) in &mut self.reporters {
             let votes = cx.anchors.voters().get(key).is_some() && reporter.report.after == cx.anchors.id();
             let proposal = proposal.filter(|_| votes && reporter.told.0 != latest.0 && latest.0 > latest.1);
             let lock = self.lock.as_ref().filter(|_| proposal.is_some() || votes && reporter.told.1 != latest.1);
-            if proposal.is_some() || lock.is_some() || reporter.pulse.is_due(cx, HEARTBEAT, (), false) {
-                let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned() };
+            let may_leave = releases && cx.resignations.age(cx.now, key).is_some_and(|age| age >= TOGETHER);
+            let gist = (may_leave, resignations.len());
+            if proposal.is_some() || lock.is_some() || reporter.pulse.is_due(cx, HEARTBEAT, gist, false) {
+                let (proposal, lock, resignations) = (proposal.cloned(), lock.cloned(), resignations.clone());
+                let call = Call { newest: cx.anchors.id(), proposal, lock, resignations, may_leave };
                 cx.send_anchoring(reporter.id.into(), AnchorMessage::Call(call));
             }
             if votes {
@@ -228,6 +294,10 @@ impl Leader {
             }
         }
     }
+}
+
+fn consenting(consents: &[Consent]) -> Vec<Voter> {
+    consents.iter().map(|consent| consent.voter).collect()
 }
 
 /// Whether the signatures in a report are `from`'s. Those that were in the last one are not checked again.

@@ -87,6 +87,11 @@ impl AnchorLog {
         self.newest().id
     }
 
+    /// The hash of the last anchor that named voters.
+    pub(super) fn handover(&self) -> Hash {
+        self.handover
+    }
+
     /// Who votes on the next.
     pub fn voters(&self) -> &Voters {
         self.handovers.last().and_then(|last| last.body.voters.as_ref()).expect("a log begins with a handover")

@@ -6,6 +6,7 @@
 //!
 //! [`body`] is what an anchor says, [`votes`] the rules that keep two from conflicting, and [`log`] what a peer knows.
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes in a [`file`].
+//! Those who cannot go on voting hand in [`resignations`].
 
 mod body;
 mod file;
@@ -14,6 +15,7 @@ mod leader;
 mod log;
 #[cfg(test)]
 mod models;
+mod resignations;
 mod rounds;
 #[cfg(test)]
 mod tests;
@@ -30,8 +32,11 @@ use self::follower::Follower;
 use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT};
 pub use self::log::{AnchorError, AnchorLog};
+pub use self::resignations::Resignation;
+pub(crate) use self::resignations::Resignations;
 pub(crate) use self::rounds::Rounds;
 pub use self::trail::Trail;
+pub(crate) use self::voters::MAX_VOTERS;
 pub use self::voters::{Consent, FileId, InvitationId, Voter, Voters};
 pub use self::votes::{Cast, Certificate, Lock, Phase, Vote};
 use crate::action::JobId;
@@ -55,6 +60,8 @@ pub(crate) struct Position<'a> {
     pub may_vote: bool,
     /// Whether the round needs an anchor before it can begin.
     pub at_rest: bool,
+    /// Whether it has been asked to leave, and stays only while its vote is needed.
+    pub is_leaving: bool,
 }
 
 /// One peer's part in making anchors.
@@ -69,12 +76,18 @@ impl Anchoring {
     /// Takes up what the disk has, and puts its anchors in the log.
     pub fn new(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
         let file = FileWriter::open(cx, found, handovers);
+        cx.resignations.keep_since(cx.anchors.handover());
         Self { rounds: Rounds::default(), follower: Follower::new(cx, &file), leader: Leader::default(), file }
     }
 
     /// The id of this peer's vote file, unless that cannot be written.
     pub fn working_file(&self, cx: &Context) -> Option<FileId> {
         (!self.file.is_failing() && !self.file.hangs(cx)).then_some(self.file.id())
+    }
+
+    /// Whether it has long been unable to write its vote file.
+    pub fn is_out_of_order(&self, cx: &Context) -> bool {
+        self.file.is_out_of_order(cx)
     }
 
     /// Whether this peer has lost its vote by being copied, and has not been seated again.
@@ -113,7 +126,8 @@ impl Anchoring {
     }
 
     /// Begins on the anchor after the log's newest, which has just changed.
-    pub fn on_new_anchor(&mut self, cx: &Context) {
+    pub fn on_new_anchor(&mut self, cx: &mut Context) {
+        cx.resignations.keep_since(cx.anchors.handover());
         self.file.on_new_anchor(cx);
         self.follower.on_new_anchor(cx);
         self.leader.on_new_anchor();
@@ -122,6 +136,10 @@ impl Anchoring {
     /// Gives the next anchor, if this peer has just gathered its votes. `position` is `None` outside a working round.
     pub fn advance(&mut self, cx: &mut Context, position: Option<&Position>) -> Option<Anchor> {
         let made = position.and_then(|position| {
+            cx.resignations.keep_current(cx.me.id, position.plan);
+            if position.is_leaving || self.file.is_out_of_order(cx) {
+                resignations::resign(cx);
+            }
             self.follower.advance(cx, position, &self.rounds, &mut self.file);
             self.leader.advance(cx, position, &self.rounds)
         });
@@ -130,15 +148,25 @@ impl Anchoring {
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, report: Report) {
+        resignations::learn(cx, &report.resignations);
         self.leader.on_report(cx, from, report);
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {
+        resignations::learn(cx, &call.resignations);
         self.follower.on_call(cx, from, call, &mut self.file);
     }
 
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, succeeded: bool) {
         self.file.on_finished(cx, job, succeeded);
+    }
+
+    /// Whether the others may need this peer's vote in order to go on without it.
+    pub fn is_needed(&self, cx: &Context) -> bool {
+        let listed = cx.anchors.voters().get(&cx.me.id.key);
+        listed.is_some_and(|voter| !cx.passes.knows_revoked(voter.invitation))
+            && cx.anchors.age(cx.now).is_some()
+            && !self.follower.may_leave()
     }
 
     /// Those who report to this peer as their leader.

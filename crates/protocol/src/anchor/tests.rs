@@ -27,7 +27,7 @@ fn invited(index: u32, invitation: u64) -> Card {
 fn next(old: &Voters, present: impl IntoIterator<Item = (u32, u64)>) -> Voters {
     let plan = plan(present.into_iter().map(|(index, invitation)| invited(index, invitation)));
     let as_voter = |peer| Voter { peer, file: FileId(1), invitation: plan.card_of(&peer).unwrap().invitation.unwrap() };
-    let consenting: Vec<Voter> = old.nominees(&plan).into_iter().map(as_voter).collect();
+    let consenting: Vec<Voter> = old.nominees(&plan, &Default::default()).into_iter().map(as_voter).collect();
     old.succeed(|voter| plan.card_of(&voter.peer).is_some(), &consenting)
 }
 
@@ -79,7 +79,7 @@ fn every_machine_votes_in_a_run_that_has_fewer_than_four_invitations() {
 #[test]
 fn an_invitation_that_may_not_vote_is_never_asked() {
     let plan = plan([invited(0, 0), Card { invitation: None, ..card(1, true, 1000) }]);
-    assert_eq!(voters(0..1).nominees(&plan), []);
+    assert_eq!(voters(0..1).nominees(&plan, &Default::default()), []);
 }
 
 #[test]

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::body::AnchorId;
+use super::resignations::Resignations;
 use crate::bounded;
 use crate::branch::HOLDERS_TO_SAVE;
 use crate::context::Context;
@@ -19,6 +20,8 @@ use crate::roster::Card;
 pub(crate) const MAX_VOTERS: usize = 32;
 /// The fewest of whom one may be away.
 const MIN_VOTERS: usize = 4;
+/// The fewest that resignations may leave. The old disk of a sole voter would be a quorum.
+const MIN_REMAINING: usize = 2;
 /// Every newcomer checks every handover, so the voters are left as they are until one in so many would change.
 const HANDOVER_SHARE: usize = 8;
 /// How many peers should hold a checkpoint: two may leave at once, and it is still saved.
@@ -148,11 +151,13 @@ impl Voters {
     }
 
     /// The members of a round who are asked to fill the vacancies: one for each invitation, while there are enough.
-    pub(super) fn nominees(&self, plan: &Plan) -> Vec<PeerKey> {
-        let present = || self.0.iter().filter(|voter| voter.is_in(plan));
+    /// Those whose disks fail come last, since they may never consent.
+    pub(super) fn nominees(&self, plan: &Plan, resigned: &Resignations) -> Vec<PeerKey> {
+        let present = || self.0.iter().filter(|voter| voter.is_in(plan) && !resigned.has(&voter.peer));
         let mut seated: BTreeSet<InvitationId> = present().map(|voter| voter.invitation).collect();
         let vacancies = MAX_VOTERS - seated.len();
-        let others = || plan.elders().filter(|card| self.get(&card.contact.id.key).is_none());
+        let elders = |failed: bool| plan.elders().filter(move |card| card.disk_failed == failed);
+        let others = || elders(false).chain(elders(true)).filter(|card| self.get(&card.contact.id.key).is_none());
         let is_first = |card: &&Card| card.invitation.is_some_and(|invitation| seated.insert(invitation));
         let mut nominees: Vec<&Card> = others().filter(is_first).take(vacancies).collect();
         if seated.len() < MIN_VOTERS {
@@ -180,6 +185,24 @@ impl Voters {
             next.extend(absent_further.into_iter().take(MIN_VOTERS.saturating_sub(next.len())));
         }
         Self::new(next)
+    }
+
+    /// The next voters, if those who have `resigned` do not stay either. `None` if the others would be no quorum of
+    /// them: with nobody to go on, the voters had better stay as they are, so that any quorum of them can start again.
+    ///
+    /// Of fewer than four every one is needed to start again, so there it takes nothing away to keep none who resigned.
+    pub(super) fn succeed_without(
+        &self,
+        resigned: impl Fn(&Voter) -> bool,
+        stays: impl Fn(&Voter) -> bool,
+        consenting: &[Voter],
+    ) -> Option<Self> {
+        let next = self.succeed(|voter| stays(voter) && !resigned(voter), consenting);
+        let rest = Self::new(next.0.iter().copied().filter(|voter| !resigned(voter)));
+        if rest.0.len() >= next.quorum() {
+            return Some(next);
+        }
+        (self.are_few() && rest.0.len() >= MIN_REMAINING).then_some(rest)
     }
 
     /// Whether `next` differs by enough for a handover.

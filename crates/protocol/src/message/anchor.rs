@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::anchor::{Anchor, AnchorBody, AnchorId, Cast, Consent, Lock, MAX_ANCHORS_SENT};
+use crate::anchor::{Anchor, AnchorBody, AnchorId, Cast, Consent, Lock, MAX_ANCHORS_SENT, MAX_VOTERS, Resignation};
 use crate::bounded;
 use crate::branch::Checkpoint;
 use crate::seal::Ballot;
@@ -22,7 +22,7 @@ pub enum AnchorMessage {
     News(News),
     /// A voter or a nominee, to its leader.
     Report(Box<Report>),
-    /// The leader, to one who reports to it.
+    /// The leader, to one who reports to it or should.
     Call(Call),
 }
 
@@ -60,6 +60,9 @@ pub struct Report {
     pub prevote: Option<Cast>,
     /// Its precommit.
     pub precommit: Option<Cast>,
+    /// All that it knows of, its own among them.
+    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
+    pub resignations: Vec<Resignation>,
 }
 
 impl Report {
@@ -77,6 +80,11 @@ pub struct Call {
     pub proposal: Option<AnchorProposal>,
     /// What to precommit.
     pub lock: Option<Lock>,
+    /// All that it knows of.
+    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
+    pub resignations: Vec<Resignation>,
+    /// The receiver has resigned, and need not stay to vote.
+    pub may_leave: bool,
 }
 
 /// See [`Call::proposal`].

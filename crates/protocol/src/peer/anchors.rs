@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::Peer;
 use super::hails::ASK_GAP;
+use super::{Life, Peer};
 use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof};
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News};
@@ -25,6 +25,7 @@ impl Peer {
             checkpoints: &self.checkpoints,
             may_vote,
             at_rest: !round.is_running(&self.cx),
+            is_leaving: matches!(self.life, Life::Resigning { .. }),
         });
         if let Some(anchor) = self.anchoring.advance(&mut self.cx, position.as_ref()) {
             self.note_made(&anchor);
@@ -114,7 +115,7 @@ impl Peer {
                 self.cx.anchors.set_age(self.cx.now, age);
             }
             (self.asked_anchors_at, self.has_conflict) = (None, false);
-            self.anchoring.on_new_anchor(&self.cx);
+            self.anchoring.on_new_anchor(&mut self.cx);
             self.pass_on(from, before);
             self.leave_outdated_round();
             self.cx.wake_soon();

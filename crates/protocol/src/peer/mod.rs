@@ -45,6 +45,8 @@ use crate::visit::Lender;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
 const CUT_MARGIN: Duration = ms(150);
+/// A voter that is asked to leave stays for no longer than this to vote its successors in.
+const RESIGNING_LIMIT: Duration = ms(4000);
 
 /// The whole protocol of one peer.
 ///
@@ -79,8 +81,18 @@ pub struct Peer {
 #[derive(PartialEq)]
 enum Life {
     Running,
+    /// It has been asked to leave, and goes on as before while the voters need it.
+    Resigning {
+        until: Time,
+    },
     Leaving,
     Left,
+}
+
+impl Life {
+    fn takes_part(&self) -> bool {
+        matches!(self, Self::Running | Self::Resigning { .. })
+    }
 }
 
 impl Peer {
@@ -129,7 +141,7 @@ impl Peer {
         self.cx.set_time(now);
         match event {
             Event::Finished { job, output } => self.on_finished(job, output.as_deref()),
-            _ if self.life != Life::Running => {}
+            _ if !self.life.takes_part() => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
                 self.cx.heard(from);
                 // Gossip alone must not keep two peers talking.
@@ -157,11 +169,11 @@ impl Peer {
             Event::Reread { stored, updates, unreadable } => {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
-            Event::Leave => {
-                (self.life, self.round) = (Life::Leaving, None);
-                self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
-                self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
+            Event::Leave if self.life == Life::Running => {
+                self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
+                self.cx.wake_soon();
             }
+            Event::Leave => {}
         }
         self.settle();
     }
@@ -181,7 +193,7 @@ impl Peer {
             self.cx.act(Action::Hangup(peer));
             self.on_lost(peer);
         }
-        if self.life == Life::Running {
+        if self.life.takes_part() {
             self.advance();
         }
         self.settle();
@@ -237,7 +249,7 @@ impl Peer {
             contact: cx.me,
             uplink: self.uplink.promised(cx),
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
-            disk_failed: self.checkpoints.has_disk_failed(cx),
+            disk_failed: self.checkpoints.has_disk_failed(cx) || self.anchoring.is_out_of_order(cx),
             invitation: cx.invitation,
             wakes: cx.wakes,
             started: self.replica.is_held_back.then_some(started),
@@ -340,11 +352,18 @@ impl Peer {
 
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.
     fn settle(&mut self) {
+        if let Life::Resigning { until } = self.life
+            && (self.cx.now >= until || !self.anchoring.is_needed(&self.cx))
+        {
+            (self.life, self.round) = (Life::Leaving, None);
+            self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
+            self.replica.held().into_iter().for_each(|held| self.checkpoints.store_parting(&mut self.cx, held));
+        }
         if self.life == Life::Leaving && !self.checkpoints.is_writing() && !self.replica.is_carrying() {
             self.life = Life::Left;
             self.cx.act(Action::Stop);
         }
-        while self.life == Life::Running {
+        while self.life.takes_part() {
             while self.uplink.has_room(&self.cx) && self.send_chunk() {}
             let Some((message, payload)) = self.cx.loopback.pop_front() else { break };
             self.on_message(self.cx.me.id, message, payload);
@@ -392,7 +411,7 @@ impl Peer {
             Activity::Applying => self.replica.is_stepping(),
             Activity::Serving => self.exchange.is_serving_state(&self.cx),
             Activity::CatchingUp => !self.replica.is_ready(),
-            Activity::Checkpointing => self.checkpoints.is_writing() && self.life == Life::Running,
+            Activity::Checkpointing => self.checkpoints.is_writing() && self.life.takes_part(),
             _ => in_round,
         }
     }

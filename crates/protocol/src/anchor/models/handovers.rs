@@ -16,7 +16,11 @@ use crate::seal::Seal;
 
 const PEERS: usize = 5;
 /// What an anchor may do: keep the voters, in two ways that conflict, or hand over to these peers.
-const CHOICES: [Option<std::ops::Range<usize>>; 5] = [None, None, Some(0..3), Some(0..4), Some(1..5)];
+type Choices = [Option<std::ops::Range<usize>>; 5];
+const CHOICES: Choices = [None, None, Some(0..3), Some(0..4), Some(1..5)];
+/// The same where voters resign: all five may vote, and then three or two. Those who resigned are still there to come
+/// back, on any disk.
+const RESIGNING: Choices = [None, None, Some(0..5), Some(2..5), Some(3..5)];
 
 const ONE_LOG: &str = "no two anchors conflict";
 const NEVER_LEAVES: &str = "no peer leaves a handover that it has accepted";
@@ -65,6 +69,8 @@ struct Faults {
     restores: usize,
     /// Nobody lies about, or goes back to, a time with fewer voters than this.
     from_voters: u32,
+    /// Nor to the time before the first handover.
+    spares_founder: bool,
 }
 
 struct Logs {
@@ -73,8 +79,8 @@ struct Logs {
 }
 
 /// The log after one more anchor, which all its voters sign.
-fn extended(log: &AnchorLog, choice: usize) -> AnchorLog {
-    let voters = CHOICES[choice].clone().map(|peers| Voters::new(peers.map(voter)));
+fn extended(log: &AnchorLog, choices: &Choices, choice: usize) -> AnchorLog {
+    let voters = choices[choice].clone().map(|peers| Voters::new(peers.map(voter)));
     // Each names the one before, as a real round does through its seal, so that no two in the tree are equal.
     let round = RoundId(Hash::of_value("round", &(choice, log.newest())));
     let (body, mut log) = (log.next(&Seal::genesis(&CHARTER), round, log.newest().floor, voters), log.clone());
@@ -84,11 +90,15 @@ fn extended(log: &AnchorLog, choice: usize) -> AnchorLog {
 
 impl Logs {
     fn new(anchors: usize, faults: Faults) -> Self {
+        Self::with(&CHOICES, anchors, faults)
+    }
+
+    fn with(choices: &Choices, anchors: usize, faults: Faults) -> Self {
         let mut logs = vec![(vec![0], AnchorLog::new(&CHARTER, peer(99).key))];
         let mut parent = 0;
         while logs[parent].0.len() <= anchors {
             for choice in 0..CHOICES.len() {
-                logs.push(([&logs[parent].0[..], &[logs.len()]].concat(), extended(&logs[parent].1, choice)));
+                logs.push(([&logs[parent].0[..], &[logs.len()]].concat(), extended(&logs[parent].1, choices, choice)));
             }
             parent += 1;
         }
@@ -113,6 +123,7 @@ impl Logs {
 
     fn may_fail_after(&self, node: Node) -> bool {
         self.tree[node].voters.count_ones() >= self.faults.from_voters
+            && !(self.faults.spares_founder && self.last_handover(node) == 0)
     }
 
     /// The sets of voters that could now decide the anchor after `parent`.
@@ -196,6 +207,19 @@ fn handovers_keep_one_log_with_one_old_disk_or_one_liar() {
 }
 
 #[test]
+fn resignations_that_leave_two_voters_keep_one_log_with_one_old_disk_or_one_liar() {
+    explore(Logs::with(&RESIGNING, 3, Faults { restores: 1, from_voters: 2, ..Faults::default() }));
+    explore(Logs::with(&RESIGNING, 3, Faults { liars: 0b1000, ..Faults::default() }));
+}
+
+/// So the first volunteer cannot hand the run back to the founder.
+#[test]
+fn a_resignation_that_left_one_voter_would_let_its_old_disk_fork_the_log() {
+    let choices = [None, None, Some(0..2), Some(1..2), Some(1..5)];
+    refute(Logs::with(&choices, 3, Faults { restores: 1, spares_founder: true, ..Faults::default() }), ONE_LOG);
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn handovers_keep_one_log_over_more_anchors() {
     explore_with_one_fault(4);
@@ -204,7 +228,7 @@ fn handovers_keep_one_log_over_more_anchors() {
 #[test]
 fn two_faults_among_four_voters_fork_the_log() {
     refute(Logs::new(2, Faults { restores: 2, from_voters: 3, ..Faults::default() }), ONE_LOG);
-    refute(Logs::new(2, Faults { restores: 1, liars: 0b10, from_voters: 3 }), ONE_LOG);
+    refute(Logs::new(2, Faults { restores: 1, liars: 0b10, from_voters: 3, ..Faults::default() }), ONE_LOG);
 }
 
 #[test]

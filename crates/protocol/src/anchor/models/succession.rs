@@ -92,3 +92,70 @@ impl Model for Succession {
 fn the_voters_never_shrink_below_four_and_each_invitation_in_touch_keeps_one_place() {
     explore(Succession);
 }
+
+/// A handover in which some voters have resigned, as bits.
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct Resigned {
+    before: Voters,
+    after: Voters,
+    resigned: u8,
+}
+
+/// The real [`Voters::succeed_without`], for every set of voters who resign, are in touch, and consent.
+struct Resigning;
+
+impl Model for Resigning {
+    type State = Resigned;
+    type Action = (HandOver, u8);
+
+    fn init_states(&self) -> Vec<Resigned> {
+        let at_rest = |voters: Voters| Resigned { before: voters.clone(), after: voters, resigned: 0 };
+        Succession.init_states().into_iter().map(|state| at_rest(state.after)).collect()
+    }
+
+    fn actions(&self, state: &Resigned, steps: &mut Vec<Self::Action>) {
+        if state.before != state.after || state.resigned != 0 {
+            return steps.push((HandOver { in_touch: u8::MAX, consenting: 0 }, 0));
+        }
+        let mut handovers = Vec::new();
+        Succession
+            .actions(&State { before: state.after.clone(), after: state.after.clone(), in_touch: 0 }, &mut handovers);
+        let are_voters = |bits: &u8| machines(*bits).all(|machine| state.after.get(&machine.peer).is_some());
+        for resigned in (0..1 << INVITATIONS.len()).filter(are_voters) {
+            // One that has resigned does not stay, whether or not it is in touch.
+            steps.extend(
+                handovers.iter().filter(|it| it.in_touch & resigned == resigned).map(|it| (it.clone(), resigned)),
+            );
+        }
+    }
+
+    fn next_state(&self, state: &Resigned, (step, resigned): Self::Action) -> Option<Resigned> {
+        let among = |bits: u8| move |voter: &Voter| machines(bits).any(|machine| machine.peer == voter.peer);
+        let consenting: Vec<Voter> = machines(step.consenting).collect();
+        let after = state.after.succeed_without(among(resigned), among(step.in_touch), &consenting)?;
+        Some(Resigned { before: state.after.clone(), after, resigned })
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("the voters never go back to one", |_, Resigned { before, after, .. }| {
+                after.is_well_formed() && after.list().len() >= before.list().len().min(2)
+            }),
+            Property::always("four or more never become fewer than four", |_, Resigned { before, after, .. }| {
+                before.are_few() || !after.are_few()
+            }),
+            Property::always("those who have not resigned are a quorum", |_, Resigned { after, resigned, .. }| {
+                let listed = machines(*resigned).filter(|machine| after.get(&machine.peer).is_some()).count();
+                after.list().len() - listed >= after.quorum()
+            }),
+            Property::sometimes("three become two", |_, Resigned { before, after, .. }| {
+                (before.list().len(), after.list().len()) == (3, 2)
+            }),
+        ]
+    }
+}
+
+#[test]
+fn resignations_leave_a_quorum_that_can_go_on_and_never_a_sole_voter() {
+    explore(Resigning);
+}
