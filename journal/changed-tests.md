@@ -353,3 +353,10 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Reviewer: not yet. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
 | The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Reviewer: not yet. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
 | `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Reviewer: not yet. The same machines, faults and assertions |
+
+## Voters who resign
+
+| change | was the old test wrong? | is the new one as strict? | reviewer |
+| --- | --- | --- | --- |
+| The checker no longer excuses a quorum lost to quits alone while three voters stayed. In its own tests, the record that earns `voters_not_replaced` has a quit and a kill, where it had two quits | Yes: it excused HANG 4 | Stricter. The record with two quits must now be a violation | not yet |
+| The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | not yet |

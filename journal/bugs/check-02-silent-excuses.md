@@ -38,7 +38,7 @@ With any order releasing the holders again, the test of the new rule fails.
 A run still passes, with a line that says "known issue", if
 
 - a newcomer stays out because the peers that its invitation names are gone (LATE 1);
-- nothing is saved because voters that quit or came back with new keys were not replaced (HANG 4);
+- nothing is saved because voters that came back with new keys, or quit amid other faults or with too few left, were not replaced (HANG 4);
 - a blackout loses more than one epoch that only absent or harmed disks had;
 - a peer whose disk is full or hangs stays behind (`cannot_mark`). It may tell no epoch that it cannot write down. The record does not show whether it warned its user;
 - a checkpoint is called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's

@@ -1,57 +1,58 @@
 # HANG 4: voters who left during a long epoch were not replaced
 
-**Narrowed.** Voters who leave one by one are replaced whether or not epochs close. The other ways in which saving ends are not changed by this.
+**Narrowed.** Voters are replaced if they leave one by one, quit together in good order, or cannot write their votes. Three cases are left, and each
+could be mended only by letting the log fork.
 
 ## How it showed
 
 Half of 32 peers quit, one every 15 s, during one epoch. Anchors went on listing them until there was no quorum, and nothing was ever saved again.
+The same came of six of twelve who quit together, and of five of twelve whose disks filled one by one.
 
 ## Cause
 
-A voter keeps its place while it is in the round's roster, and a round was begun again only for newcomers.
+A voter kept its place while it was in the round's roster, and a round was begun again only for newcomers. One that quit looked like one that was cut off.
 
 ## Fix
 
-The swarm's proposer also begins the round again when an eighth of the voters are in its roster and not present, and no seal is near
-(`verdict::needs_upkeep`). The next anchor then hands over as usual.
+- The swarm's proposer also begins the round again when an eighth of the voters are in its roster and not present, and no seal is near
+  (`verdict::needs_upkeep`). The next anchor then hands over as usual.
+- A voter that is asked to leave signs a **resignation** (`anchor/resignations.rs`), and goes on voting until its leader lets it go. If the rest are a
+  quorum, that takes a quarter of a second. If not, it stays to vote for a handover to the rest and to any other peers that may vote.
+- That handover is made only if those who stay are a quorum of the next voters (`Voters::succeed_without`). So with fewer than three staying, or if all resign
+  within 1.5 s of each other, the voters stay as they are. Three voters may become two, since all three were needed anyway. They never become one.
+- A voter whose writes have failed or hung for 15 s resigns too, and is seated again once its disk works.
+
+A resignation is no vote, and makes no quorum smaller. The handover is an ordinary anchor, so it does not matter on what disk a leaver comes back.
+A signed leave that a successor could use *later* would be unsound: four of twelve could use eight leaves, while those eight start again behind a cut.
 
 ## Tests
 
-`voters_who_leave_during_a_long_epoch_are_replaced_so_that_it_is_saved`, in `crates/lab/tests/copies.rs`.
+`crates/lab/tests/resignations.rs`; `saving_goes_on_when_half_of_the_voters_quit_together`; and in `copies.rs` `voters_whose_disks_fill_one_by_one_are_replaced` and
+`voters_who_leave_during_a_long_epoch_are_replaced_so_that_it_is_saved`. The models `succession` and `handovers` have resignations.
+The lab's checker no longer excuses a quorum that was lost to quits alone while three voters stayed.
 
 ## Cost
 
-More handovers and more branches where epochs take minutes. A swarm that is switched off one machine at a time after its training
-has ended now shrinks its voters to the last four, as one that trains always did.
+More handovers and more branches where epochs take minutes. A voter takes up to half a second longer to leave, about 2 s if it is needed, and 4 s if nobody answers it.
+That comes out of the 8 s in which `swarmstep join` stores its state. `Report` and `Call` have new fields.
 
 ## Attacks
 
-Twelve voters were switched off in good order, and eight came back, in the simulator. If all had quit at once, any eight went on. If they had quit 20 s apart,
-only three of the last four would do, whether or not the swarm was training. And voters whose disks filled one by one were not replaced. Neither is mended: see below.
+In the simulator: nine of twelve quit 0.1 to 4 s apart; all 32 voters quit at once beside six other peers; seven of twelve resigned, and came back behind a cut on the same and on older disks;
+and swarms were switched off at once, within 1.5 s, and slowly, and restarted with a bare quorum.
 
 ## What is left
 
-A quorum is still lost if two fifths of the voters go within some 15 s, or if one of three or fewer quits or is emptied. The peers warn,
-and the organiser can run `swarmstep recover`.
+The peers warn in each of these cases, and the organiser can run `swarmstep recover`. Keep four or more voters online from the start, and to switch a swarm off, stop all its machines together.
 
-Three such cases could be mended, and each has an expected failure in `crates/lab/tests/known_issues.rs`:
+- **One of two voters quits,** and those who come later are never seated: `saving_begins_though_the_first_volunteer_has_quit`. To seat them, the other must be able to decide
+  with only newcomers beside it. Whatever lets it do so is on its disk, so a snapshot of that disk could seat other newcomers, and start a second history.
+  The model shows it: `a_resignation_that_left_one_voter_would_let_its_old_disk_fork_the_log`. Likewise the last two of four or more do not go on alone, so that any quorum can start again.
+- **One of three voters is back with an empty folder:** `saving_goes_on_when_one_of_three_voters_is_back_with_an_empty_folder`. Nobody can tell it from a second machine under the invitation of a voter that is only away.
+  So whatever the rule, A and B could go on with a new machine for C, and behind a cut B and C with a new one for A. The two sets share only B, and one old disk or liar would fork the log, where three voters now bear two.
+  The model shows that for the narrowest rule, one marked stand-in in each certificate: `new_machines_in_the_places_of_absent_voters_would_let_one_old_disk_of_three_fork_the_log`. With no old disk and no liar that rule is sound.
+- **A swarm that is switched off slowly restarts with any quorum of its last voters, who are four,** and not with those who left first:
+  `a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first`. The last four cannot know whether the eight have left for good. If they go on saving, the eight know
+  nothing of it, and would lose it by starting alone. So either the voters shrink, or saving ends for good once two fifths have left with no successor, which is how this bug first showed. They shrink.
 
-- The first volunteer quits in good order, and the six who come later are never seated: `saving_begins_though_the_first_volunteer_has_quit`.
-- One of three voters comes back at once with an empty folder: `saving_goes_on_when_one_of_three_voters_is_back_with_an_empty_folder`.
-- Six of twelve quit together in good order: `saving_goes_on_when_half_of_the_voters_quit_together`.
-
-A voter is its peer key (`anchor/voters.rs`), an empty folder has a new key, and one that quits looks like one that is cut off. Two fixes are proposed, and neither was tried:
-
-- A voter that leaves in good order signs that a live successor may take its place. With no successor the voters must stay as they are, so that any quorum of them can
-  restart a swarm that was switched off. They must never shrink back to one, whose old disk would be a quorum.
-- A new key under a voter's invitation casts that voter's marked vote. That is unsound if the old machine was only off, so it needs the models.
-
-Until then, keep four or more voters online from the start, and stop them one at a time. Voters that vanish without a word are [LIMIT 3](no-complete-fix.md).
-
-Two more have expected failures in `crates/lab/tests/copies.rs`:
-
-- **A swarm that is switched off slowly needs three of its last four machines to restart,** or else `swarmstep recover`:
-  `a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first`. While the last few can save by themselves, those who left first must not
-  be able to. So either the voters shrink, or saving ends when two fifths have left with no successor. To switch a swarm off, stop all its machines together.
-- **A voter that is online and cannot write its votes keeps its place:** `voters_whose_disks_fill_one_by_one_are_replaced`. With two fifths of the disks full, however slowly
-  they filled, nothing is saved until some have room. Stopping such a peer while there is still a quorum frees its place.
+Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, and two fifths whose disks fill within half a minute, until some have room.

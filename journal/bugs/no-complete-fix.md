@@ -18,7 +18,7 @@ See [LOST 7](lost-07-old-disks-vote.md#what-is-left).
 ## LIMIT 3: too many voters vanish for good without a word
 
 To those who stay, that looks the same as a cut behind which the others go on saving. If they chose new voters, a cut would give two saved histories. So they must wait, until
-somebody who knows more tells them. Voters who leave in good order could hand over first: that is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md).
+somebody who knows more tells them. Voters who leave in good order hand over first: see [HANG 4](hang-04-voters-leave-in-a-long-epoch.md).
 
 Test: `saving_goes_on_when_half_of_the_voters_vanish_without_a_word`.
 

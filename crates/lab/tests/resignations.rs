@@ -32,7 +32,7 @@ fn saves_after(played: &Played, after_s: f64) -> bool {
 /// The names of the voters in the last anchor that was made by then.
 fn voters(played: &Played, by_s: f64) -> Vec<String> {
     let anchors = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match &line.entry {
-        Entry::Anchor(anchor) => Some(anchor.voters.iter().map(|(name, _)| name.to_string()).collect()),
+        Entry::Anchored(anchor) => Some(anchor.voters.iter().map(|(name, _)| name.to_string()).collect()),
         _ => None,
     });
     anchors.last().expect("there is an anchor")
@@ -86,7 +86,7 @@ fn those_who_resigned_anchor_nothing_when_they_are_back_behind_a_cut_on_the_same
         let played = play(seed, &[("stay", 5, 0), ("go", 7, 0)], &events, 160);
         assert!(saves_after(&played, 140.0), "seed {seed}");
         for line in played.lines.iter().filter(|line| line.t > 55.0) {
-            let Entry::Anchor(anchor) = &line.entry else { continue };
+            let Entry::Anchored(anchor) = &line.entry else { continue };
             assert!(anchor.signers.iter().all(|name| name.starts_with("stay")), "seed {seed}: {anchor:?}");
         }
     }

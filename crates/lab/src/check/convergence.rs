@@ -310,14 +310,18 @@ impl<'a> Swarm<'a> {
         if able.len() < COPIES || self.holdings.lack_state(&able) {
             return;
         }
-        if self.holdings.lack_quorum(&able) {
+        let lacks_quorum = self.holdings.lack_quorum(&able);
+        if lacks_quorum && !self.holdings.was_owed_a_handover(&able) {
             let unreplaced = self.holdings.unreplaced_voters(&able);
             let excuse = if unreplaced.is_empty() { Excuse::VotersAway } else { Excuse::VotersNotReplaced };
             let evidence =
                 || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
             return findings.excuse(excuse, t, None, epoch, evidence);
         }
-        let evidence = "has a quorum within reach, but nothing was saved within a minute of this checkpoint";
+        let evidence = match lacks_quorum {
+            true => "has no quorum to save this checkpoint, since voters have quit without handing over",
+            false => "has a quorum within reach, but nothing was saved within a minute of this checkpoint",
+        };
         findings.add(Checkpoints, t, Some(leader), epoch, evidence.into());
         self.is_saving_blamed = true;
     }

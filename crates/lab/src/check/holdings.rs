@@ -7,6 +7,10 @@ use std::ops::RangeInclusive;
 use super::anchors::quorum;
 use super::writes::Writes;
 use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
+use crate::scenario::Deed;
+
+/// Voters who quit must hand over if nothing else has gone wrong for so long before and after the last anchor.
+const UNTROUBLED_S: f64 = 20.0;
 
 #[derive(Clone, Default)]
 pub(super) struct Holding {
@@ -57,6 +61,8 @@ pub(super) struct Holdings<'a> {
     /// The anchor with the highest era and number so far, and the one before it in that era.
     newest: Option<(&'a Anchored, Option<&'a Anchored>)>,
     newest_at_s: f64,
+    /// When there were starts and faults, other than quits.
+    troubles_s: Vec<f64>,
     /// The last anchor before an order, for as long as no peer that the organiser could dial has been online since.
     overruled: Option<&'a Anchored>,
     keys: Keys<'a>,
@@ -67,7 +73,17 @@ pub(super) struct Holdings<'a> {
 impl<'a> Holdings<'a> {
     pub fn new(history: &'a History<'a>) -> Self {
         let (peers, newest, overruled, keys) = Default::default();
-        Self { history, peers, newest, newest_at_s: f64::MIN, overruled, keys, highest_epoch: 0, t: f64::MIN }
+        Self {
+            history,
+            peers,
+            newest,
+            newest_at_s: f64::MIN,
+            troubles_s: Vec::new(),
+            overruled,
+            keys,
+            highest_epoch: 0,
+            t: f64::MIN,
+        }
     }
 
     pub fn follow(&mut self, line: &'a Line) {
@@ -86,6 +102,9 @@ impl<'a> Holdings<'a> {
             Entry::Sealed(sealed) => self.highest_epoch = self.highest_epoch.max(sealed.epoch),
             Entry::Doing { .. } | Entry::Offered(_) => return,
             _ => {}
+        }
+        if is_trouble(&line.entry) {
+            self.troubles_s.push(line.t);
         }
         let Some(name) = &line.peer else { return };
         let is_only_peer = self.peers.len() == 1;
@@ -198,6 +217,18 @@ impl<'a> Holdings<'a> {
         voters.filter(|voter| has_quit(&voter.0) || !self.keys.is_alive(voter)).map(|(name, _)| name).collect()
     }
 
+    /// Whether the voters who are gone had only to hand over to these peers: three of these are voters, and when the anchors
+    /// ended nothing went wrong but that others quit.
+    pub fn was_owed_a_handover(&self, peers: &[&Name]) -> bool {
+        let Some(newest) = self.newest().filter(|newest| newest.number > 0) else { return false };
+        let stayed = newest.voters.iter().filter(|voter| peers.contains(&&voter.0) && self.keys.is_alive(voter));
+        let is_sound = |peer: &Holding| peer.cuts == 0 && !peer.is_full;
+        stayed.count() >= 3
+            && !self.unreplaced_voters(peers).is_empty()
+            && self.peers.values().all(is_sound)
+            && self.troubles_s.iter().all(|at_s| (at_s - self.newest_at_s).abs() > UNTROUBLED_S)
+    }
+
     /// Whether only a full disk may be keeping this peer from voting.
     pub fn is_full_voter(&self, name: &Name) -> bool {
         let mut anchors = self.newest.into_iter().flat_map(|(newest, before)| before.into_iter().chain([newest]));
@@ -235,5 +266,14 @@ impl<'a> Holdings<'a> {
             .filter_map(|name| self.peers.get(name))
             .flat_map(|peer| peer.on_disk().filter(|_| !peer.writes.hang()).chain(peer.at));
         states.chain(self.history.start().map(|start| start.seal)).collect()
+    }
+}
+
+fn is_trouble(entry: &Entry) -> bool {
+    match entry {
+        Entry::Offline { how } => *how != Exit::Quit,
+        Entry::Disturbed { deed, .. } => *deed != Deed::Quit,
+        Entry::Online | Entry::Cut { .. } | Entry::Healed { .. } => true,
+        _ => Writes::default().follow(entry),
     }
 }

@@ -22,11 +22,12 @@ fn newcomer_whose_invitation_leads_nowhere() -> Script {
     script
 }
 
-/// Two of five voters go in this way, and the others train on for two minutes.
-fn two_voters_gone(how: Exit) -> Script {
+/// Two of five voters go in these ways, and the others train on for two minutes.
+fn two_voters_gone(one: Exit, other: Exit) -> Script {
     let mut script = five();
     script.sealed("a0").checkpoint_every = Some(2);
-    script.all(51.0, &FIVE[3..], Entry::Offline { how });
+    script.add(51.0, FIVE[3], Entry::Offline { how: one });
+    script.add(51.0, FIVE[4], Entry::Offline { how: other });
     for n in 7..=19 {
         script.seal_epoch(10.0 * (n - 1) as f64, &format!("a{n}"), &format!("a{}", n - 1), ALL);
         script.all(10.0 * (n - 1) as f64, ALL, unbacked(&format!("a{n}")));
@@ -110,10 +111,16 @@ fn a_saved_checkpoint_that_an_order_gives_up_is_counted_with_that_order() {
 }
 
 #[test]
+fn voters_who_quit_in_a_calm_and_leave_three_without_a_quorum_are_not_excused() {
+    let (violations, _) = examine(&two_voters_gone(Exit::Quit, Exit::Quit).record());
+    assert!(matches!(&violations[..], [it] if it.to_string().contains("without handing over")), "{violations:?}");
+}
+
+#[test]
 fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
     for (script, excuse, issue) in [
-        (two_voters_gone(Exit::Kill), Excuse::VotersAway, None),
-        (two_voters_gone(Exit::Quit), Excuse::VotersNotReplaced, Some("HANG 4")),
+        (two_voters_gone(Exit::Kill, Exit::Kill), Excuse::VotersAway, None),
+        (two_voters_gone(Exit::Quit, Exit::Kill), Excuse::VotersNotReplaced, Some("HANG 4")),
         (lower_epoch(&["p", "q"]), Excuse::EpochForgotten, None),
         (newcomer_whose_invitation_leads_nowhere(), Excuse::NewcomerShutOut, Some("LATE 1")),
         (behind_on_a_full_disk(), Excuse::CannotMark, Some("CHECK 2")),
@@ -128,7 +135,7 @@ fn what_no_system_could_help_is_told_from_what_an_open_bug_causes() {
 #[should_panic(expected = "known issue CHECK 2")]
 fn a_record_fails_if_only_an_open_bug_excuses_it() {
     let scripts = [
-        two_voters_gone(Exit::Quit),
+        two_voters_gone(Exit::Quit, Exit::Kill),
         newcomer_whose_invitation_leads_nowhere(),
         blackout_whose_holder_stays_away(),
         behind_on_a_full_disk(),

@@ -80,6 +80,8 @@ enum Rules {
     PrecommitAfterALaterPrevote,
     NoMarks,
     AnyNumberMarked,
+    /// Stricter than the real ones: a certificate has one marked vote at most.
+    OneMarked,
 }
 
 struct Voting {
@@ -128,6 +130,11 @@ impl Voting {
                 _ => None,
             })
         };
+        if self.rules == Rules::OneMarked {
+            // Each certificate may have the stand-in of another voter, whose own machine signs the rest.
+            let own = |it: &&Machine| it.signed[phase as usize] & choice.bit() != 0 || it.kind == Kind::OldDisk;
+            return self.voters.suffice(marks()) && state.0.iter().filter(own).count() + 1 >= state.0.len();
+        }
         self.voters.suffice(marks()) || self.rules == Rules::AnyNumberMarked && marks().count() == state.0.len()
     }
 
@@ -247,6 +254,15 @@ fn copied_folders_are_borne_as_lost_files_are_but_only_if_they_are_noticed() {
             refute(Voting { rules: Rules::NoMarks, ..copies() }, ONE_ANCHOR);
         }
     }
+}
+
+/// A voter that is back with an empty folder looks like a second machine under the invitation of one that is only away.
+/// If that could vote in its place, any two of three would be a quorum, even with the narrowest rule.
+#[test]
+fn new_machines_in_the_places_of_absent_voters_would_let_one_old_disk_of_three_fork_the_log() {
+    let with = |faulty: &[(usize, Kind)]| Voting { rules: Rules::OneMarked, ..Voting::new(3, faulty, 2) };
+    explore(with(&[(3, Kind::Copied)]));
+    refute(with(&[(2, Kind::Copied), (1, Kind::OldDisk)]), ONE_ANCHOR);
 }
 
 #[test]
