@@ -156,15 +156,11 @@ impl Leader {
 
     /// Whether those who have resigned may go: the rest are a quorum, or no handover could make them one.
     fn releases(&self, cx: &Context, position: &Position) -> bool {
-        let Some(since) = self.short_since else { return true };
         let (voters, resigned) = (cx.anchors.voters(), |voter: &Voter| cx.resignations.has(&voter.peer));
-        let next =
-            |joining: &[Voter]| voters.unrevoked(cx).succeed_without(resigned, |it| self.stays(it, position), joining);
-        if cx.since(since) > SWITCH_OFF {
-            return self.proposal.is_none()
-                && next(&consenting(&self.consents(cx, position))).is_none_or(|next| next == *voters);
-        }
-        voters.nominees(position.plan, &cx.resignations).is_empty() && next(&[]).is_none()
+        let is_lost = |peer: &PeerKey| position.plan.card_of(peer).is_none_or(|card| cx.was_lost(card.contact.id));
+        self.short_since.is_none()
+            || voters.unrevoked(cx).succeed_without(resigned, |voter| self.stays(voter, position), &[]).is_none()
+                && voters.nominees(position.plan, &cx.resignations).iter().all(is_lost)
     }
 
     /// Who should vote next, if that is worth a handover.
