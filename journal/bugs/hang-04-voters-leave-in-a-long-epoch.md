@@ -34,7 +34,7 @@ The lab's checker no longer excuses a quorum that was lost to quits alone while 
 ## Cost
 
 More handovers and more branches where epochs take minutes. A voter takes up to half a second longer to leave, about 2 s if it is needed, and 4 s if nobody answers it.
-That comes out of the 8 s in which `swarmstep join` stores its state. `Report` and `Call` have new fields.
+That comes out of the 8 s in which `swarmstep join` stores its state. There is one new message.
 
 ## Attacks
 

@@ -6,7 +6,7 @@ use super::Position;
 use super::body::Tier;
 use super::file::FileWriter;
 use super::log::{ANCHOR_DELAY, ANCHOR_EVERY};
-use super::resignations::Resignation;
+use super::resignations::{self, Resignation};
 use super::rounds::Rounds;
 use super::voters::{Consent, Voter, Voters};
 use super::votes::{Cast, Lock, Phase, Votes};
@@ -35,7 +35,7 @@ struct Following {
     pulse: Pulse<Gist>,
     /// The ballot of the last lock that it has sent, and so need not be sent.
     has_lock: Option<Ballot>,
-    /// See [`Call::may_leave`].
+    /// See [`Resigned::may_leave`](crate::message::Resigned::may_leave).
     may_leave: bool,
 }
 
@@ -64,7 +64,7 @@ impl Follower {
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
         (self.pending, self.began) = (None, (Ballot::default(), cx.now));
-        self.following.iter_mut().for_each(|following| following.has_lock = None);
+        self.following.iter_mut().for_each(|following| (following.has_lock, following.may_leave) = (None, false));
     }
 
     /// Whether its leader has let it go.
@@ -72,10 +72,14 @@ impl Follower {
         self.following.as_ref().is_some_and(|following| following.may_leave)
     }
 
+    pub fn on_resigned(&mut self, from: PeerId, may_leave: bool) {
+        self.following.iter_mut().filter(|it| it.leader.id == from).for_each(|it| it.may_leave = may_leave);
+    }
+
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call, file: &mut FileWriter) {
         let limit = self.began.0.limit_after(cx.now - self.began.1);
         let Some(following) = self.following.as_mut().filter(|following| following.leader.id == from) else { return };
-        (following.spoke, following.may_leave) = (cx.now, call.may_leave);
+        following.spoke = cx.now;
         if let Some(lock) = call.lock.filter(|lock| cx.anchors.is_next(&lock.body)) {
             if !is_genuine(cx, &lock) {
                 return cx.refuse(Some(from), Refusal::Malformed);
@@ -115,14 +119,13 @@ impl Follower {
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
         let offered = file.voter(cx).filter(|_| !file.is_out_of_order(cx));
-        let resignations = cx.resignations.list();
         let gist = (
             cx.anchors.id(),
             file.synced_votes().cloned(),
             able,
             holds.clone(),
             offered.is_some(),
-            resignations.clone(),
+            cx.resignations.list(),
         );
         if following.pulse.is_due(cx, HEARTBEAT, gist, false) {
             let forgot = listed.is_some_and(|listed| listed.file != file.id());
@@ -142,8 +145,8 @@ impl Follower {
                 lock: file.votes().lock().filter(|lock| Some(lock.certificate.ballot) > following.has_lock).cloned(),
                 prevote: votes.and_then(Votes::prevoted).map(|(ballot, it)| sign(Phase::Prevote, ballot, it, false)),
                 precommit: votes.and_then(Votes::precommitted).map(precommit),
-                resignations,
             };
+            resignations::tell(cx, leader, false);
             cx.send_anchoring(leader, AnchorMessage::Report(Box::new(report)));
         }
     }

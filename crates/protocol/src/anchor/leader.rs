@@ -11,6 +11,7 @@ use super::Position;
 use super::body::{Anchor, AnchorBody, Proof};
 use super::follower::is_genuine;
 use super::log::ANCHOR_EVERY;
+use super::resignations;
 use super::rounds::Rounds;
 use super::voters::{Consent, MAX_VOTERS, Voter, Voters};
 use super::votes::{Cast, Certificate, Lock, Phase};
@@ -135,16 +136,15 @@ impl Leader {
 
     /// Notes whether the voters who have not resigned are a quorum, and tells the nominees if they are not.
     fn count_remaining(&mut self, cx: &mut Context, position: &Position) {
-        let (voters, resignations) = (cx.anchors.voters(), cx.resignations.list());
+        let (voters, resigned) = (cx.anchors.voters(), cx.resignations.list().len());
         let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !cx.resignations.has(&it.peer));
-        let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && !resignations.is_empty();
+        let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && resigned > 0;
         self.short_since = is_short.then(|| self.short_since.unwrap_or(cx.now));
-        if is_short && self.recruiting.is_due(cx, HEARTBEAT, resignations.len(), false) {
-            let call = Call { newest: cx.anchors.id(), proposal: None, lock: None, resignations, may_leave: false };
+        if is_short && self.recruiting.is_due(cx, HEARTBEAT, resigned, false) {
             let nominees = cx.anchors.voters().nominees(position.plan, &cx.resignations);
             let unheard = nominees.iter().filter(|peer| !self.reporters.contains_key(peer));
             for card in unheard.filter_map(|peer| position.plan.card_of(peer)) {
-                cx.send_anchoring(card.contact, AnchorMessage::Call(call.clone()));
+                resignations::tell(cx, card.contact, false);
             }
         }
     }
@@ -271,7 +271,7 @@ impl Leader {
     /// Sends each voter the proposal and the lock once, and everybody a heartbeat. The lock goes with each later proposal
     /// too: a voter may have missed it, and without it refuses a value whose round it does not know.
     fn call(&mut self, cx: &mut Context, releases: bool) {
-        let resignations = cx.resignations.list();
+        let resigned = cx.resignations.list().len();
         let proposal = self.proposal.as_ref().map(|(proposal, _)| proposal);
         let latest = (proposal.map(|proposal| proposal.ballot), self.lock_ballot());
         for (key, reporter) in &mut self.reporters {
@@ -279,10 +279,10 @@ impl Leader {
             let proposal = proposal.filter(|_| votes && reporter.told.0 != latest.0 && latest.0 > latest.1);
             let lock = self.lock.as_ref().filter(|_| proposal.is_some() || votes && reporter.told.1 != latest.1);
             let may_leave = releases && cx.resignations.age(cx.now, key).is_some_and(|age| age >= TOGETHER);
-            let gist = (may_leave, resignations.len());
+            let gist = (may_leave, resigned);
             if proposal.is_some() || lock.is_some() || reporter.pulse.is_due(cx, HEARTBEAT, gist, false) {
-                let (proposal, lock, resignations) = (proposal.cloned(), lock.cloned(), resignations.clone());
-                let call = Call { newest: cx.anchors.id(), proposal, lock, resignations, may_leave };
+                resignations::tell(cx, reporter.id.into(), may_leave);
+                let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned() };
                 cx.send_anchoring(reporter.id.into(), AnchorMessage::Call(call));
             }
             if votes {

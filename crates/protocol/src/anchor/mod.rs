@@ -44,7 +44,7 @@ use crate::branch::Checkpoint;
 use crate::checkpoints::{Checkpoints, Records};
 use crate::context::Context;
 use crate::ids::PeerId;
-use crate::message::{Call, Report};
+use crate::message::{Call, Report, Resigned};
 use crate::plan::Plan;
 use crate::replica::Replica;
 use crate::seal::Seal;
@@ -148,13 +148,16 @@ impl Anchoring {
     }
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, report: Report) {
-        resignations::learn(cx, &report.resignations);
         self.leader.on_report(cx, from, report);
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {
-        resignations::learn(cx, &call.resignations);
         self.follower.on_call(cx, from, call, &mut self.file);
+    }
+
+    pub fn on_resigned(&mut self, cx: &mut Context, from: PeerId, resigned: Resigned) {
+        resignations::learn(cx, &resigned.resignations);
+        self.follower.on_resigned(from, resigned.may_leave);
     }
 
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, succeeded: bool) {

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use crate::context::Context;
-use crate::ids::{PeerId, PeerKey};
+use crate::ids::{Contact, PeerId, PeerKey};
 use crate::keys::Signature;
+use crate::message::{AnchorMessage, Resigned};
 use crate::plan::Plan;
 use crate::time::Time;
 
@@ -71,6 +72,14 @@ pub(super) fn resign(cx: &mut Context) {
     if cx.anchors.voters().get(&id.key).is_some() && !cx.resignations.has(&id.key) {
         let signature = cx.signer.sign(&digest(cx.anchors.handover(), id));
         cx.resignations.known.insert(id.key, (Resignation { id, signature }, cx.now));
+    }
+}
+
+/// Tells a peer of all that this one knows, if there are any.
+pub(super) fn tell(cx: &mut Context, to: Contact, may_leave: bool) {
+    let resignations = cx.resignations.list();
+    if !resignations.is_empty() {
+        cx.send_anchoring(to, AnchorMessage::Resigned(Resigned { resignations, may_leave }));
     }
 }
 

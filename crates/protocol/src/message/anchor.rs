@@ -22,8 +22,20 @@ pub enum AnchorMessage {
     News(News),
     /// A voter or a nominee, to its leader.
     Report(Box<Report>),
-    /// The leader, to one who reports to it or should.
+    /// The leader, to one who reports to it.
     Call(Call),
+    /// It goes before each report and each call while anybody has resigned, and from the leader to those who could succeed them.
+    Resigned(Resigned),
+}
+
+/// See [`AnchorMessage::Resigned`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resigned {
+    /// All that the sender knows of, its own among them.
+    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
+    pub resignations: Vec<Resignation>,
+    /// From the leader: the receiver has resigned, and need not stay to vote.
+    pub may_leave: bool,
 }
 
 /// See [`AnchorMessage::News`].
@@ -60,9 +72,6 @@ pub struct Report {
     pub prevote: Option<Cast>,
     /// Its precommit.
     pub precommit: Option<Cast>,
-    /// All that it knows of, its own among them.
-    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
-    pub resignations: Vec<Resignation>,
 }
 
 impl Report {
@@ -80,11 +89,6 @@ pub struct Call {
     pub proposal: Option<AnchorProposal>,
     /// What to precommit.
     pub lock: Option<Lock>,
-    /// All that it knows of.
-    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
-    pub resignations: Vec<Resignation>,
-    /// The receiver has resigned, and need not stay to vote.
-    pub may_leave: bool,
 }
 
 /// See [`Call::proposal`].

@@ -56,6 +56,7 @@ impl Peer {
                 self.ask_for_anchors(from.into(), report.after);
                 self.anchoring.on_report(&mut self.cx, from, *report);
             }
+            AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);
