@@ -29,12 +29,13 @@ A signed leave that a successor could use *later* would be unsound: four of twel
 
 `crates/lab/tests/resignations.rs`; `saving_goes_on_when_half_of_the_voters_quit_together`; and in `copies.rs` `voters_whose_disks_fill_one_by_one_are_replaced` and
 `voters_who_leave_during_a_long_epoch_are_replaced_so_that_it_is_saved`. The models `succession` and `handovers` have resignations.
-The lab's checker no longer excuses a quorum that was lost to quits alone while three voters stayed.
+The case `half-leave` of the check from outside holds. The lab's checker no longer excuses a quorum that was lost to quits alone while three voters stayed.
 
 ## Cost
 
 More handovers and more branches where epochs take minutes. A voter takes up to half a second longer to leave, about 2 s if it is needed, and 4 s if nobody answers it.
 That comes out of the 8 s in which `swarmstep join` stores its state. There is one new message.
+Three peers that may vote and stay while all the others quit together now become the quorum, as they always did if the others left one by one.
 
 ## Attacks
 

@@ -214,7 +214,7 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         // this one, whatever the roster says. So the next voters include a quorum of these that was there to vote.
         let is_there = |voter: &Voter| voter.peer == cx.me.id.key || voter.is_in(&round.plan);
         let stays = |voter: &Voter| is_there(voter) || next.get(&voter.peer).is_some();
-        // Only a voter's own signature sets that aside.
+        // Only a voter's own resignation sets that aside.
         let resigned = |voter: &Voter| cx.resignations.has(&voter.peer) && next.get(&voter.peer).is_none();
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
