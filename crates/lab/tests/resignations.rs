@@ -31,11 +31,11 @@ fn saves_after(played: &Played, after_s: f64) -> bool {
 
 /// The names of the voters in the last anchor that was made by then.
 fn voters(played: &Played, by_s: f64) -> Vec<String> {
-    let anchors = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match &line.entry {
+    let mut anchors = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match &line.entry {
         Entry::Anchored(anchor) => Some(anchor.voters.iter().map(|(name, _)| name.to_string()).collect()),
         _ => None,
     });
-    anchors.last().expect("there is an anchor")
+    anchors.next_back().expect("there is an anchor")
 }
 
 #[test]
@@ -133,5 +133,5 @@ fn a_voter_that_nobody_answers_has_quit_within_five_seconds() {
     let played = play(1, &[("stay", 2, 0), ("go", 1, 0)], events, 60);
     let own = played.lines.iter().filter(|line| line.peer.as_ref().is_some_and(|name| name.starts_with("go")));
     assert!(own.clone().any(|line| line.entry == Entry::Offline { how: Exit::Quit }));
-    assert!(own.clone().all(|line| line.t < 45.0), "{:?}", own.last());
+    assert_eq!(own.clone().find(|line| line.t >= 45.0).map(|line| line.t), None);
 }
