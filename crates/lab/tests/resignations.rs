@@ -128,6 +128,16 @@ fn a_swarm_that_is_switched_off_slowly_restarts_with_each_quorum_of_its_last_vot
 }
 
 #[test]
+fn a_voter_that_stays_to_hand_over_tells_no_epoch_and_offers_nothing() {
+    let events = "{ at_s = 20, do = 'quit', class = 'go', share = 1.0 }";
+    let played = play(1, &[("stay", 12, 0), ("go", 12, 0)], events, 30);
+    for line in played.lines.iter().filter(|line| line.t > 20.1) {
+        let is_leavers = line.peer.as_ref().is_some_and(|name| name.starts_with("go"));
+        assert!(!is_leavers || !matches!(line.entry, Entry::Applied { .. } | Entry::Offered(_)), "{line:?}");
+    }
+}
+
+#[test]
 fn a_voter_that_nobody_answers_has_quit_within_five_seconds() {
     let events = "{ at_s = 40, do = 'partition', class = 'go' }, { at_s = 40, do = 'quit', class = 'go' }";
     let played = play(1, &[("stay", 2, 0), ("go", 1, 0)], events, 60);

@@ -74,6 +74,8 @@ pub(crate) struct Replica {
     shown: Option<Hash>,
     /// Whether the peer has yet to be cleared to go on after a start. It cannot know whether its own state is the newest.
     pub is_held_back: bool,
+    /// Whether its user has asked it to leave, and so is told nothing more.
+    pub is_leaving: bool,
     /// What goes with each announcement.
     pub assurance: Assurance,
     /// When it first came within one epoch of the swarm, and whether it has since been free to say where it is.
@@ -106,6 +108,7 @@ impl Replica {
             held: None,
             shown: None,
             is_held_back: false,
+            is_leaving: false,
             assurance: Assurance::default(),
             near_since: None,
             has_arrived: false,
@@ -299,6 +302,9 @@ impl Replica {
 
     fn announce(&mut self, cx: &mut Context) {
         let Some(Held { seal, state, applied }) = self.held.as_ref().filter(|_| self.is_ready()) else { return };
+        if self.is_leaving {
+            return;
+        }
         if self.is_held_back {
             // A peer whose mark has failed gets no seat, and without one it would be held back for good.
             self.mark.raise(cx, self.mark.epoch());

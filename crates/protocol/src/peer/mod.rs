@@ -81,7 +81,7 @@ pub struct Peer {
 #[derive(PartialEq)]
 enum Life {
     Running,
-    /// It has been asked to leave, and goes on as before while the voters need it.
+    /// It has been asked to leave, and stays in its round while the voters need it. It neither trains nor tells epochs.
     Resigning {
         until: Time,
     },
@@ -171,6 +171,7 @@ impl Peer {
             }
             Event::Leave if self.life == Life::Running => {
                 self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
+                self.replica.is_leaving = true;
                 self.cx.wake_soon();
             }
             Event::Leave => {}
@@ -264,7 +265,9 @@ impl Peer {
     /// Brings every state machine up to date with the others, and with the time.
     fn advance(&mut self) {
         self.leave_outdated_round();
-        self.assure();
+        if self.life == Life::Running {
+            self.assure();
+        }
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
@@ -307,7 +310,9 @@ impl Peer {
     }
 
     fn train(&mut self) {
-        let Some(round) = self.round.as_ref().filter(|round| round.seat.is_some()) else { return };
+        let Some(round) = self.round.as_ref().filter(|round| round.seat.is_some() && self.life == Life::Running) else {
+            return;
+        };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
         let task = Task {
