@@ -361,3 +361,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The checker no longer excuses a quorum lost to quits alone while three voters stayed. In its own tests, the record that earns `voters_not_replaced` has a quit and a kill, where it had two quits | Yes: it excused HANG 4 | Stricter. The record with two quits must now be a violation | not yet |
 | The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | not yet |
 | The hostile swarm's `leave` lets time pass until the peer has left its round | It took leaving to need no time, and a voter now waits for its leader | Yes. The one test that uses it asserts the same, and the wait must be under a second | not yet |
+| LATE 10's expected failure has uplinks of 4 Mbit/s for 8, and longer plays | It came to pass by chance, since a voter now stays a moment as it leaves. That bug is not fixed | Yes. The assertions are the same, and it fails for its named reason | not yet |

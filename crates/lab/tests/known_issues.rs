@@ -144,16 +144,16 @@ fn peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handsh
 #[test]
 #[should_panic(expected = "known issue LATE 10")]
 fn a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {
-    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 8");
+    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 4");
     let run = "target_samples = 120, padding_mb = 4, checkpoint_every = 100";
     let classes = [thin("one"), thin("other")];
-    let is_left = plays(run, &classes, "", 100).enumerate().all(|(index, calm)| {
+    let is_left = plays(run, &classes, "", 200).enumerate().all(|(index, calm)| {
         // The same play again, in which whoever is first with an epoch stops there.
         let (at_s, _, last) = told(&calm, "").find(|told| told.1 == 6).expect("it gets so far");
         let is_one = told(&calm, "one").any(|told| told.0 == at_s);
         let (leaver, stayer) = if is_one { ("one", "other") } else { ("other", "one") };
         let events = format!("{{ at_s = {}, do = 'quit', class = '{leaver}' }}", at_s + 0.01);
-        let played = plays(run, &classes, &events, 200).nth(index).expect("it has the same seeds");
+        let played = plays(run, &classes, &events, 300).nth(index).expect("it has the same seeds");
         assert!(told(&played, leaver).any(|(_, _, seal)| seal == last));
         told(&played, stayer).any(|(_, _, seal)| seal == last)
     });
