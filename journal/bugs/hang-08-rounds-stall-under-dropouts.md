@@ -53,4 +53,5 @@ Epochs an hour, before and after, on one seed each: open-lexicon 177.8 and 175.7
 
 With a third of 80 peers away, and each dropping out twice a minute, a majority of the deciders or a group's three owners seldom last through a close. Rounds are given up and mustered every 10 to 30 s,
 each begins its uploads again, and an epoch takes up to three minutes. One or two owners to a group were no better. Nothing is lost, and the pace comes back when the dropouts end.
+Nor does the fix help where each owner drops out about as often as an upload takes. Twelve peers on 5 Mbit/s, with uploads of 32 s and an owner asleep every 6 s, closed 9 epochs in four plays of 900 s before it and 6 after. Their deadline is over ten minutes.
 The expected failure is `a_round_ends_within_a_minute_though_peers_keep_dropping_out`, in `crates/lab/tests/known_issues.rs`.

@@ -23,7 +23,7 @@ From then on it does not say that it is behind, and nor does a holder whose upda
 
 ## Tests
 
-`a_host_whose_disk_hangs_stops_a_swarm_for_less_than_a_minute`, in `crates/lab/tests/harsh_faults.rs`. Its three swarms stopped for 148, 148 and 124 s. `one_hung_disk_stops_a_swarm_with_two_dialable_peers_for_less_than_half_a_minute` saw 51 s with only the first half of the fix.
+`a_host_whose_disk_hangs_stops_a_swarm_for_less_than_a_minute`, in `crates/lab/tests/harsh_faults.rs`. Its three swarms stopped for 148, 148 and 124 s. `one_hung_disk_stops_a_swarm_with_two_dialable_peers_for_less_than_half_a_minute` saw 51 s with only the first half of the fix, and now 10. A full disk in that swarm stopped it for 50 s, and now not at all.
 
 ## Cost
 
