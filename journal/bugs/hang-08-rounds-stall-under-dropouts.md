@@ -33,7 +33,7 @@ Such rules were also tried alone or in pairs, and left the longest epoch at 187 
 
 | longest epoch in seconds, by seed | before | after |
 | --- | --- | --- |
-| 800 peers, a tenth away (`outside/bugs/hang_08_tenth_away.toml`) | 312, 238 | 34 |
+| 800 peers, a tenth away (`outside/bugs/hang_08_tenth_away.toml`) | 312, 238 | 34, 31 |
 | 300 peers, an eighth away | 135, 114, 119 | 36, 36 |
 | 80 peers on 20 Mbit/s, a tenth away | 174, 106 | 69, 75 |
 
