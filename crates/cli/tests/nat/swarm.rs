@@ -20,8 +20,9 @@ use crate::peer::{ARGUMENTS, Adopted, ORDERS, Orders, PARAMETERS, model};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmstep");
 const UPNP_SWITCH: &str = "SWARMSTEP_UPNP";
-const RECIPE: &str =
-    "name = 'nat'\nweights = 'first.safetensors'\ntarget_samples = 128\ncheckpoint_every = 4\nstaleness = 0";
+/// Some tests have peers start when one of two or three voters has gone for good.
+const RECIPE: &str = "name = 'nat'\nweights = 'first.safetensors'\ntarget_samples = 128\ncheckpoint_every = 4\nstaleness = 0\n\
+     go_on_alone = true";
 const FIRST_PEER: &str = "run/first-peer";
 pub const PORT: u16 = 4001;
 /// Only a failing test waits this long.
