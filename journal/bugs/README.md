@@ -51,12 +51,12 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 2](hole-02-unread-answers-fill-memory.md) | a member that asks and does not read fills a peer's memory | **narrowed** |
 | [HOLE 3](hole-03-one-member-replaces-the-weights.md) | one member replaces the weights while a quorum is in touch | **open** |
 | [HOLE 4](hole-04-handovers-drop-voters.md) | honest voters signed handovers that dropped voters who were in touch | **narrowed** |
-| [HOLE 5](hole-05-parts-from-another-sender.md) | honest owners signed parts that somebody else had sent, and believed a false count | **narrowed** |
+| [HOLE 5](hole-05-parts-from-another-sender.md) | honest owners signed parts that somebody else had sent, and believed a false count | fixed |
 | [HOLE 6](hole-06-revoked-invitation-gets-in.md) | `revoke` says "Revoked", and the invitation still gets in | **narrowed** |
 | [HOLE 7](hole-07-revoked-voter-votes.md) | a voter that is revoked and invited again with `--no-vote` goes on voting | **narrowed** |
 | [HOLE 8](hole-08-swollen-vouchers.md) | an owner swelled the seals until nothing could be saved | fixed |
 | [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | fixed |
-| [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **open** |
+| [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **narrowed** |
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
 
 ## Hangs and crashes
@@ -100,6 +100,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
+| [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 
 ## The checks themselves
 

@@ -1,6 +1,6 @@
 # HANG 2: one owner whose disk stalled stopped the whole swarm
 
-**Narrowed.** An owner that does not finish its sum loses its chunks, if another peer can take them.
+**Narrowed.** An owner that does not finish its sum, or does not report its parts, loses its chunks. One with changed code can still withhold a sum that it has signed.
 
 ## How it showed
 
@@ -19,15 +19,25 @@ sum from an earlier round says that it may not own. That spares later epochs the
 
 A closing round's 25 s grow by twice the host's last sum and last step, less 10 s, and by ten minutes at most (`Context::slowness`).
 
+**An owner that reports nothing.** Senders say when all their parts were taken. An owner that has not reported them 6 s later is barred: in a group on the word of half of
+the senders' invitations, and in the second round on any group's (`Reducer::bar_silent`). The senders may be the liars, so this never bars the host, nor more than half of the invitations.
+
+**The only dialable peer.** If its sums are overdue, it deals every chunk of both rounds to one member that cannot be dialled (`Tenure::stand_in`).
+
+**Other work.** No seal waits for a peer whose own mark, step or sync is overdue ([HANG 21](hang-21-hung-mark-stops-the-host.md)). A host that fails goes to the back of the line ([HOLE 10](hole-10-claimed-uplinks-stall-the-run.md)).
+
 ## Tests
 
 `crates/protocol/tests/hostile/owners.rs`: `an_owner_whose_sums_never_end_holds_the_others_up_only_once`, and the control `owners_that_all_sum_slowly_close_epochs`.
 For slow machines, `machines_that_all_take_a_minute_for_a_sum_or_a_step_close_epochs`.
+There too are `an_owner_that_takes_parts_and_never_reports_them_is_replaced` and `the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end`.
+In `roles.rs`, `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` hangs nine kinds of work at each of five peers, of whom five, three or two can be dialled.
 
 ## Cost
 
 A stalled owner costs one epoch that wait. A slow owner beside quick ones loses its chunks for the round, and its parts are sent again.
-A slow host gives a wedged round up later.
+A slow host gives a wedged round up later. An owner that reports nothing costs every epoch 6 s and its parts again.
+Under a stand-in only its samples and the host's count, and it takes over only once a round has been given up, after about 40 s. Check-ins and tallies have a flag more each.
 
 One simulation of each scenario, at b89677d and with the fixes of WRONG 4, HOLE 5 and 8, HANG 1 to 3, 5, 11 to 14, 16 and 17, and
 LATE 4 and 8. The second build also had the first fixes to checkpoints and votes.
@@ -38,6 +48,7 @@ LATE 4 and 8. The second build also had the first fixes to checkpoints and votes
 | `scenarios/cable-town.toml` | 72.8, then 69.6 | 45.2 s, then 46.6 s | 66.5 s, then 61.0 s | 47.3 s, then 24.5 s |
 
 Single runs of a dozen epochs cannot tell a difference of 4% from chance.
+With the later fixes here and those of HOLE 2, 5 and 10, but not HANG 8's, village went from 182.9 at cc74701 to 182.7, and cable-town from 75.3 to 74.9.
 
 ## Attacks
 
@@ -47,8 +58,8 @@ An owner that hides what it holds, and a sole dialable peer whose sums hang, eac
 
 ## What is left
 
-- If only one peer can be dialled and its sums hang, nobody can take its chunks, and no epoch closes. Restart it, or have a second dialable peer.
-- An owner with changed code that acknowledges parts and never reports them stops the run, in either round. The host cannot tell it from a contributor that
-  did not send them. Nothing is lost. The organiser can revoke the member, but no warning names it.
+- A group's owner with changed code that signs its sum, never sends it on, and complains of nothing stops the run. The second round's owners lack the sum, and cannot say whose part is missing.
+  Nothing is lost. The organiser can revoke the member, but no warning names it.
+- If only one peer can be dialled and its *step* hangs, no epoch closes, just as if it were dead: it is the only decider, and the others cannot reach each other. Restart it, or have a second dialable peer.
 
-The expected failures, in `owners.rs`, are `the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end` and `an_owner_that_takes_parts_and_never_reports_them_is_replaced`.
+The expected failures, in `roles.rs`, are `an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced` and `the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends`.

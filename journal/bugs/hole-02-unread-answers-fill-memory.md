@@ -1,6 +1,6 @@
 # HOLE 2: a member that asks and does not read fills a peer's memory
 
-**Narrowed.** All the machines of one invitation share one allowance of connections and of queued messages; what a round keeps for a seated machine is not part of it.
+**Narrowed.** All the machines of one invitation share one allowance of connections, of queued messages and of what a host keeps. The parts that an owner keeps are not part of it.
 
 ## How it showed
 
@@ -22,15 +22,26 @@ read, of up to 16 MB each, had no limit but the number of links either.
 | the same with their chunks | 64 MB more than two states or 1 GB, whichever is less | the same |
 | messages of over 64 kB that are being read | 32 MB | the next waits |
 
+A round's host keeps, for each invitation (`crates/protocol/src/round/allowance.rs`),
+
+| | at most | beyond that |
+| --- | --- | --- |
+| spans of offers | 196,608, as one machine may have: 29 MB | the offer is refused |
+| inputs that owners report | 262,144: 8 MB | the report counts as missing |
+| lines of rolls | 32,768 | the roll is passed over |
+| spans of receipts | 262,144, or the newest receipt alone | the oldest go |
+
 ## Tests
 
-`crates/node/src/net/tests/allowance.rs`, one for each row. All four failed before.
+`crates/node/src/net/tests/allowance.rs`, one for each row of the first table. All four failed before.
+For offers, `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`. The other three rows have no test of their own.
 
 ## Cost
 
 One invitation should run no more than about a hundred machines, since they may all turn to one host at once. A machine that does
 not read can get its invitation's other machines hung up on. The multiplexer's own buffers, up to about 5 MB for each connection, come on
 top, and so does each further invitation that an attacker holds.
+Machines of one invitation in one group share the room for gaps in their samples ([HANG 1](hang-01-skipped-batches.md)).
 
 ## Attacks
 
@@ -49,7 +60,6 @@ just then, the news found no room and closed the link, and that address was neve
 
 ## What is left
 
-Until a round ends, its hosts keep what each seated machine has offered, within limits that are for a machine and not for an invitation. One check-in of
-under 8 MB can leave 29 MB, and receipts and parts come on top. So a member that seats a hundred machines and uploads 800 MB within one round can take 3 GB of a host.
-It must be in the roster for that, where the organiser can see it and revoke it.
-The expected failure is `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`.
+Until a round ends, an owner keeps its chunks of up to 6 contributions and 32 group sums from each seated machine. A hundred honest machines of one invitation need that room too, so it has no limit for the
+invitation. It is no more than the member uploads, and beside a large state most of it goes to the disk. The member must be in the roster, where the organiser can see it and revoke it.
+The expected failure is `an_owner_keeps_no_more_false_sums_for_three_machines_of_one_invitation_than_for_two`.

@@ -1,6 +1,6 @@
 # HOLE 5: honest owners signed parts that somebody else had sent, and believed a false count
 
-**Narrowed.** The first round is closed, and counts are true in both, but any member can still send a part of another group's sum.
+**Fixed.** In both rounds an owner sums a part only if it came from its true sender, with its true count.
 
 ## How it showed
 
@@ -16,13 +16,17 @@ claimed 2^64 - 1 samples, its own parts passed the limit.
 A contribution's id is the hash of its contributor, its count and its digest. A part carries the digest, and the owner works
 the id out from the authenticated sender and the label's count. A false part so gets an id that no set names.
 
+In the second round an owner keeps each sender's parts apart. With the set, its host tells it who vouched for each of its chunks in each group's receipt (`Brief::senders`), and it sums
+only those peers' parts. A group makes its receipt anew when an owner is replaced.
+
 ## Tests
 
-`crates/protocol/tests/hostile/parts.rs`. The expected failure there is `parts_of_a_groups_sum_are_taken_only_as_its_receipt_names_them`.
+`crates/protocol/tests/hostile/parts.rs`. The second round has `parts_of_a_groups_sum_are_taken_only_as_its_receipt_names_them`.
 
 ## Cost
 
-No bytes. Contributions have other ids, so older seals do not verify.
+Contributions have other ids, so older seals do not verify. While the second round sums, a brief has a byte or two more for each group and each of the owner's chunks.
+An owner that has yet to sum waits for the parts of a replacement, even if it has those of the one who was replaced.
 
 ## Attacks
 
@@ -31,7 +35,4 @@ of none, 0, 1 or 2^64 - 1 in either round, and first-round parts labelled as the
 
 ## What is left
 
-A seated member with changed code can send a second-round owner a part of any group's sum ahead of the true one, and the honest
-owner signs the result. The part must be within the limit for that group's true count, so it does no more harm than a member's lie
-about its own gradient (HOLE 11), but the seal does not show who did it. Owners would have to keep parts by sender, and be told the
-receipts' hashes. Invite only those whom you trust, and roll back a run that has been poisoned.
+The true sender can still lie, and so can a host about who its owners are. That is [HOLE 11](hole-11-lies-within-the-limits.md).

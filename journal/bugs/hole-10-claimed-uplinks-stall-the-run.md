@@ -1,6 +1,6 @@
 # HOLE 10: two keys that claim a huge uplink stall the run
 
-**Open.** A member who changes the code can take the deciders' places and then decide nothing.
+**Narrowed.** One invitation has one decider, and a host that decides nothing goes to the back of the line. One that lies about the swarm's progress is still believed.
 
 ## How it showed
 
@@ -12,17 +12,27 @@ Deciders are chosen by the uplinks that peers claim for themselves. Only a dead 
 
 ## Fix
 
-Not tried. It takes uplinks that others have measured, or a memory of failures that outlasts the round. One invitation admits many keys, so that memory must go by invitation.
+- **No invitation has a second decider while another has none** (`plan.rs`). Hosts check the invitation on a card against the connection that brought it.
+- **A host has a deadline.** An honest one gives up a round that will not close. One that goes on saying that the round works and is about to close is left by all its delegates, once the
+  longest wait for stragglers and twice the patience for a close have passed: 110 s where links are fast (`Round::pass_over_idle_host`).
+- **Either way the next roster demotes it,** with every key of its invitation, for 64 rosters (`Member::demoted_for`). The demoted stand last in line for every key, and who failed last stands last of all.
+
+Nobody has to prove whose fault a failed round was, since demotion only changes whose turn it is. It gives no invitation more deciders or more chunks. A liar who writes false demotions becomes the host, as a false
+uplink would have made it, and goes to the back when it fails.
 
 ## Tests
 
-`two_keys_that_claim_a_huge_uplink_and_propose_nothing_do_not_stall_the_run`, in `crates/protocol/tests/hostile/known_issues.rs`.
-Without the false claim some seeds still stall, so measuring the uplinks alone will not make it pass.
+In `crates/protocol/tests/hostile/roles.rs`: `two_keys_that_claim_a_huge_uplink_and_propose_nothing_do_not_stall_the_run`, a host that also says that all is well, and a group's host that names no set.
+Many keys, new keys and false demotions are in `crates/protocol/src/tests/plan.rs`.
 
 ## Cost
 
-None, as nothing was changed.
+Each liar stalls the run once in 64 rosters, for 40 s to two minutes. Strong machines that share an invitation give one decider where others can be dialled, so seals may come at a home's pace:
+invite each strong machine by itself. Invitations that may not vote count as one. A round that fails through no fault of its host demotes that host too, and a weaker one may lead for a while.
+A demotion is kept in spare bits of a roster's line, so older seals are read as they were.
 
 ## What is left
 
-The run closes few epochs or none for as long as the member keeps it up. Nothing is lost. The organiser can revoke the member, but no warning names it.
+A host with changed code can say for ever that the close is far off, which nobody else has the totals to check. Among several groups, a group's host that hands on no receipt is not singled out.
+A liar who makes the roster, as a host or in a muster, can write any invitations and demotions into it, and four invitations together can be most of the deciders.
+Nothing is lost. The organiser can revoke the member, but no warning names it. The expected failure is `a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over`.

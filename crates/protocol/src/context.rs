@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
+use swarmstep_tensor::Stage;
 
 use crate::action::{Action, JobId, Work};
 use crate::anchor::{AnchorLog, InvitationId, Resignations};
@@ -251,6 +252,12 @@ impl Context {
     /// Whether a sum that was begun before `then` has run for too long. Any new one would wait behind it.
     pub fn owes_sum_from_before(&self, then: Time) -> bool {
         self.sums.running.values().next().is_some_and(|&began| began < then && self.since(began) > work_patience(0))
+    }
+
+    /// Whether a step has run for far too long, even for this machine.
+    pub fn is_step_overdue(&self) -> bool {
+        let patience = || work_patience(self.charter.bytes(Stage::Update)).max(2 * self.steps.last);
+        self.steps.running.values().next().is_some_and(|&began| self.since(began) > patience())
     }
 
     pub fn note(&mut self, note: Note) {

@@ -46,6 +46,11 @@ pub trait Passes: Send + Sync {
     /// The invitation that `pass` proves `peer` to have, if that may vote and is not known to be revoked.
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId>;
 
+    /// The invitation with which a connected peer was let in, whether or not that may vote.
+    fn admitted_with(&self, _peer: &PeerKey) -> Option<InvitationId> {
+        None
+    }
+
     /// Whether this peer has heard that the organiser has revoked an invitation.
     fn knows_revoked(&self, _invitation: InvitationId) -> bool {
         false
@@ -61,6 +66,10 @@ impl Passes for FakePasses {
     }
 
     fn invitation(&self, peer: &PeerKey, _: &[u8]) -> Option<InvitationId> {
+        self.admitted_with(peer)
+    }
+
+    fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
         Some(InvitationId(Hash(peer.0).prefix()))
     }
 }

@@ -94,6 +94,8 @@ pub enum Failing {
     Barren,
     /// It had not summed its chunks long after another owner had.
     Overdue,
+    /// It did not report parts that their senders said it had taken.
+    Silent,
     /// Its voucher was not its own, or not for its own chunks.
     Forged,
 }

@@ -1,6 +1,6 @@
 //! A round's plan: the keys, their hosts and the deciders, which every peer works out alike from a roster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
@@ -78,23 +78,26 @@ impl Plan {
         }
         // A lone group has no next key to go to, so all who can host stand in line.
         let hosts = if members.len() == 1 { everyone.len() } else { HOSTS_PER_KEY };
+        let demotion = |seat: &Seat| roster.0[seat.0 as usize].demoted_for;
         let group = |(index, seats): (usize, Vec<Seat>)| {
             let key = Hash::of_value("group key", &(id, index as u32));
-            GroupPlan { key, hosts: closest_strong(&roster, &seats, key, hosts), seats }
+            let mut line = closest_strong(&roster, &seats, key, hosts);
+            line.sort_by_key(demotion);
+            line.truncate(hosts);
+            GroupPlan { key, hosts: line, seats }
         };
         let mut groups: Vec<GroupPlan> = members.into_iter().enumerate().map(group).collect();
 
-        let mut deciders = closest_strong(&roster, &everyone, Hash::of_value("swarm key", &id), MAX_DECIDERS);
-        if deciders.len().is_multiple_of(2) {
-            // An even number survives no more deaths than the odd number below it.
-            deciders.pop();
-        }
+        let line = closest_strong(&roster, &everyone, Hash::of_value("swarm key", &id), MAX_DECIDERS);
+        let mut deciders = deciders(&roster, &line);
+        deciders.sort_by_key(demotion);
         // The swarm key's host has enough to do.
         if groups.len() > 1 {
             groups.iter_mut().for_each(|group| group.hosts.sort_by_key(|&seat| seat == deciders[0]));
         }
         let owners = (2 * groups.len()).max(MIN_SWARM_OWNERS);
-        let swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
+        let mut swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
+        swarm_owners.truncate(owners);
         let address = |seat: &Seat| roster.0[seat.0 as usize].card.contact.address;
         let addresses = everyone.iter().filter_map(address).collect();
         let servers = everyone.iter().copied().filter(|seat| address(seat).is_some()).collect();
@@ -118,7 +121,12 @@ impl Plan {
 
     /// The card of a peer's newest life, if it is a member.
     pub(crate) fn card_of(&self, peer: &PeerKey) -> Option<&Card> {
-        self.seniority.get(peer).map(|&place| self.card(self.elders[place]))
+        self.newest_seat(peer).map(|seat| self.card(seat))
+    }
+
+    /// The seat of that life.
+    pub(crate) fn newest_seat(&self, peer: &PeerKey) -> Option<Seat> {
+        self.seniority.get(peer).map(|&place| self.elders[place])
     }
 
     /// Whether so few can serve that a straggler's trouble may well be its donor's.
@@ -189,6 +197,28 @@ impl Plan {
     }
 }
 
+/// The first in `line`, but no invitation has a second place while another has none. A peer says its own uplink, and
+/// one invitation admits many keys. All those that may not vote count as one, since their cards do not name them.
+fn deciders(roster: &Roster, line: &[Seat]) -> Vec<Seat> {
+    let mut places = BTreeMap::<_, usize>::new();
+    let mut ranked = Vec::with_capacity(line.len());
+    let demotion = |at: usize| roster.0[line[at].0 as usize].demoted_for;
+    for (at, seat) in line.iter().enumerate() {
+        let taken = places.entry(roster.0[seat.0 as usize].card.invitation).or_default();
+        ranked.push((*taken, at));
+        *taken += 1;
+    }
+    ranked.sort_unstable();
+    ranked.truncate(MAX_DECIDERS);
+    if ranked.len().is_multiple_of(2) {
+        // An even number survives no more deaths than the odd number below it.
+        ranked.sort_by_key(|&(nth, at)| (nth, demotion(at)));
+        ranked.pop();
+    }
+    ranked.sort_unstable_by_key(|&(_, at)| at);
+    ranked.into_iter().map(|(_, at)| line[at]).collect()
+}
+
 /// See [`Plan::elders`].
 fn elders(roster: &Roster, mut seats: Vec<Seat>) -> Vec<Seat> {
     let member = |seat: &Seat| &roster.0[seat.0 as usize];
@@ -206,8 +236,8 @@ pub fn distance(peer: PeerId, key: Hash) -> u64 {
     Hash(peer.key.0).prefix() ^ key.prefix()
 }
 
-/// The `count` dialable peers among `seats` that are closest to `key`, strong ones before weak ones. If none can be
-/// dialled, one that cannot: it serves itself at least.
+/// The dialable peers among `seats`, of whom `count` are wanted: the closest to `key` first, and strong ones before weak
+/// ones. If none can be dialled, one that cannot: it serves itself at least.
 ///
 /// A peer is strong if its uplink is at least half that of the fastest few. The very fastest is not the measure, since
 /// one outlier would then make everyone else weak.
@@ -225,6 +255,5 @@ fn closest_strong(roster: &Roster, seats: &[Seat], key: Hash, count: usize) -> V
         let band = if uplink >= bar { 0 } else { 1 + (bar / uplink.max(1)).ilog(4) };
         (band, distance(card(seat).contact.id, key))
     });
-    dialable.truncate(count);
     dialable
 }

@@ -146,6 +146,11 @@ impl Receipt {
         Self::id_of(&self.contributions)
     }
 
+    /// Tells it from another receipt for the same sum, such as a group makes when an owner is replaced.
+    pub(crate) fn stamp(&self) -> Hash {
+        Hash::of_value("receipt stamp", &Vec::from_iter(self.vouchers.iter().map(|voucher| voucher.signature)))
+    }
+
     fn id_of(contributions: &[Contribution]) -> Hash {
         Self::id_from(contributions.iter().map(Contribution::samples).sum(), Set::of_group(contributions).id())
     }

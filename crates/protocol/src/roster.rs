@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::anchor::{FileId, InvitationId};
 use crate::branch::Checkpoint;
-use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId};
+use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Seat};
+use crate::keys::Passes;
 
 /// The size that groups are kept near.
 pub const GROUP_SIZE: usize = 32;
@@ -17,6 +18,8 @@ pub const MAX_ROSTER: usize = 1 << 15;
 pub const MAX_CARD_CHECKPOINTS: usize = 3;
 /// Groups are made larger rather than left with fewer dialable members than this.
 const DIALABLE_PER_GROUP: usize = 3;
+/// For how many rosters a host that held up a round stands at the back of the line.
+const DEMOTION: u8 = 64;
 
 /// What a peer says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +54,12 @@ impl Card {
         self.checkpoints.len() <= MAX_CARD_CHECKPOINTS
     }
 
+    /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.
+    pub(crate) fn is_own(&self, sender: PeerId, passes: &dyn Passes) -> bool {
+        let is_false = |claimed| passes.admitted_with(&sender.key).is_some_and(|proved| proved != claimed);
+        self.contact.id == sender && self.is_well_formed() && !self.invitation.is_some_and(is_false)
+    }
+
     /// Orders peers by the work that they can take on.
     fn strength(&self) -> (bool, BytesPerSecond) {
         (self.contact.address.is_some(), self.uplink)
@@ -58,7 +67,8 @@ impl Card {
 }
 
 /// One line of a roster.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Line<Card>")]
 pub struct Member {
     /// What it last said of itself.
     pub card: Card,
@@ -66,6 +76,34 @@ pub struct Member {
     pub group: u32,
     /// The epoch since which it has been in every roster.
     pub since: Epoch,
+    /// For how many more rosters it stands behind the others in line to host a key. Who failed last stands last.
+    ///
+    /// It gives no invitation more deciders and no more chunks. So false demotions can only make a liar the host, and it
+    /// then loses that role in the same way.
+    pub demoted_for: u8,
+}
+
+/// A member as it is encoded. A demotion is rare, so it goes in the spare bits of the group and otherwise takes no room.
+#[derive(Serialize, Deserialize)]
+struct Line<C> {
+    card: C,
+    group: u32,
+    since: Epoch,
+}
+
+const GROUP_BITS: u32 = 24;
+
+impl Serialize for Member {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let group = self.group | u32::from(self.demoted_for) << GROUP_BITS;
+        Line { card: &self.card, group, since: self.since }.serialize(serializer)
+    }
+}
+
+impl From<Line<Card>> for Member {
+    fn from(Line { card, group, since }: Line<Card>) -> Self {
+        Self { card, group: group % (1 << GROUP_BITS), since, demoted_for: (group >> GROUP_BITS) as u8 }
+    }
 }
 
 /// The peers of a round, in the order of their ids.
@@ -73,6 +111,21 @@ pub struct Member {
 pub struct Roster(pub Arc<[Member]>);
 
 impl Roster {
+    /// This with those who have held up its round demoted, for the next roster to [`succeed`](Self::succeed). The last of
+    /// them goes furthest back.
+    pub(crate) fn demoting(&self, seats: &[Seat]) -> Self {
+        // Whatever a liar has written, those who fail now come to stand behind everybody else, and so do their other keys.
+        let most = if seats.is_empty() { DEMOTION } else { DEMOTION - 2 };
+        let member = |(member, seat): (&Member, u32)| {
+            let demoted_for = match seats.contains(&Seat(seat)) {
+                true => DEMOTION + u8::from(seats.last() == Some(&Seat(seat))),
+                false => member.demoted_for.min(most),
+            };
+            Member { demoted_for, ..member.clone() }
+        };
+        Self(self.0.iter().zip(0..).map(member).collect())
+    }
+
     /// The roster that follows this one, given who is present now.
     ///
     /// Peers stay in their group where they can, which keeps connections warm. Taken from the strongest to the
@@ -86,6 +139,13 @@ impl Roster {
         let groups = ((cards.len() + GROUP_SIZE / 2) / GROUP_SIZE).min(dialable / DIALABLE_PER_GROUP).max(1);
         cards.sort_by_key(|card| std::cmp::Reverse(card.strength()));
 
+        // An invitation can make new keys, so all its peers share a demotion, one step ahead of the one who earned it.
+        let mut shared = BTreeMap::<Option<InvitationId>, u8>::new();
+        for member in self.0.iter().filter(|member| member.demoted_for > 0) {
+            let most = shared.entry(member.card.invitation).or_default();
+            *most = (member.demoted_for - 1).max(*most);
+        }
+
         let mut members = Vec::with_capacity(cards.len());
         let mut sizes = vec![0; groups];
         // Measured speeds jitter, so peers of about the same strength are dealt together, as one tier.
@@ -96,7 +156,9 @@ impl Roster {
             let mut movers = Vec::new();
             for card in tier {
                 let old = before.get(&card.contact.id);
-                let member = |group| Member { card: card.clone(), group, since: old.map_or(epoch, |old| old.since) };
+                let (since, own) = old.map_or((epoch, 0), |old| (old.since, old.demoted_for));
+                let demoted_for = own.max(shared.get(&card.invitation).copied().unwrap_or(0)).saturating_sub(1);
+                let member = |group| Member { card: card.clone(), group, since, demoted_for };
                 match old.map(|old| old.group).filter(|&group| (group as usize) < groups) {
                     Some(group) if sizes[group as usize] < level + usize::from(above_level > 0) => {
                         sizes[group as usize] += 1;

@@ -87,6 +87,10 @@ impl Passes for Admission {
         Some(invitation_id(pass.volunteer.key)).filter(|&id| is_good && !self.knows_revoked(id))
     }
 
+    fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
+        self.present_with(peer).map(invitation_id)
+    }
+
     fn knows_revoked(&self, invitation: InvitationId) -> bool {
         self.gate(|gate| gate.revocations().any(|revocation| invitation_id(revocation.volunteer) == invitation))
     }

@@ -71,6 +71,8 @@ pub struct CheckIn {
     pub pace: Option<Pace>,
     /// How long it needs to finish uploading what it has offered.
     pub sending_for: Millis,
+    /// Whether the second round's owners have taken all its chunks of the group's sum.
+    pub has_fed: bool,
 }
 
 /// See [`CheckIn::entry`].
@@ -198,6 +200,8 @@ pub struct GroupTally {
     pub first: Curve,
     /// What top-ups could add.
     pub extra: Curve,
+    /// Whether its owners have said for a while that the second round has taken all of the receipt's sum.
+    pub is_delivered: bool,
     /// The members that are fit for the next roster, each with whether it is seated. Not in every tally.
     pub roll: Option<Vec<(Card, bool)>>,
     /// The group's receipt, until it is acknowledged.
@@ -213,7 +217,7 @@ pub struct Counts {
     pub complete: Samples,
     /// Those in the named set.
     pub named: Samples,
-    /// That set's id, once it has a receipt.
+    /// The stamp of that set's receipt, once it has one.
     pub receipt: Option<Hash>,
     /// The members whom another seal now would leave too far behind.
     pub lagging: Lagging,
@@ -232,6 +236,8 @@ pub struct Brief {
     pub view: View,
     /// For the second round's sum.
     pub orders: Orders,
+    /// For each input of the set, whose part to take of each of the receiver's chunks, as the input's receipt says.
+    pub senders: Vec<Vec<Seat>>,
     /// For the receiver's group.
     pub ask: Ask,
     /// What the swarm expects.

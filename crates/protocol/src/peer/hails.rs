@@ -55,7 +55,7 @@ impl Peer {
 
     pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
         let Standing { card, tip, anchor, held, round, .. } = &hail.standing;
-        if card.contact.id != from || !card.is_well_formed() {
+        if !card.is_own(from, &*self.cx.passes) {
             return self.cx.refuse(Some(from), Refusal::Malformed);
         }
         self.lobby.on_hail(&mut self.cx, from, &hail);
@@ -107,7 +107,8 @@ impl Peer {
         }
         let standing = self.standing();
         if let Some(cards) = self.lobby.search(&mut self.cx, &standing, &plan) {
-            self.convene(plan.roster.succeed(cards, standing.tip.epoch), false);
+            let idle = self.round.as_ref().map(|round| round.idle_hosts(&self.cx)).unwrap_or_default();
+            self.convene(plan.roster.demoting(&idle).succeed(cards, standing.tip.epoch), false);
         } else if self.lobby.has_new_host(&self.cx) {
             self.tell_waiting();
         }

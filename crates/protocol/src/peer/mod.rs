@@ -336,16 +336,16 @@ impl Peer {
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
         let syncing_for = self.checkpoints.syncing_since().map(|since| self.cx.since(since));
         let syncing_for = syncing_for.filter(|&time| time <= work_patience(self.cx.charter.bytes(Stage::Update)));
-        // To hold a seal back does not mend a disk.
+        // To hold a seal back does not mend a disk, or end a step that hangs.
         let behind_for = self.replica.behind_for(&self.cx).or(syncing_for);
-        let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx));
+        let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx) && !self.cx.is_step_overdue());
         let announced = self.replica.has_announced();
         let status = Status {
             card,
             ready,
             behind_for,
             has_missed_straggler,
-            announced,
+            announced: self.replica.has_announced(),
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,

@@ -10,7 +10,7 @@ use super::group_host::GroupHost;
 use super::member::Status;
 use super::owner::Owner;
 use super::swarm_host::Deadline;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::ids::Seat;
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Holding, RoundMessage, Tally};
@@ -28,6 +28,10 @@ pub(super) struct Delegate {
     /// From the last brief.
     pub ask: Ask,
     pub layout: Option<Layout>,
+    /// The hosts that it has left for not closing the round.
+    pub passed_over: Vec<Seat>,
+    /// The host that says the round works and is about to close, and since when it has.
+    closing: Option<(Seat, Time)>,
     /// For it to go on with, should it become the host.
     pub deadline: Deadline,
     horizon: Duration,
@@ -57,6 +61,8 @@ impl Delegate {
             owner: Owner::default(),
             ask: Ask::default(),
             layout: None,
+            passed_over: Vec::new(),
+            closing: None,
             deadline: Deadline::default(),
             horizon: FIRST_HORIZON,
             pulses: Pulses::default(),
@@ -74,11 +80,22 @@ impl Delegate {
         self.layout.as_ref().filter(|_| !distant || self.owner.has_parts())
     }
 
-    pub fn on_brief(&mut self, now: Time, seat: Option<Seat>, brief: Brief) {
+    pub fn on_brief(&mut self, now: Time, plan: &Plan, seat: Option<Seat>, brief: Brief) {
         self.owner.obey(seat, &brief.orders);
+        let keys = |seats: &Vec<Seat>| seats.iter().map(|&sender| plan.contact(sender).id.key).collect();
+        self.owner.expect_from(brief.senders.iter().map(keys).collect());
+        let (host, is_near) = (self.follower.seat(plan), brief.outlook.within().is_some_and(|it| it <= HEARTBEAT));
+        let since = self.closing.filter(|(before, ..)| *before == host).map_or(now, |(_, since)| since);
+        self.closing = (is_near && brief.heads.is_some()).then_some((host, since));
         self.deadline.on_brief(now, brief.offered);
         self.follower.outlook = Dated::new(now, brief.outlook);
         (self.ask, self.layout, self.horizon) = (brief.ask, Some(brief.orders.layout), brief.horizon.get());
+    }
+
+    /// Its host, if that has just spoken, and has said for longer than `limit` that the round is about to close.
+    pub fn idle_host(&self, cx: &Context, plan: &Plan, limit: impl FnOnce() -> Duration) -> Option<Seat> {
+        let (host, since) = self.closing.filter(|(host, ..)| *host == self.follower.seat(plan))?;
+        (self.follower.answered && cx.since(since) > work_patience(0) && cx.since(since) > limit()).then_some(host)
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, status: &Status, group: Option<&GroupHost>) {

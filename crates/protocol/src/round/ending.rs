@@ -46,7 +46,8 @@ impl Round {
         let is_running = self.is_running(cx) && !is_at_limit;
         let (plan, parent, decider, host) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
-        let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard);
+        let idle = self.delegate.as_ref().map_or(&[][..], |delegate| &delegate.passed_over);
+        let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard, idle);
         if verdict::has_lost_quorum(cx, host, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }
@@ -78,6 +79,7 @@ impl Round {
                 }
             } else if !decider.is_engaged()
                 && (verdict::should_regroup(cx, host, plan, upload)
+                    || verdict::is_shut(cx, host, plan)
                     || verdict::needs_upkeep(cx, host, plan, upload)
                     || verdict::needs_new_cards(cx, host, plan, upload))
             {

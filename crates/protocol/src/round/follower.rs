@@ -52,8 +52,13 @@ impl Follower {
         hosts[view.0 as usize % hosts.len()]
     }
 
+    /// Its host's.
+    pub fn seat(&self, plan: &Plan) -> Seat {
+        self.seat_in(plan, self.view)
+    }
+
     pub fn host(&self, plan: &Plan) -> Contact {
-        plan.contact(self.seat_in(plan, self.view))
+        plan.contact(self.seat(plan))
     }
 
     /// Whether it is the turn of whoever has `seat` to host the key.

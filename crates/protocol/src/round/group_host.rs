@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
+use super::allowance::Allowance;
 use super::hosting::{MAX_ENTRIES, Tenure, Told};
-use super::reducer::Reducer;
+use super::reducer::{REPORT_PATIENCE, Reducer};
 use super::swarm_host::Dropouts;
 use crate::context::{Context, SILENCE};
-use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, SampleSet, sum_has_room};
+use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
@@ -37,6 +38,10 @@ struct Entry {
     has_cut: bool,
     /// Since when it has said that all it offered is uploaded.
     sent_at: Option<Time>,
+    /// Since when it has said so of each contribution. A top-up does not start this again.
+    taken_at: BTreeMap<Hash, Time>,
+    /// Since when it has said the same of its chunks of the set that it vouches for.
+    fed_at: Option<(Hash, Time)>,
     /// Since when it has been unable to feed the second round.
     stuck_at: Option<Time>,
     told: Told<(Orders, Option<Layout>, bool)>,
@@ -61,12 +66,14 @@ pub(super) struct GroupHost {
     /// Every contribution offered here, by id. They are valid for this epoch and share no sample.
     offers: BTreeMap<Hash, (PeerId, Contribution)>,
     samples: SampleSet,
+    /// For their spans. An invitation has as many as one machine can offer.
+    allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
     reducer: Reducer,
     /// The offers that every owner has, but for those that are `excluded` because another group has them, or
     /// for which the sum has no room.
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
-    /// For the named set, with its id.
+    /// For the named set, with its stamp.
     receipt: Option<(Hash, Receipt)>,
     named_at: Time,
 }
@@ -79,6 +86,7 @@ impl GroupHost {
             entries: BTreeMap::new(),
             offers: BTreeMap::new(),
             samples: SampleSet::default(),
+            allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
             complete: Vec::new(),
             excluded: Vec::new(),
@@ -89,8 +97,10 @@ impl GroupHost {
 
     pub fn on_check_in(&mut self, cx: &mut Context, plan: &Plan, terms: Terms, from: PeerId, mut check_in: CheckIn) {
         let entry = &mut check_in.entry;
-        let bounded = entry.offered.len() <= MAX_CONTRIBUTIONS && entry.card.is_well_formed();
-        if !bounded || entry.card.contact.id != from || check_in.group != self.group {
+        if entry.offered.len() > MAX_CONTRIBUTIONS
+            || !entry.card.is_own(from, &*cx.passes)
+            || check_in.group != self.group
+        {
             return cx.refuse(Some(from), Refusal::Malformed);
         }
         if self.entries.len() >= MAX_ENTRIES && !self.entries.contains_key(&from) {
@@ -107,10 +117,16 @@ impl GroupHost {
         let seat = plan.seat_of(from).filter(|_| entry.seated);
         let (holding, mut offered) = (entry.holding.take(), std::mem::take(&mut entry.offered));
         let has_cut = !offered.is_empty();
+        let fed = holding.as_ref().and_then(|holding| Some(holding.voucher.as_ref()?.set)).filter(|_| check_in.has_fed);
+        let mut ids = BTreeSet::new();
         if let Some(seat) = seat {
             self.tenure.on_report(seat);
             self.reducer.on_holding(cx, from, seat, holding);
-            offered.retain(|contribution| self.admit(cx, terms, from, contribution));
+            offered.retain(|contribution| {
+                let id = contribution.id();
+                self.admit(cx, terms, from, id, contribution) && ids.insert(id)
+            });
+            offered.shrink_to_fit();
             entry.offered = offered;
         }
         let (done, stuck) = (check_in.sending_for.get().is_zero(), !check_in.entry.stuck_in_swarm.is_empty());
@@ -119,18 +135,27 @@ impl GroupHost {
         let sent_at =
             since(done && !check_in.entry.offered.is_empty(), before.as_ref().and_then(|entry| entry.sent_at));
         let stuck_at = since(stuck, before.as_ref().and_then(|entry| entry.stuck_at));
+        let fed_at = before.as_ref().and_then(|entry| entry.fed_at).filter(|(set, _)| Some(*set) == fed);
+        let fed_at = fed_at.or(fed.map(|set| (set, cx.now)));
+        let mut taken_at = before.as_ref().map(|entry| entry.taken_at.clone()).unwrap_or_default();
+        // With nothing new to send, one that is not done is sending again.
+        let is_resending = !done && taken_at.len() >= ids.len();
+        taken_at.retain(|id, at| !is_resending && ids.contains(id) && *at > self.reducer.dealt_at());
+        ids.into_iter().filter(|_| done).for_each(|id| _ = taken_at.entry(id).or_insert(cx.now));
         let told = before.map(|entry| entry.told).unwrap_or_default();
-        self.entries.insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, stuck_at, told });
+        self.entries
+            .insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, taken_at, fed_at, stuck_at, told });
     }
 
     /// Whether a contribution may count here.
-    fn admit(&mut self, cx: &mut Context, terms: Terms, from: PeerId, contribution: &Contribution) -> bool {
-        let id = contribution.id();
+    fn admit(&mut self, cx: &mut Context, terms: Terms, from: PeerId, id: Hash, contribution: &Contribution) -> bool {
         if self.offers.contains_key(&id) {
             return true;
         }
-        let before = self.offers.values().filter(|(contributor, _)| *contributor == from).count();
-        if contribution.contributor != from.key || before >= MAX_CONTRIBUTIONS {
+        let before = self.offers.values().filter(|(contributor, _)| *contributor == from);
+        let spans = before.clone().map(|(_, offer)| offer.spans.len()).sum::<usize>() + contribution.spans.len();
+        let is_own = contribution.contributor == from.key;
+        if !is_own || before.count() >= MAX_CONTRIBUTIONS || !self.allowance.set(cx, from, spans) {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
@@ -152,7 +177,8 @@ impl GroupHost {
         let owners = self.reducer.fixed_owners();
         let kept = candidates.iter().filter(|(seat, _)| owners.contains(seat)).count();
         self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
-        self.bar_stuck_owners(cx);
+        self.bar_stuck_owners(cx, plan);
+        self.bar_silent_owners(cx, plan);
         self.reducer.bar_overdue(cx);
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
@@ -183,17 +209,20 @@ impl GroupHost {
             self.named_at = cx.now;
             self.reducer.name(Some(Set { inputs: self.complete.clone(), divisor: None }));
         }
-        let id = self.reducer.set().map(|set| Receipt::id_from(self.samples_in(&set.inputs), set.id()));
-        if id != self.receipt.as_ref().map(|(id, _)| *id) {
-            let contributions = || self.named().iter().map(|id| self.offers[id].1.clone()).collect();
-            let receipt =
-                self.reducer.vouchers(cx).map(|(vouchers, _)| Receipt { contributions: contributions(), vouchers });
-            self.receipt = id.zip(receipt);
+        let set = self.reducer.set().map(Set::id);
+        self.receipt.take_if(|(_, receipt)| receipt.vouchers.first().map(|voucher| voucher.set) != set);
+        // A receipt says whose parts the second round takes, so it is made anew when an owner has been replaced.
+        if let Some((vouchers, _)) = self.reducer.vouchers(cx)
+            && self.receipt.as_ref().is_none_or(|(_, receipt)| receipt.vouchers != vouchers)
+        {
+            let contributions = self.named().iter().map(|id| self.offers[id].1.clone()).collect();
+            let receipt = Receipt { contributions, vouchers };
+            self.receipt = Some((receipt.stamp(), receipt));
         }
     }
 
     /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
-    fn bar_stuck_owners(&mut self, cx: &Context) {
+    fn bar_stuck_owners(&mut self, cx: &Context, plan: &Plan) {
         let mut complaints = BTreeMap::<Seat, usize>::new();
         let senders = self.entries.values().filter(|entry| !entry.check_in.entry.offered.is_empty());
         let owners = self.reducer.owners();
@@ -210,7 +239,36 @@ impl GroupHost {
         let failing =
             self.entries.values().filter(|entry| entry.stuck_at.is_some_and(|at| cx.since(at) > FEEDING_PATIENCE));
         let failing = failing.filter_map(|entry| entry.seat).find(|seat| owners.contains(seat));
-        self.reducer.suspect(cx, worst.or(failing));
+        // Few can reach a stand-in, and nobody could take its place.
+        self.reducer.suspect(cx, worst.or(failing).filter(|&seat| plan.contact(seat).address.is_some()));
+    }
+
+    /// Bars an owner that does not report what half of those who have finished sending say it has taken. They are counted
+    /// by invitation. If fewer miss their parts, the others can make up the target.
+    fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan) {
+        let (mut senders, mut accusers) = (BTreeSet::new(), BTreeMap::<Seat, BTreeSet<_>>::new());
+        for entry in self.entries.values().filter(|entry| entry.sent_at.is_some()) {
+            let invitation = entry.check_in.entry.card.invitation;
+            senders.insert(invitation);
+            let is_due = |at: Time| at > self.reducer.dealt_at() && entry.at - at > REPORT_PATIENCE;
+            for (&id, _) in entry.taken_at.iter().filter(|(_, at)| is_due(**at)) {
+                for owner in self.reducer.lacking(cx, id) {
+                    accusers.entry(owner).or_default().insert(invitation);
+                }
+            }
+        }
+        for (owner, _) in accusers.into_iter().filter(|(_, accusers)| 2 * accusers.len() >= senders.len()) {
+            self.reducer.bar_silent(plan, owner);
+        }
+    }
+
+    /// See [`GroupTally::is_delivered`].
+    fn is_delivered(&self) -> bool {
+        let Some(receipt) = self.receipt() else { return false };
+        receipt.vouchers.iter().all(|voucher| {
+            let mut lives = self.entries.iter().filter(|(peer, _)| peer.key == voucher.owner);
+            lives.any(|(_, it)| it.fed_at.is_some_and(|(set, at)| set == voucher.set && it.at - at > REPORT_PATIENCE))
+        })
     }
 
     /// The members that everyone can dial.
@@ -221,7 +279,18 @@ impl GroupHost {
             self.tenure.candidate(cx, plan, seat, reported).filter(|_| entry.is_some() || self.reducer.presumes(seat))
         };
         let seats = plan.groups[self.group as usize].seats.iter();
-        seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect()
+        let mut candidates: Vec<_> =
+            seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect();
+        if candidates.is_empty() {
+            let able = self.entries.values().filter(|entry| entry.check_in.entry.may_own);
+            // The host may have no samples of its own.
+            let trains = |entry: &Entry| entry.has_cut || entry.check_in.pace.is_some();
+            let any_trains = able.clone().any(trains);
+            let able = able.filter(|entry| trains(entry) || !any_trains);
+            let able = able.filter_map(|entry| Some((entry.seat?, &entry.check_in.entry.card)));
+            candidates.extend(self.tenure.stand_in(cx, able));
+        }
+        candidates
     }
 
     /// Those who lack the state, and could have it from the strong members that cannot be dialled.
@@ -324,6 +393,7 @@ impl GroupHost {
             counts: self.counts(),
             first: Curve::of(first),
             extra: Curve::of(extra),
+            is_delivered: self.is_delivered(),
             roll: None,
             receipt: None,
         }

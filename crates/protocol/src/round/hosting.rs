@@ -56,6 +56,17 @@ impl Tenure {
             reported.unwrap_or_else(|| (listed, self.is_early(cx) && !self.accounted.contains(&seat)));
         (may_own && card.contact == listed.contact).then_some((seat, card.uplink))
     }
+
+    /// One of the `able` to own every chunk, for a host that has no candidate and whose own sums hang. It cannot be
+    /// dialled, so only its own parts and the host's reach it, and those two make up the target.
+    pub fn stand_in<'a>(
+        &self,
+        cx: &Context,
+        able: impl Iterator<Item = (Seat, &'a Card)>,
+    ) -> Option<(Seat, BytesPerSecond)> {
+        let hidden = able.filter(|(_, card)| card.contact.address.is_none() && cx.owes_sum_from_before(self.since));
+        hidden.map(|(seat, card)| (seat, card.uplink)).min()
+    }
 }
 
 /// What one follower was last told. `G` is the part of a report whose change is news.

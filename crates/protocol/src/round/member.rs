@@ -120,7 +120,8 @@ impl Member {
         let gap = self.follower.gap(cx, plan);
         let progress = (entry.clone(), pace.is_some(), backlog.is_zero());
         if self.cadence.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
-            let check_in = CheckIn { group, entry, pace, sending_for: backlog.into() };
+            let has_fed = self.sums.has_started() && self.sums.left() == 0;
+            let check_in = CheckIn { group, entry, pace, sending_for: backlog.into(), has_fed };
             cx.send_in(plan.id, self.follower.host(plan), RoundMessage::CheckIn(check_in));
         }
     }

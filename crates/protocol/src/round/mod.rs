@@ -9,6 +9,7 @@
 //! key's host leads them with a [`reducer`].
 
 mod absentees;
+mod allowance;
 mod cadence;
 mod decider;
 mod delegate;
@@ -205,6 +206,7 @@ impl Round {
         exchange: &mut Exchange,
     ) -> Option<Outcome> {
         self.step_down(cx);
+        self.pass_over_idle_host(cx, status.uplink);
         self.cast(cx);
         let lag = status
             .is_straggling(cx, self.seat.is_some())

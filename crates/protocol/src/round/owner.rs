@@ -11,7 +11,7 @@ use swarmstep_tensor::{Hash, Stage};
 use crate::action::{Action, JobId, Work};
 use crate::context::Context;
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS};
-use crate::ids::{PeerId, Samples, Seat};
+use crate::ids::{PeerId, PeerKey, Samples, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Churn, Holding, Level, Orders, Part};
 use crate::note::Refusal;
@@ -28,12 +28,15 @@ pub(super) struct Owner {
     /// The chunks that it owns, in rising order.
     slice: Vec<u32>,
     set: Option<Set>,
+    /// In the second round, whose part counts for each of the set's inputs and each of its chunks.
+    senders: Vec<Vec<PeerKey>>,
+    /// By input, sender and chunk. Anybody can send a part of a group's sum, and only the receipt tells whose is true.
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
-    parts: BTreeMap<Hash, BTreeMap<u32, Payload>>,
+    parts: BTreeMap<Hash, BTreeMap<PeerKey, BTreeMap<u32, Payload>>>,
     part_bytes: u64,
     /// How many each input has.
     samples: BTreeMap<Hash, Samples>,
-    /// The inputs of which each peer sent the first part, oldest first.
+    /// The inputs of which each peer has sent parts, oldest first.
     inputs_from: BTreeMap<PeerId, Vec<Hash>>,
     /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
     has_seen_churn: bool,
@@ -66,9 +69,30 @@ impl Owner {
         self.has_seen_churn |= orders.churn != Churn::Low;
     }
 
+    /// See [`Brief::senders`](crate::message::Brief::senders).
+    pub fn expect_from(&mut self, senders: Vec<Vec<PeerKey>>) {
+        self.senders = senders;
+    }
+
+    /// Whether somebody has sent each of its chunks of an input.
     fn has_all_of(&self, input: Hash) -> bool {
-        let parts = self.parts.get(&input).filter(|parts| parts.len() >= self.slice.len());
-        parts.is_some_and(|parts| self.slice.iter().all(|index| parts.contains_key(index)))
+        let Some(by_sender) = self.parts.get(&input) else { return false };
+        by_sender.values().map(BTreeMap::len).sum::<usize>() >= self.slice.len()
+            && self.slice.iter().all(|index| by_sender.values().any(|parts| parts.contains_key(index)))
+    }
+
+    /// The parts of its `nth` chunk, if each has come from its true sender.
+    fn column(&self, set: &Set, nth: usize) -> Option<Vec<Payload>> {
+        let part = |(at, input): (usize, &Hash)| {
+            let by_sender = self.parts.get(input)?;
+            let parts = match set.divisor {
+                // A contribution's id is worked out from its sender, so it has only the one.
+                None => by_sender.values().next()?,
+                Some(_) => by_sender.get(self.senders.get(at)?.get(nth)?)?,
+            };
+            parts.get(&self.slice[nth]).cloned()
+        };
+        set.inputs.iter().enumerate().map(part).collect()
     }
 
     /// Takes a part, and says whether it is kept.
@@ -81,7 +105,7 @@ impl Owner {
             Level::Group => (Contribution::id_from(from.key, samples, part.input), MAX_CONTRIBUTIONS),
             Level::Swarm => (Receipt::id_from(samples, part.input), MAX_SUMS_PER_SENDER),
         };
-        let new = !self.parts.contains_key(&input);
+        let new = !self.parts.get(&input).is_some_and(|by_sender| by_sender.contains_key(&from.key));
         let is_excess = new && self.inputs_from.get(&from).is_some_and(|inputs| inputs.len() >= most_inputs);
         if !cx.charter.fits(part.level.parts(), part.index, &payload) || is_excess && part.level == Level::Group {
             cx.refuse(Some(from), Refusal::Malformed);
@@ -96,7 +120,9 @@ impl Owner {
         }
         self.inputs_from.entry(from).or_default().extend(new.then_some(input));
         self.samples.insert(input, samples);
-        if let Entry::Vacant(place) = self.parts.entry(input).or_default().entry(part.index) {
+        if let Entry::Vacant(place) =
+            self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
+        {
             self.part_bytes += payload.bytes();
             if cx.one_state && self.part_bytes > cx.charter.most_part_bytes() {
                 cx.act(Action::Shelve(vec![payload.clone()]));
@@ -118,9 +144,16 @@ impl Owner {
         let is_unnamed = |input: &Hash| self.set.as_ref().is_none_or(|set| !set.inputs.contains(input));
         let inputs = self.inputs_from.entry(sender).or_default();
         let Some(oldest) = inputs.iter().position(is_unnamed).map(|at| inputs.remove(at)) else { return false };
-        self.part_bytes -= self.parts.remove(&oldest).unwrap_or_default().values().map(Payload::bytes).sum::<u64>();
-        self.samples.remove(&oldest);
-        self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
+        // Only its own parts go, or it could make an owner forget those of others.
+        let by_sender = self.parts.entry(oldest).or_default();
+        self.part_bytes -= by_sender.remove(&sender.key).unwrap_or_default().values().map(Payload::bytes).sum::<u64>();
+        if by_sender.is_empty() {
+            self.parts.remove(&oldest);
+            self.samples.remove(&oldest);
+        }
+        if !self.has_all_of(oldest) {
+            self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
+        }
         true
     }
 
@@ -134,10 +167,13 @@ impl Owner {
         // A true set names each input once. A longer one could make the columns as large as it liked.
         let ready = set.inputs.len() <= holding.inputs.len()
             && set.inputs.iter().all(|input| holding.inputs.binary_search(input).is_ok());
-        if holding.voucher.is_none() && self.summing.is_none() && ready {
-            let column = |index| set.inputs.iter().map(|input| self.parts[input][index].clone()).collect();
+        if holding.voucher.is_none()
+            && self.summing.is_none()
+            && ready
+            && let Some(columns) = (0..self.slice.len()).map(|nth| self.column(set, nth)).collect()
+        {
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
-            let work = Work::Sum { columns: self.slice.iter().map(column).collect(), divisor: set.divisor, stage };
+            let work = Work::Sum { columns, divisor: set.divisor, stage };
             let samples = set.inputs.iter().map(|input| self.samples[input]).sum();
             self.summing = Some((cx.run(work), id, samples, self.slice.clone()));
         }

@@ -6,18 +6,22 @@ use std::time::Duration;
 
 use swarmstep_tensor::{Format, Hash, Stage};
 
+use super::allowance::Allowance;
 use super::relief::Relief;
-use crate::context::{Context, work_patience};
+use crate::context::{Context, SILENCE, work_patience};
 use crate::ids::{BytesPerSecond, PeerId, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Churn, Holding, Orders};
 use crate::note::{Failing, Refusal};
 use crate::payload::Manifest;
+use crate::plan::Plan;
 use crate::receipt::{self, ReceiptError, Set, Voucher};
 use crate::time::Time;
 
 /// The most inputs that an owner may report.
 const MAX_HELD: usize = 1 << 16;
+/// An owner has this long to report an input, from when its senders say that all of it was taken.
+pub(super) const REPORT_PATIENCE: Duration = SILENCE.saturating_mul(2);
 
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Reducer {
@@ -36,8 +40,12 @@ pub(super) struct Reducer {
     few: usize,
     set: Option<Set>,
     holdings: BTreeMap<Seat, Holding>,
+    /// For the inputs in those.
+    allowance: Allowance<{ 4 * MAX_HELD }>,
     /// Since when some owners have vouched for the set, and others have not.
     uneven_since: Option<Time>,
+    /// When a chunk last moved. What senders said before then was of other owners.
+    dealt_at: Time,
 }
 
 impl Reducer {
@@ -54,7 +62,9 @@ impl Reducer {
             few: 0,
             set: None,
             holdings: BTreeMap::new(),
+            allowance: Allowance::default(),
             uneven_since: None,
+            dealt_at: Time::default(),
         }
     }
 
@@ -68,6 +78,10 @@ impl Reducer {
 
     pub fn is_owner(&self, seat: Seat) -> bool {
         self.slices.contains_key(&seat)
+    }
+
+    pub fn dealt_at(&self) -> Time {
+        self.dealt_at
     }
 
     /// The named set.
@@ -117,7 +131,9 @@ impl Reducer {
     }
 
     pub fn on_holding(&mut self, cx: &mut Context, from: PeerId, seat: Seat, holding: Option<Holding>) {
-        let Some(holding) = holding.filter(|holding| holding.inputs.len() <= MAX_HELD) else {
+        let fits =
+            |holding: &Holding| holding.inputs.len() <= MAX_HELD && self.allowance.set(cx, from, holding.inputs.len());
+        let Some(holding) = holding.filter(fits) else {
             self.holdings.remove(&seat);
             return;
         };
@@ -163,6 +179,9 @@ impl Reducer {
             let before = self.layout().filter(|_| self.fixed);
             let layout = Layout::deal(cx.charter.model.gradient_chunks(), &candidates, before);
             self.slices = layout.slices().into_iter().map(|(seat, own)| (seat, SliceId::of(&own))).collect();
+            if self.layout.as_ref() != Some(&layout) {
+                self.dealt_at = cx.now;
+            }
             (self.layout, self.candidates) = (Some(layout), candidates);
         }
         if self.set().is_some_and(|set| !set.inputs.iter().all(|&input| self.is_complete(input))) {
@@ -197,6 +216,24 @@ impl Reducer {
             if late.contains(&seat) && waited > work_patience(slice.len() as u64 * chunk_bytes) {
                 self.relief.bar(seat, Failing::Overdue);
             }
+        }
+    }
+
+    /// The owners that do not report an input, unless a chunk has just moved.
+    pub fn lacking(&self, cx: &Context, input: Hash) -> Vec<Seat> {
+        let lacks = |report: Option<&Holding>| report.is_none_or(|it| it.inputs.binary_search(&input).is_err());
+        let reports = self.slices.keys().zip(self.reports()).filter(|_| cx.since(self.dealt_at) > REPORT_PATIENCE);
+        reports.filter(|(_, report)| lacks(*report)).map(|(&seat, _)| seat).collect()
+    }
+
+    /// Bars an owner that is [`lacking`](Self::lacking) what others say it has taken. They may be the liars, so their
+    /// word never bars the proposer, nor the keys of more than half of the invitations.
+    pub fn bar_silent(&mut self, plan: &Plan, seat: Seat) {
+        let invitation = |seat: Seat| plan.card(seat).invitation;
+        let barred: BTreeSet<_> = self.relief.barred_for(Failing::Silent).chain([seat]).map(invitation).collect();
+        let others = self.candidates.iter().map(|&(seat, _)| invitation(seat)).filter(|it| !barred.contains(it));
+        if seat != self.seat && barred.len() <= others.collect::<BTreeSet<_>>().len().max(1) {
+            self.relief.bar(seat, Failing::Silent);
         }
     }
 

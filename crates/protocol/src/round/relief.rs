@@ -51,6 +51,10 @@ impl Relief {
         self.barred.get(&seat).copied()
     }
 
+    pub fn barred_for(&self, failing: Failing) -> impl Iterator<Item = Seat> {
+        self.barred.iter().filter(move |(_, other)| **other == failing).map(|(&seat, _)| seat)
+    }
+
     /// Bars a seat at once, for the rest of the round. True if it was not barred before.
     pub fn bar(&mut self, seat: Seat, failing: Failing) -> bool {
         self.barred.insert(seat, failing).is_none()

@@ -1,14 +1,17 @@
 //! Taking up and laying down a round's roles, as hosts fail, return and resign.
 
+use swarmstep_tensor::Stage;
+
 use super::Round;
 use super::delegate::Delegate;
-use super::follower::Follower;
+use super::follower::{Follower, HEARTBEAT};
 use super::group_host::GroupHost;
-use super::swarm_host::SwarmHost;
+use super::swarm_host::{self, SwarmHost};
 use crate::context::Context;
-use crate::ids::{Contact, PeerId};
+use crate::ids::{Contact, PeerId, Seat};
 use crate::message::{RoundMessage, View};
 use crate::plan::Key;
+use crate::transfer::Uplink;
 
 impl Round {
     /// Gives up the hosts that are gone, and takes each role that then falls to this peer.
@@ -28,7 +31,8 @@ impl Round {
             _ => self.group_host = None,
         }
         let owners = plan.owners_of(cx.charter.model.gradient_chunks());
-        if self.group_host.is_some() || self.decider.is_some() || owners.contains(&seat) {
+        let stands_in = plan.contact(seat).address.is_none() && !self.member.owner.slice().is_empty();
+        if self.group_host.is_some() || self.decider.is_some() || owners.contains(&seat) || stands_in {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
         }
         let Some(delegate) = &mut self.delegate else { return };
@@ -54,6 +58,32 @@ impl Round {
         let swarm = self.swarm_host.as_ref().and(self.delegate.as_ref()).map(|delegate| &delegate.follower);
         let hosted = [group, swarm].map(|follower| follower.map(|follower| (follower.key, follower.view.next())));
         hosted.into_iter().flatten().for_each(|(key, view)| self.turn_to(cx, key, view));
+    }
+
+    /// Goes on to the next host of the swarm's key, if this one says that all is well and does not close the round.
+    pub(super) fn pass_over_idle_host(&mut self, cx: &mut Context, uplink: &Uplink) {
+        let Some(delegate) = self.delegate.as_mut().filter(|_| self.swarm_host.is_none()) else { return };
+        let limit =
+            || swarm_host::longest_close(cx, &self.plan, uplink.time_for(cx.charter.bytes(Stage::Contribution)));
+        let Some(host) = delegate.idle_host(cx, &self.plan, limit) else { return };
+        if !delegate.passed_over.contains(&host) {
+            delegate.passed_over.push(host);
+        }
+        let view = delegate.follower.view.next();
+        self.turn_to(cx, Key::Swarm, view);
+    }
+
+    /// Whom to demote if this round is given up: the hosts that still answer, and have been about to close it. Whose fault
+    /// that was need not be known, since the next in line have their turn and are judged alike. Of many groups' hosts
+    /// this peer knows too little.
+    pub fn idle_hosts(&self, cx: &Context) -> Vec<Seat> {
+        let (plan, delegate) = (&*self.plan, self.delegate.as_ref());
+        let mut idle = delegate.map(|delegate| delegate.passed_over.clone()).unwrap_or_default();
+        if self.keys().all(|key| key.answered) && self.outlook(cx.now).within().is_some_and(|it| it <= HEARTBEAT) {
+            idle.extend((plan.groups.len() == 1).then(|| self.member.follower.seat(plan)));
+            idle.push(delegate.map_or(plan.deciders[0], |delegate| delegate.follower.seat(plan)));
+        }
+        idle
     }
 
     pub(super) fn on_redirect(&mut self, cx: &mut Context, from: PeerId, key: Key, view: View) {

@@ -4,7 +4,7 @@ use super::Round;
 use super::swarm_host::{Draft, Dropouts};
 use crate::action::JobId;
 use crate::context::Context;
-use crate::ids::PeerId;
+use crate::ids::{PeerId, Seat};
 use crate::layout::Layout;
 use crate::message::{Level, Part, RoundMessage};
 use crate::note::Refusal;
@@ -24,6 +24,7 @@ impl Round {
         let (plan, signer, chunks) = (&*self.plan, cx.signer.clone(), cx.charter.model.gradient_chunks());
         let terms = Terms { epoch: self.parent.epoch.next(), bases: &self.bases, chunks, verifier: &*signer };
         let fits = |layout: &Layout| layout.fits(chunks, plan.roster.0.len());
+        let exists = |seat: &Seat| (seat.0 as usize) < plan.roster.0.len();
         match message {
             RoundMessage::CheckIn(check_in) => match &mut self.group_host {
                 Some(host) => host.on_check_in(cx, plan, terms, from, check_in),
@@ -45,18 +46,18 @@ impl Round {
                 }
             }
             RoundMessage::Tally(tally) => match (&mut self.swarm_host, &self.delegate, plan.seat_of(from)) {
-                (Some(host), _, Some(seat)) => host.on_tally(cx, seat, terms, from, tally),
+                (Some(host), _, Some(seat)) => host.on_tally(cx, plan, seat, terms, from, tally),
                 (None, Some(delegate), Some(_)) => delegate.follower.redirect(cx, plan, from),
                 _ => {}
             },
-            RoundMessage::Brief(brief) if fits(&brief.orders.layout) => {
+            RoundMessage::Brief(brief) if fits(&brief.orders.layout) && brief.senders.iter().flatten().all(exists) => {
                 if let Some(delegate) = &mut self.delegate
                     && delegate.follower.on_answer(cx, plan, from, brief.view)
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
                     (self.copies, self.mark) = (brief.copies, brief.mark);
                     self.past.dropouts = Dropouts::as_told(cx.now, brief.orders.churn, brief.dropout_ago);
-                    delegate.on_brief(cx.now, self.seat, brief);
+                    delegate.on_brief(cx.now, plan, self.seat, brief);
                 }
             }
             RoundMessage::Draft(manifest) if manifest.0.len() == chunks as usize => {

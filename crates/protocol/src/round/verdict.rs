@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::swarm_host::SwarmHost;
 use crate::context::Context;
-use crate::ids::{Epoch, Samples};
+use crate::ids::{Epoch, Samples, Seat};
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::roster::{Card, Roster};
@@ -90,6 +90,14 @@ pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, uploa
             || host.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
 }
 
+/// Whether the round should begin again because nobody can call on its host, and a member has since become dialable.
+pub(super) fn is_shut(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
+    plan.servers.is_empty()
+        && cx.me.address.is_none()
+        && host.age(cx) > YOUNG
+        && host.register.present().any(|card| card.contact.address.is_some())
+}
+
 fn is_time_for_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
     let uploads = if host.offered() == Samples(0) { Duration::ZERO } else { 16 * upload };
     let is_distant = host.outlook().within().is_none_or(|within| within > 2 * DISTANT + uploads);
@@ -123,10 +131,17 @@ pub(super) fn has_lost_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bo
 }
 
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the
-/// `unheard` too.
-pub(super) fn next_roster(host: &SwarmHost, plan: &Plan, own: &Card, epoch: Epoch, unheard: bool) -> Roster {
+/// `unheard` too. The `idle` hosts that were passed over are demoted.
+pub(super) fn next_roster(
+    host: &SwarmHost,
+    plan: &Plan,
+    own: &Card,
+    epoch: Epoch,
+    unheard: bool,
+    idle: &[Seat],
+) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.card.clone());
-    plan.roster.succeed(before.chain(host.register.cards()).chain([own.clone()]), epoch)
+    plan.roster.demoting(idle).succeed(before.chain(host.register.cards()).chain([own.clone()]), epoch)
 }
 
 /// How a round ends.

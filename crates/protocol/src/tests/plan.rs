@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use swarmstep_tensor::Hash;
 
 use crate::fixtures::{card, peer, roster};
+use crate::ids::Seat;
 use crate::plan::Plan;
 use crate::*;
 
@@ -63,4 +64,50 @@ fn the_swarm_keys_host_is_not_a_groups_host_too() {
     for plan in (0..100).map(|parent| plan(parent, &roster)) {
         assert!(plan.groups.iter().all(|group| group.hosts[0] != plan.deciders[0]));
     }
+}
+
+/// Twelve honest peers, and so many keys of one invitation that claim the largest uplink, from index `first` on.
+fn with_liars(first: u32, keys: u32) -> impl Iterator<Item = Card> {
+    let liar = |index| Card { invitation: Some(InvitationId(0)), ..card(index, true, u32::MAX) };
+    (0..12).map(|index| card(index, true, 1000)).chain((first..first + keys).map(liar))
+}
+
+fn is_liar(plan: &Plan, seat: &Seat) -> bool {
+    plan.card(*seat).invitation == Some(InvitationId(0))
+}
+
+#[test]
+fn one_invitation_has_one_decider_however_many_keys_it_has_and_whatever_they_claim() {
+    let roster = Roster::default().succeed(with_liars(100, 20), Epoch(0));
+    for plan in (0..20).map(|parent| plan(parent, &roster)) {
+        assert_eq!(plan.deciders.iter().filter(|seat| is_liar(&plan, seat)).count(), 1);
+    }
+}
+
+#[test]
+fn a_demoted_invitation_stands_last_with_new_keys_too_until_its_time_is_up() {
+    let first = plan(0, &Roster::default().succeed(with_liars(100, 20), Epoch(0)));
+    let mut roster = first.roster.demoting(&first.deciders[..1]);
+    let mut leads = |nth: u32| {
+        roster = roster.succeed(with_liars(100 + nth % 2 * 20, 20), Epoch(nth.into()));
+        roster = postcard::from_bytes(&postcard::to_stdvec(&roster).unwrap()).unwrap();
+        let plan = plan(nth as u8, &roster);
+        [plan.deciders[0], plan.groups[0].hosts[0]].iter().any(|seat| is_liar(&plan, seat))
+    };
+    assert!((1..100).find(|&nth| leads(nth)).is_some_and(|nth| nth > 30));
+}
+
+#[test]
+fn false_demotions_take_no_deciders_place_and_the_liar_who_then_fails_stands_last() {
+    let fair = plan(0, &Roster::default().succeed(with_liars(100, 20), Epoch(0)));
+    let frame = |member: &Member| Member {
+        demoted_for: if member.card.invitation == Some(InvitationId(0)) { 0 } else { u8::MAX },
+        ..member.clone()
+    };
+    let framed = plan(0, &Roster(fair.roster.0.iter().map(frame).collect()));
+    assert_eq!(BTreeSet::from_iter(&framed.deciders), BTreeSet::from_iter(&fair.deciders));
+    assert_eq!(framed.swarm_owners, fair.swarm_owners);
+
+    let next = plan(1, &framed.roster.demoting(&framed.deciders[..1]).succeed(with_liars(100, 20), Epoch(1)));
+    assert!(is_liar(&next, next.deciders.last().unwrap()));
 }

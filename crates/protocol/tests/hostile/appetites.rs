@@ -10,7 +10,7 @@ use serde_json::json;
 use swarmstep_protocol::{Contribution, Message, Seal, Span, Work};
 
 use crate::swarm::{Letter, Swarm};
-use crate::{RECOVERY, STRANGER, cost_of, letter, settled, strike};
+use crate::{RECOVERY, STRANGER, cost_of, edited, letter, others, settled, strike};
 
 #[test]
 fn orders_that_each_claim_to_be_worth_more_than_the_last_do_not_pile_up() {
@@ -110,9 +110,9 @@ fn swollen(sent: &Letter) -> Option<Letter> {
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 2")]
 fn what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance() {
-    let (mut swarm, mut kept) = (settled(0), BTreeMap::new());
+    let (mut swarm, mut kept) = (Swarm::of_one_invitation(0), BTreeMap::new());
+    assert!(swarm.closes(3, RECOVERY));
     strike(&mut swarm, |swarm, sent| {
         let Message::Round(round, _) = sent.message else { return None };
         let senders: &mut BTreeMap<usize, i64> = kept.entry((round, sent.to)).or_default();
@@ -122,5 +122,22 @@ fn what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance() {
         (senders.len() == 3).then_some(())
     });
     let most = kept.values().map(|senders| senders.values().sum::<i64>()).max().expect("three have checked in");
-    assert!(most < 64 << 20, "known issue HOLE 2: a host keeps {most} bytes for three machines");
+    assert!(most < 64 << 20, "a host keeps {most} bytes for three machines");
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 2")]
+fn an_owner_keeps_no_more_false_sums_for_three_machines_of_one_invitation_than_for_two() {
+    let (mut swarm, mut kept) = (Swarm::of_one_invitation(0), Vec::new());
+    assert!(swarm.closes(3, RECOVERY));
+    strike(&mut swarm, |swarm, sent| {
+        (json!(sent.message)["Chunk"][1]["Part"]["level"] == "Swarm").then_some(())?;
+        let senders = others(sent.to).map(|from| {
+            let false_sum = |nth| edited(sent, "/Chunk/1/Part/samples", |it| *it = json!(1000 * from + 1000 + nth));
+            (0..30).filter_map(false_sum).map(|it| cost_of(swarm, &Letter { from, ..it }).0).sum::<i64>()
+        });
+        kept = senders.collect();
+        Some(())
+    });
+    assert!(2 * kept[2] < kept[0], "known issue HOLE 2: for each machine it keeps {kept:?} bytes beside the parts");
 }

@@ -12,10 +12,9 @@ use swarmstep_protocol::{
 };
 use swarmstep_tensor::Hash;
 
-use crate::forger::kind;
 use crate::histories::{Paced, descends, papers, signed};
 use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
-use crate::{RECOVERY, edited, letter, settled};
+use crate::{RECOVERY, letter, settled};
 
 /// Enough peers that the deciders are a minority of the voters.
 const CROWD: usize = 12;
@@ -241,33 +240,6 @@ fn a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own() 
         is_followed.expect("a seal was made")
     };
     assert!(!(0..10).any(succeeds), "known issue HOLE 3: a peer follows a seal that a visitor alone has signed");
-}
-
-#[test]
-#[should_panic(expected = "known issue HOLE 10")]
-fn two_keys_that_claim_a_huge_uplink_and_propose_nothing_do_not_stall_the_run() {
-    fn inflate(value: &mut Value, own: &Value) {
-        if value.pointer("/contact/id") == Some(own) {
-            value["uplink"] = json!(BytesPerSecond(u32::MAX));
-        }
-        match value {
-            Value::Array(items) => items.iter_mut().for_each(|item| inflate(item, own)),
-            Value::Object(fields) => fields.values_mut().for_each(|field| inflate(field, own)),
-            _ => {}
-        }
-    }
-    let stalls = |seed| {
-        let mut swarm = crowd(seed, charter(), CROWD, ms(200));
-        assert!(swarm.closes(20, MINUTE), "undisturbed, it takes half the time at most");
-        swarm.tamper = Box::new(|sent| match (sent.from >= CROWD - 2).then(|| kind(&sent.message)) {
-            Some(kind) if kind.starts_with("Round.Paxos") => None,
-            Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(sent.from)))),
-            _ => Some(sent),
-        });
-        wait(&mut swarm, MINUTE / 6);
-        !swarm.closes(20, 2 * MINUTE)
-    };
-    assert!(!(0..6).any(stalls), "known issue HOLE 10: under twenty epochs in two minutes");
 }
 
 #[test]

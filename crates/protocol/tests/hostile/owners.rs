@@ -72,23 +72,21 @@ fn machines_that_all_take_a_minute_for_a_sum_or_a_step_close_epochs() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 2")]
 fn an_owner_that_takes_parts_and_never_reports_them_is_replaced() {
     let mut swarm = settled(0);
     swarm.tamper = Box::new(|sent| {
         let silent = edited(&sent, "/Round/1/CheckIn/entry/holding/inputs", |inputs| *inputs = json!([]));
         Some(silent.filter(|_| sent.from == 0).unwrap_or(sent))
     });
-    assert!(swarm.closes(10, RECOVERY), "known issue HANG 2: nobody is blamed for an input that is never complete");
+    assert!(swarm.closes(10, RECOVERY), "nobody is blamed for an input that is never complete");
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 2")]
 fn the_others_go_on_when_the_sums_of_the_only_dialable_peer_never_end() {
     let mut swarm = Swarm::new(0);
     (1..PEERS).for_each(|peer| swarm.hide(peer));
     assert!(swarm.closes(3, RECOVERY));
     swarm.meddle =
         Box::new(|peer, work| (peer == 0 && matches!(work, Work::Sum { .. })).then_some(Mishap::Takes(Duration::MAX)));
-    assert!(swarm.closes(3, RECOVERY), "known issue HANG 2: only a dialable peer can own chunks");
+    assert!(swarm.closes(3, RECOVERY), "only a dialable peer can own chunks");
 }

@@ -1,7 +1,5 @@
 //! A member sends parts that are not what their labels say. The swarm asserts that every adopted state is right.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use serde_json::json;
 
 use crate::swarm::{CHUNK_LEN, Letter, charter, filled};
@@ -36,11 +34,8 @@ fn parts_of_a_contribution_are_taken_only_from_its_contributor() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 5")]
 fn parts_of_a_groups_sum_are_taken_only_as_its_receipt_names_them() {
-    let failure = catch_unwind(AssertUnwindSafe(|| SEEDS.for_each(|seed| impersonate(seed, "Swarm")))).err();
-    let is_harmed = failure.and_then(|it| it.downcast::<String>().ok()).is_some_and(|it| it.contains("is harmed"));
-    assert!(!is_harmed, "known issue HOLE 5: a second-round owner summed a part that another member had sent");
+    SEEDS.for_each(|seed| impersonate(seed, "Swarm"));
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub(super) struct Entry {
     pub ask: Ask,
     /// For each contribution in `ask.exclude`, the proposer whose receipt has it.
     excluded_for: Vec<PeerId>,
-    pub told: Told<(Orders, Ask, bool)>,
+    pub told: Told<(Orders, u32, Ask, bool)>,
 }
 
 #[derive(Default)]
@@ -61,6 +61,11 @@ impl Entries {
     /// The receipts that the groups stand by now, as of the last [`acknowledge`](Self::acknowledge).
     pub fn receipts(&self) -> impl Iterator<Item = Hash> {
         self.0.values().filter_map(|entry| entry.ask.receipt)
+    }
+
+    /// The receipts of the groups whose owners say that all their parts were taken a while ago.
+    pub fn delivered(&self) -> impl Iterator<Item = Hash> {
+        self.groups().filter(|group| group.is_delivered).filter_map(|group| group.counts.receipt)
     }
 
     /// The second round's owner of whom most groups complain, if enough do.

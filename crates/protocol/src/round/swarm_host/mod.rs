@@ -33,6 +33,7 @@ use self::stragglers::Stragglers;
 pub(super) use self::sum::Draft;
 use self::sum::Sum;
 use super::Past;
+use super::allowance::Allowance;
 use super::cadence::{self, Stocktaking};
 use super::delegate::Delegate;
 use super::follower::HEARTBEAT;
@@ -45,6 +46,7 @@ use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::progress::Outlook;
 use crate::receipt::Terms;
+use crate::roster::MAX_ROSTER;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 use crate::transfer::{Exchange, Uplink};
@@ -62,6 +64,8 @@ pub(super) struct SwarmHost {
     tenure: Tenure,
     entries: Entries,
     pub register: Register,
+    /// For the lines of its rolls.
+    allowance: Allowance<MAX_ROSTER>,
     copies: Copies,
     forecast: Forecast,
     reserve: Reserve,
@@ -82,6 +86,18 @@ pub(super) struct SwarmHost {
     stocktaking: Stocktaking,
 }
 
+/// How long a host may say that its round works and is about to close. An honest one has sealed it or given it up long
+/// before. `upload` is the time that this peer needs for a contribution.
+pub(super) fn longest_close(cx: &Context, plan: &Plan, upload: Duration) -> Duration {
+    // All who wait should give up together, so they go by the roster where it has measured uplinks.
+    let mut speeds: Vec<_> = plan.deciders.iter().map(|&seat| plan.card(seat).uplink).collect();
+    speeds.sort_unstable();
+    let middle = Some(speeds[speeds.len() / 2]).filter(|speed| speed.0 > 0);
+    let upload = middle.map_or(upload, |it| it.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution)));
+    stragglers::patience(plan, cx.charter.bytes(swarmstep_tensor::Stage::Update))
+        + 2 * (CLOSING_PATIENCE + 8 * upload + cx.slowness())
+}
+
 impl SwarmHost {
     pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, delegate: &Delegate, past: Past) -> Self {
         let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
@@ -90,6 +106,7 @@ impl SwarmHost {
             tenure: Tenure::new(cx.now, failed),
             entries: Entries::default(),
             register: Register::default(),
+            allowance: Allowance::default(),
             copies: Copies::default(),
             forecast: Forecast::new(cx.now),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
@@ -106,18 +123,20 @@ impl SwarmHost {
         }
     }
 
-    pub fn on_tally(&mut self, cx: &mut Context, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
+    pub fn on_tally(&mut self, cx: &mut Context, plan: &Plan, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
         let Tally { card, may_own, holding, mut group } = tally;
-        if card.contact.id != from || !card.is_well_formed() || !group.as_ref().is_none_or(is_well_formed) {
+        if !card.is_own(from, &*cx.passes) || !group.as_ref().is_none_or(is_well_formed) {
             return cx.refuse(Some(from), Refusal::Malformed);
         }
         self.tenure.on_report(seat);
         self.sum.reducer.on_holding(cx, from, seat, holding);
-        if let Some(roll) = group.as_mut().and_then(|group| group.roll.take()) {
+        if let Some(roll) = group.as_mut().and_then(|group| group.roll.take())
+            && self.allowance.set(cx, from, roll.len())
+        {
             self.register.enter(cx.now, from, roll);
         }
         if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
-            self.sum.receipts.file(cx, terms, from, receipt);
+            self.sum.receipts.file(cx, plan, terms, from, receipt);
         }
         self.entries.enter(cx.now, seat, card, may_own, group);
     }
@@ -186,13 +205,19 @@ impl SwarmHost {
     fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
         self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
         self.sum.reducer.bar_overdue(cx);
+        self.sum.bar_silent_owners(cx, plan, self.entries.delivered());
         self.sum.bar_barren_owners(cx, exchange);
         let candidate = |&seat: &Seat| {
             let entry = self.entries.0.get(&plan.contact(seat).id);
             let candidate = self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.card, entry.may_own)));
             candidate.filter(|_| entry.is_some() || self.sum.reducer.presumes(seat))
         };
-        let candidates = plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
+        let mut candidates: Vec<_> =
+            plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
+        if candidates.is_empty() {
+            let able = self.entries.0.values().filter(|entry| entry.may_own).map(|entry| (entry.seat, &entry.card));
+            candidates.extend(self.tenure.stand_in(cx, able));
+        }
         for failing in self.sum.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: true, failing });
         }
@@ -228,10 +253,12 @@ impl SwarmHost {
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
-            let gist = (orders.clone(), entry.ask.clone(), heads.is_some());
+            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some());
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
+                let senders = self.sum.senders(entry.seat);
                 let ask = entry.ask.clone();
-                let brief = Brief { view, orders, ask, outlook, horizon, dropout_ago, offered, heads, mark, copies };
+                let brief =
+                    Brief { view, orders, senders, ask, outlook, horizon, dropout_ago, offered, heads, mark, copies };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))

@@ -1,16 +1,18 @@
 //! The second round's sum, from the groups' receipts to a draft of the update.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
 
-use super::receipts::Receipts;
+use super::receipts::{Filed, Receipts};
 use crate::context::{Context, SILENCE};
 use crate::contribution::SampleSet;
 use crate::ids::Seat;
 use crate::layout::Layout;
 use crate::payload::Manifest;
-use crate::receipt::{Receipt, Set};
+use crate::plan::Plan;
+use crate::receipt::Set;
 use crate::round::reducer::Reducer;
 use crate::seal::Update;
 use crate::time::Time;
@@ -34,7 +36,9 @@ pub(super) struct Sum {
     pub receipts: Receipts,
     pub reducer: Reducer,
     /// The receipts in the named set.
-    named: Vec<Receipt>,
+    named: Vec<Arc<Filed>>,
+    /// How often one of them has given way to a newer one for the same sum.
+    pub renewals: u32,
     pub draft: Option<Draft>,
     drafted_at: Time,
 }
@@ -42,7 +46,7 @@ pub(super) struct Sum {
 impl Sum {
     pub fn new(cx: &Context, seat: Seat, layout: Option<&Layout>) -> Self {
         let reducer = Reducer::new(seat, layout);
-        Self { receipts: Receipts::default(), reducer, named: Vec::new(), draft: None, drafted_at: cx.now }
+        Self { receipts: Receipts::default(), reducer, named: Vec::new(), renewals: 0, draft: None, drafted_at: cx.now }
     }
 
     /// Takes the chunks from an owner that vouched for them, and does not serve them, serves other bytes, or made them
@@ -57,12 +61,32 @@ impl Sum {
         }
     }
 
+    /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
+    pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
+        let inputs = delivered.filter_map(|stamp| self.receipts.get(stamp)).map(|filed| filed.id);
+        let silent: BTreeSet<Seat> = inputs.flat_map(|input| self.reducer.lacking(cx, input)).collect();
+        silent.into_iter().for_each(|seat| self.reducer.bar_silent(plan, seat));
+    }
+
     /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.
     pub fn keep_named(&mut self, cx: &Context, current: impl Iterator<Item = Hash>) {
+        let current: BTreeSet<Hash> = current.collect();
         if self.reducer.set().is_none() {
             self.draft = None;
-            self.name(cx, &current.collect());
+            self.name(cx, &current);
         }
+        for named in self.named.iter_mut().filter(|named| !current.contains(&named.stamp)) {
+            if let Some(newer) = self.receipts.iter().find(|it| it.id == named.id && current.contains(&it.stamp)) {
+                (*named, self.renewals) = (newer.clone(), self.renewals.wrapping_add(1));
+            }
+        }
+    }
+
+    /// See [`Brief::senders`](crate::message::Brief::senders).
+    pub fn senders(&self, owner: Seat) -> Vec<Vec<Seat>> {
+        let (Some(_), Some(layout)) = (self.reducer.set(), self.reducer.layout()) else { return Vec::new() };
+        let Some(slice) = layout.slices().remove(&owner) else { return Vec::new() };
+        self.named.iter().map(|filed| slice.iter().map(|&index| filed.senders[index as usize]).collect()).collect()
     }
 
     /// Drafts the update once every owner has vouched for the set, and gives the draft if it is new.
@@ -71,24 +95,26 @@ impl Sum {
             return None;
         }
         let (vouchers, manifest) = self.reducer.vouchers(cx)?;
-        let groups = self.named.iter().map(|receipt| receipt.contributions.clone()).collect();
+        let groups = self.named.iter().map(|filed| filed.receipt.contributions.clone()).collect();
         self.drafted_at = cx.now;
         Some(self.draft.insert(Draft::new(Update { groups, vouchers }, manifest)))
     }
 
     /// Names a set if disjoint receipts with the target in them are at every owner (promise 2).
     fn name(&mut self, cx: &Context, current: &BTreeSet<Hash>) {
-        let mut complete: Vec<_> = self.receipts.iter().filter(|(id, _)| self.reducer.is_complete(*id)).collect();
-        complete.sort_by_key(|(id, receipt)| (!current.contains(id), std::cmp::Reverse(receipt.contributions.len())));
+        let mut complete: Vec<_> = self.receipts.iter().filter(|filed| self.reducer.is_complete(filed.id)).collect();
+        // Of two for the same sum that their groups no longer stand by, the newer names the owners that lasted.
+        complete.reverse();
+        complete.sort_by_key(|it| (!current.contains(&it.stamp), std::cmp::Reverse(it.receipt.contributions.len())));
         let mut samples = SampleSet::default();
-        let complete = complete.into_iter().map(|(_, receipt)| receipt);
-        let joins = |Receipt { contributions, .. }: &&Receipt| {
+        let joins = |filed: &&Arc<Filed>| {
+            let contributions = &filed.receipt.contributions;
             samples.has_room_for(contributions, cx.charter.target) && samples.insert_all(contributions)
         };
-        let disjoint: Vec<&Receipt> = complete.filter(joins).collect();
+        let disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
         if samples.count() >= cx.charter.target {
-            self.named = disjoint.into_iter().cloned().collect();
-            self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|receipt| &receipt.contributions[..]))));
+            self.named = disjoint;
+            self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|it| &it.receipt.contributions[..]))));
             self.reducer.fix();
         }
     }

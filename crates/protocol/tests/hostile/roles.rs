@@ -1,0 +1,200 @@
+//! A peer that is alive and does not deliver is passed over, whatever its role.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use swarmstep_protocol::{BytesPerSecond, Charter, Message, Staleness, Work};
+
+use crate::forger::kind;
+use crate::known_issues::{crowd, wait};
+use crate::swarm::{Letter, Mishap, Steady, Swarm, charter, id};
+use crate::{RECOVERY, edited, settled};
+
+const CROWD: usize = 12;
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+/// Gives a peer's own cards the largest uplink.
+fn inflate(value: &mut Value, own: &Value) {
+    if value.pointer("/contact/id") == Some(own) {
+        value["uplink"] = json!(BytesPerSecond(u32::MAX));
+    }
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(|item| inflate(item, own)),
+        Value::Object(fields) => fields.values_mut().for_each(|field| inflate(field, own)),
+        _ => {}
+    }
+}
+
+#[test]
+fn two_keys_that_claim_a_huge_uplink_and_propose_nothing_do_not_stall_the_run() {
+    let stalls = |seed| {
+        let mut swarm = crowd(seed, charter(), CROWD, ms(200));
+        assert!(swarm.closes(20, MINUTE), "undisturbed, it takes half the time at most");
+        swarm.tamper = Box::new(|sent| match (sent.from >= CROWD - 2).then(|| kind(&sent.message)) {
+            Some(kind) if kind.starts_with("Round.Paxos") => None,
+            Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(sent.from)))),
+            _ => Some(sent),
+        });
+        wait(&mut swarm, MINUTE / 6);
+        !swarm.closes(20, 2 * MINUTE)
+    };
+    assert!(!(0..6).any(stalls), "under twenty epochs in two minutes");
+}
+
+/// Runs until `more` updates are sealed, whether or not every peer applies them.
+fn seals(swarm: &mut Swarm, more: u64, limit: Duration) -> bool {
+    let newest = |swarm: &Swarm| swarm.seals.values().map(|seal| seal.closed).max().unwrap_or(0);
+    let goal = newest(swarm) + more;
+    swarm.run(limit, |swarm| newest(swarm) >= goal, |_, _| {})
+}
+
+#[test]
+fn a_host_that_proposes_nothing_and_says_that_all_is_well_is_passed_over() {
+    const LIAR: usize = 6;
+    let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
+    swarm.tamper = Box::new(|sent| match (sent.from == LIAR).then(|| kind(&sent.message)) {
+        Some(kind) if kind.starts_with("Round.Paxos") => None,
+        Some(kind) if kind == "Round.Brief" => edited(&sent, "/Round/1/Brief/heads", |it| *it = json!(LIAR + 1)),
+        Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(LIAR)))),
+        _ => Some(sent),
+    });
+    assert!(seals(&mut swarm, 30, RECOVERY));
+}
+
+#[test]
+fn a_groups_host_that_claims_a_huge_uplink_and_hands_on_no_receipt_loses_its_turn() {
+    const LIAR: usize = 6;
+    let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
+    swarm.tamper = Box::new(|sent| match (sent.from == LIAR).then(|| kind(&sent.message)) {
+        Some(kind) if kind == "Round.Notice" => edited(&sent, "/Round/1/Notice/orders/set", |it| *it = Value::Null),
+        Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(LIAR)))),
+        _ => Some(sent),
+    });
+    assert!(seals(&mut swarm, 30, RECOVERY));
+}
+
+/// Among five peers everybody owns in both rounds and decides, and soon hosts each key. Three hold the checkpoints.
+#[test]
+fn epochs_close_whichever_kind_of_work_hangs_at_whichever_peer() {
+    type Kind = (&'static str, fn(&Work) -> bool);
+    let kinds: [Kind; 9] = [
+        ("gathering", |work| matches!(work, Work::Gather { .. })),
+        ("a group's sum", |work| matches!(work, Work::Sum { divisor: None, .. })),
+        ("the second sum", |work| matches!(work, Work::Sum { divisor: Some(_), .. })),
+        ("a step", |work| matches!(work, Work::Step { .. } | Work::Rehearse { .. })),
+        ("a mark", |work| matches!(work, Work::Mark(_))),
+        ("storing a state", |work| matches!(work, Work::Store { .. } | Work::Load(_) | Work::List)),
+        ("storing an update", |work| matches!(work, Work::StoreUpdate { .. } | Work::LoadUpdate(_))),
+        ("a vote", |work| matches!(work, Work::Votes { .. })),
+        ("everything", |_| true),
+    ];
+    let mut stops = Vec::new();
+    for (name, hangs) in kinds {
+        for (peers, dialable) in [(5, 5), (5, 3), (5, 2)] {
+            for victim in 0..=dialable.min(peers - 1) {
+                let staleness = [Staleness::Zero, Staleness::One][victim % 2];
+                let charter = Charter { staleness, ..charter() };
+                let mut swarm = Swarm::of(victim as u64, charter, peers, |_| Box::new(Steady));
+                (dialable..peers).for_each(|peer| swarm.hide(peer));
+                assert!(swarm.closes(4, RECOVERY));
+                swarm.meddle =
+                    Box::new(move |peer, work| (peer == victim && hangs(work)).then_some(Mishap::Takes(Duration::MAX)));
+                if !seals(&mut swarm, 16, RECOVERY) {
+                    stops.push(format!("{name} at peer {victim}, where {dialable} can be dialled"));
+                }
+            }
+        }
+    }
+    assert!(stops.is_empty(), "{stops:#?}");
+}
+
+#[test]
+fn a_second_round_owner_that_takes_parts_and_never_reports_them_is_replaced() {
+    let mut swarm = settled(0);
+    swarm.tamper = Box::new(|sent| {
+        let silent = edited(&sent, "/Round/1/Tally/holding/inputs", |inputs| *inputs = json!([]));
+        Some(silent.filter(|_| sent.from == 0).unwrap_or(sent))
+    });
+    assert!(swarm.closes(10, RECOVERY));
+}
+
+#[test]
+fn a_peer_that_only_the_sole_dialable_one_can_reach_stands_in_for_it_as_the_owner() {
+    for victim in 0..4 {
+        let mut swarm = Swarm::new(victim as u64);
+        (0..4).filter(|&peer| peer != victim).for_each(|peer| swarm.hide(peer));
+        swarm.tamper = Box::new(move |sent| Some(sent).filter(|it| it.from == victim || it.to == victim));
+        assert!(swarm.closes(3, RECOVERY));
+        swarm.meddle = Box::new(move |peer, work| {
+            (peer == victim && matches!(work, Work::Sum { .. })).then_some(Mishap::Takes(Duration::MAX))
+        });
+        assert!(swarm.closes(10, RECOVERY), "peer {victim}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2")]
+fn an_owner_that_signs_its_sum_and_never_sends_it_on_is_replaced() {
+    let closes = |liar: usize| {
+        let mut swarm = crowd(0, charter(), 7, ms(200));
+        let goal = swarm.closed() + 10;
+        // Its own code is told that every part was taken, and so complains of nothing.
+        swarm.tamper = Box::new(move |sent| Some(sent).filter(|it| it.from != liar || !is_part_of_a_sum(it)));
+        let tap = |swarm: &mut Swarm, sent: &Letter| {
+            if let Message::Chunk(ticket, _) = sent.message
+                && sent.from == liar
+                && is_part_of_a_sum(sent)
+            {
+                swarm.post_later(Letter {
+                    from: sent.to,
+                    to: liar,
+                    message: Message::Ack(ticket, true),
+                    payload: None,
+                });
+            }
+        };
+        swarm.run(RECOVERY, |swarm| swarm.closed() >= goal, tap)
+    };
+    assert!((0..7).all(closes), "known issue HANG 2: nobody knows whose part of the sum is missing");
+}
+
+fn is_part_of_a_sum(letter: &Letter) -> bool {
+    matches!(letter.message, Message::Chunk(..)) && json!(letter.message)["Chunk"][1]["Part"]["level"] == "Swarm"
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 2")]
+fn the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends() {
+    let mut swarm = Swarm::new(0);
+    (1..4).for_each(|peer| swarm.hide(peer));
+    swarm.tamper = Box::new(|sent| Some(sent).filter(|it| it.from == 0 || it.to == 0));
+    assert!(swarm.closes(3, RECOVERY));
+    swarm.meddle = Box::new(|peer, work| {
+        (peer == 0 && matches!(work, Work::Step { .. } | Work::Rehearse { .. })).then_some(Mishap::Takes(Duration::MAX))
+    });
+    assert!(seals(&mut swarm, 3, RECOVERY), "known issue HANG 2: only a dialable peer can decide");
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 10")]
+fn a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
+    const LIAR: usize = 6;
+    let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
+    let lie = |brief: &mut Value| {
+        (brief["outlook"], brief["heads"], brief["ask"]["samples"]) = (json!("Unknown"), json!(LIAR + 1), json!(0));
+    };
+    swarm.tamper = Box::new(move |sent| match (sent.from == LIAR).then(|| kind(&sent.message)) {
+        Some(kind) if kind.starts_with("Round.Paxos") || kind == "Round.Draft" => None,
+        Some(kind) if kind == "Round.Brief" => edited(&sent, "/Round/1/Brief", lie),
+        Some(kind) if kind == "Round.Notice" => edited(&sent, "/Round/1/Notice", |notice| {
+            (notice["outlook"], notice["working"]) = (json!("Unknown"), json!([0, LIAR + 1]));
+        }),
+        Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(LIAR)))),
+        _ => Some(sent),
+    });
+    assert!(seals(&mut swarm, 30, 2 * RECOVERY), "known issue HOLE 10: only the host has the swarm's totals");
+}

@@ -1,0 +1,24 @@
+# LATE 12: a round whose host could not be dialled shut the others out
+
+**Fixed.** Such a round begins again once one of its members can be dialled.
+
+## How it showed
+
+`lab fuzz --seeds 5004449`, once another change had shifted its timing. The only dialable peer restarted, and was mustered a moment before its address had been tested.
+Twelve others met it again and again, and were in no round for 77 s.
+
+## Cause
+
+With nobody dialable in its roster, the round's host was a peer behind NAT, with whom nobody else could check in. So it saw no guests, and had no reason for a new roster before its next seal.
+
+## Fix
+
+Such a host begins the round again as soon as a member's card has an address (`verdict::is_shut`).
+
+## Tests
+
+That seed is in `the_same_holds_for_storms_in_which_peers_once_lost_each_other`, and failed before. No test aims at the cause, so later changes may take the seed past it.
+
+## Cost
+
+One more muster, in such a round only.
