@@ -63,7 +63,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 
 | | what happened | now |
 | --- | --- | --- |
-| [HANG 1](hang-01-skipped-batches.md) | a loop that skipped one batch in twenty never closed an epoch | **narrowed** |
+| [HANG 1](hang-01-skipped-batches.md) | a loop that skipped one batch in twenty never closed an epoch | fixed |
 | [HANG 2](hang-02-owner-never-sums.md) | one owner whose disk stalled stopped the whole swarm | **narrowed** |
 | [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
 | [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |

@@ -1,6 +1,6 @@
 # HANG 1: a loop that skipped one batch in twenty never closed an epoch
 
-**Narrowed.** At a target of 32,768, and up to about 100,000, one trainer may leave out any share of its batches.
+**Fixed.** One trainer may leave out any share of its batches at a target of up to 262,144 batches. Beyond that, gaps that no seal could hold are refused with advice.
 
 ## How it showed
 
@@ -13,27 +13,26 @@ was never cut.
 
 ## Fix
 
-A contribution may have 32,768 spans, and a pile is cut when it has half of that. To keep seals small, a sum
+A contribution may have 45,000 spans, and a pile is cut when it has no room for another batch's. To keep seals small, a sum
 that has the target takes no input that would bring it over 65,536 spans, in either round. Ids from fingerprints still take at most 128.
+
+A seal must name each gap and fit a message of 16 MB, so some limit remains. One peer's six contributions now hold about as many as a seal does. After every 1,024 gaps
+`Rows` works out whether a target's worth of such samples would have over 262,144. If so, the next draw raises `DataSetError` and names a batch size that is always safe.
 
 ## Tests
 
 `crates/protocol/tests/hostile/skipping.rs`: `a_sole_trainer_may_leave_out_any_share_of_its_batches`, `a_sole_trainer_closes_epochs_with_a_gap_after_every_sample`,
 `trainers_that_leave_out_one_batch_in_four_close_epochs` and `many_gaps_do_not_swell_a_seal`.
+`a_sole_trainer_closes_an_epoch_with_as_many_gaps_as_a_loop_may_leave` failed while a share held 100,000. The refusal's test is in `crates/protocol/src/rows/tests.rs`.
 
 ## Cost
 
 Nothing for loops that skip nothing. A gap costs about 40 bytes in the stored seal, and in each check-in from the cut until the seal. For a
-sole trainer that skips every other batch at a target of 32,768, that is 160 kB with batches of 8, and 1.3 MB with batches of 1.
+sole trainer that skips every other batch at a target of 32,768, that is 160 kB with batches of 8, and 1.3 MB with batches of 1. At the limit it is 11 MB, and a member with made-up gaps
+can send 14 MB where it could send 10. A peer does not know the others' gaps, so its loop is refused even where theirs would have left room.
 
 ## Attacks
 
 Four trainers with a gap after every sample, at a target of 200,000, sealed 10 MB. In hex that is more than a checkpoint's header could hold, so such a state could not be saved,
 as in HOLE 8. One member with made-up gaps could do the same. The header may now have 100 MB (`the_header_has_room_for_the_largest_seal` in `crates/tensor/tests/checkpoint.rs`).
 Large check-ins on thin links were not tried, since the simulator's trainers leave no gaps.
-
-## What is left
-
-One peer's share of an epoch holds about 100,000 gaps: six contributions of 16,384. That takes a target of over 100,000 batches, with
-one or two trainers. The epoch is then skipped every 40 s or so, and none closes. Use larger batches, or filter the data set
-beforehand. The expected failure is `a_sole_trainer_closes_an_epoch_with_more_gaps_than_all_its_contributions_hold`.

@@ -10,8 +10,12 @@ use crate::ids::{Epoch, PeerKey, Samples};
 
 /// The most contributions from one peer in one epoch: its first, and top-ups.
 pub const MAX_CONTRIBUTIONS: usize = 6;
-/// The most spans in one contribution. Each batch that a trainer leaves out costs one. A pile is cut when it has half.
-pub const MAX_SPANS: usize = 1 << 15;
+/// The most spans in one contribution. Each batch that a trainer leaves out costs one. All of a peer's contributions
+/// travel in one check-in, so they must fit a message together.
+pub const MAX_SPANS: usize = 45_000;
+/// The most gaps that trainers may leave in a target's worth of samples. One peer's contributions hold so many, and
+/// so does a seal that fits a message.
+pub const MAX_GAPS: u64 = 1 << 18;
 /// A sum that has the target takes no input that would bring it over so many spans, so that its seal stays small.
 const AMPLE_SPANS: usize = 1 << 16;
 /// The most samples in one contribution. One that claimed a good part of all ids would shut the others out.

@@ -93,6 +93,8 @@ pub(crate) struct Training {
     rhythm: Option<(u32, Duration)>,
     /// The time that has gone on batches since that one.
     fruitless: Duration,
+    /// How many spans its last batch had, of those that had any.
+    batch_spans: usize,
     piles: Vec<(PileId, Contribution)>,
     pile_count: u64,
     gathering: Option<(JobId, Contribution)>,
@@ -118,6 +120,7 @@ impl Training {
             running: None,
             rhythm: None,
             fruitless: Duration::ZERO,
+            batch_spans: 0,
             piles: Vec::new(),
             pile_count: 0,
             gathering: None,
@@ -161,7 +164,9 @@ impl Training {
 
     /// Whether an epoch's pile should take no more batches: it has the target, or may lack room for another's spans.
     fn is_full(&self, cx: &Context, epoch: Epoch) -> bool {
-        let is_full = |pile: &Contribution| pile.samples() >= cx.charter.target || 2 * pile.spans.len() >= MAX_SPANS;
+        let is_full = |pile: &Contribution| {
+            pile.samples() >= cx.charter.target || pile.spans.len() + self.batch_spans > MAX_SPANS
+        };
         self.piles.iter().any(|(_, pile)| pile.epoch == epoch && is_full(pile))
     }
 
@@ -174,7 +179,7 @@ impl Training {
             return cx.refuse(None, Refusal::UnsoundGradient);
         }
         let Ok(samples @ 1..) = u32::try_from(computed.samples().0) else { return };
-        self.unsound_batches = None;
+        (self.unsound_batches, self.batch_spans) = (None, computed.ids.len());
         let pile = self.piles.iter().map(|(_, pile)| pile).find(|pile| pile.epoch == batch.epoch);
         let ids =
             computed.fingerprint.map(|fingerprint| self.fingerprints.ids(fingerprint, batch.epoch, samples, pile));

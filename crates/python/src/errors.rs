@@ -55,6 +55,8 @@ pub fn of_folder(error: impl std::error::Error) -> PyErr {
 pub fn of_rows(error: RowsError) -> PyErr {
     match error {
         RowsError::Batch { .. } => PyValueError::new_err(error.to_string()),
-        RowsError::TooFew { .. } | RowsError::NotTheRuns { .. } => DataSetError::new_err(error.to_string()),
+        RowsError::TooFew { .. } | RowsError::NotTheRuns { .. } | RowsError::TooManyGaps { .. } => {
+            DataSetError::new_err(error.to_string())
+        }
     }
 }

@@ -17,7 +17,11 @@ use rand_chacha::ChaCha8Rng;
 use shuffle::Shuffle;
 
 use crate::charter::{Charter, Staleness};
+use crate::contribution::MAX_GAPS;
 use crate::ids::{Epoch, Samples};
+
+/// How closely a trainer's gaps follow each other is judged after every so many.
+const GAPS_JUDGED: u64 = 1024;
 
 /// Why a data set will not do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,6 +36,11 @@ pub enum RowsError {
     NotTheRuns { rows: u64, expected: u64 },
     #[error("a batch cannot have {count} rows of a data set of {rows}")]
     Batch { count: u64, rows: u64 },
+    #[error(
+        "the loop leaves a batch out after every {kept} samples, and a seal of {} samples has no room for so many \
+         gaps: use batches of at least {fewest} rows, or filter the data set beforehand", target.0
+    )]
+    TooManyGaps { kept: u64, fewest: u64, target: Samples },
 }
 
 /// One peer's walk over a data set's rows.
@@ -48,6 +57,9 @@ pub struct Rows {
     stint: Stint,
     /// Its work under another tag that is still open. At staleness 1 a top-up goes back from the next epoch to this one.
     paused: Vec<Stint>,
+    /// The gaps that it has left since they were last judged, and the samples that it has kept meanwhile.
+    gaps: u64,
+    kept: u64,
 }
 
 /// A peer's work under one tag.
@@ -84,6 +96,8 @@ impl Rows {
             lanes: [None; 2],
             stint,
             paused: Vec::new(),
+            gaps: 0,
+            kept: 0,
         })
     }
 
@@ -124,6 +138,7 @@ impl Rows {
         if !(1..=self.count).contains(&count) {
             return Err(RowsError::Batch { count, rows: self.count });
         }
+        self.judge_gaps()?;
         let lane = if count <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) };
         let along = match lane.offset_of(self.cursor) {
             along if along + count <= lane.len || lane.len == self.count => along,
@@ -137,9 +152,20 @@ impl Rows {
         Ok(pieces.into_iter().filter(|ids| !ids.is_empty()).collect())
     }
 
+    /// Refuses gaps that come so closely that an epoch of such samples could not be sealed.
+    fn judge_gaps(&mut self) -> Result<(), RowsError> {
+        if self.gaps >= GAPS_JUDGED {
+            let (gaps, kept, target) = (std::mem::take(&mut self.gaps), std::mem::take(&mut self.kept), self.target);
+            if u128::from(gaps) * u128::from(target.0) > u128::from(kept) * u128::from(MAX_GAPS) {
+                return Err(RowsError::TooManyGaps { kept: kept / gaps, fewest: target.0.div_ceil(MAX_GAPS), target });
+            }
+        }
+        Ok(())
+    }
+
     /// Whether none of a computed batch's rows has been used under the current tag. If so, they now are.
     pub fn admit(&mut self, ids: &[Range<u64>]) -> bool {
-        let stint = &mut self.stint;
+        let (stint, samples) = (&mut self.stint, ids.iter().map(|ids| ids.end - ids.start).sum::<u64>());
         let mut used: Vec<Range<u64>> = stint.used.iter().chain(ids).cloned().collect();
         used.sort_by_key(|ids| ids.start);
         if used.windows(2).all(|pair| pair[0].end <= pair[1].start) {
@@ -150,10 +176,12 @@ impl Rows {
                 }
                 joins
             });
+            self.gaps += used.len().saturating_sub(stint.used.len().max(1)) as u64;
+            self.kept += samples;
             stint.used = used;
             return true;
         }
-        stint.repeats += ids.iter().map(|ids| ids.end - ids.start).sum::<u64>();
+        stint.repeats += samples;
         // Others get the time to close the epoch. But they may be gone, or have no trainer.
         if stint.offered || stint.repeats >= self.target.0 {
             stint.lane = Lane::whole(self.count);

@@ -52,3 +52,19 @@ fn a_data_set_that_is_too_small_or_not_the_runs_is_refused() {
     let charter = Charter { rows: Some(100), ..(**CHARTER).clone() };
     assert!(matches!(Rows::new(&charter, 99, 0), Err(RowsError::NotTheRuns { rows: 99, expected: 100 })));
 }
+
+/// How many batches a loop that leaves out every other one draws before it is refused, if it is within 5,000.
+fn refusal(target: u64, batch: u64) -> Option<(usize, RowsError)> {
+    let mut rows = Rows::new(&Charter { target: Samples(target), ..(**CHARTER).clone() }, 1 << 30, 0).unwrap();
+    (0..5000).find_map(|number| {
+        let drawn = rows.draw(batch).map(|ids| assert!(number % 2 == 0 || rows.admit(&ids)));
+        drawn.err().map(|error| (number, error))
+    })
+}
+
+#[test]
+fn gaps_are_refused_early_if_a_seal_could_not_hold_them_and_not_with_the_batches_that_are_advised() {
+    let refused = RowsError::TooManyGaps { kept: 3, fewest: 4, target: Samples(1_000_000) };
+    assert_eq!(refusal(1_000_000, 3), Some((2050, refused)));
+    assert_eq!((refusal(1_000_000, 4), refusal(MAX_GAPS, 1)), (None, None));
+}

@@ -7,8 +7,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use swarmstep_tensor::Hash;
 
-use crate::contribution::{MAX_SPANS, SampleSet};
+use crate::contribution::{MAX_CONTRIBUTIONS, MAX_GAPS, MAX_SPANS, SampleSet};
 use crate::fixtures::peer;
+use crate::message::MAX_MESSAGE_BYTES;
 use crate::*;
 
 const STATE: Hash = Hash([1; 32]);
@@ -92,4 +93,11 @@ fn batches_that_are_each_at_the_limit_are_within_it_when_piled_up() {
             assert!(pile <= charter.limit_for(Samples(samples)), "{samples} samples of {gradient_limit} are {pile}");
         }
     }
+}
+
+#[test]
+fn one_peers_contributions_hold_all_the_gaps_that_it_may_leave_and_fit_a_message() {
+    let widest = of((0..MAX_SPANS as u64).map(|at| u64::MAX - 2 * at - 1..u64::MAX - 2 * at));
+    assert!(postcard::to_stdvec(&vec![widest; MAX_CONTRIBUTIONS]).unwrap().len() + (2 << 20) < MAX_MESSAGE_BYTES);
+    assert!((MAX_CONTRIBUTIONS * MAX_SPANS) as u64 > MAX_GAPS);
 }

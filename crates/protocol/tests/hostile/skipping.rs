@@ -97,10 +97,9 @@ fn a_sole_trainer_closes_epochs_with_a_gap_after_every_sample() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 1")]
-fn a_sole_trainer_closes_an_epoch_with_more_gaps_than_all_its_contributions_hold() {
+fn a_sole_trainer_closes_an_epoch_with_as_many_gaps_as_a_loop_may_leave() {
     let closed = scattered(1 << 18, 1).closes(1, Duration::from_secs(30));
-    assert!(closed, "known issue HANG 1: one peer's share of an epoch has room for about 100,000 gaps");
+    assert!(closed, "one peer's share of an epoch has no room for so many gaps");
 }
 
 /// Each has the target at the same moment, so all of their contributions could be summed.
