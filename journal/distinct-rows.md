@@ -9,7 +9,8 @@ and a collision can cost a contribution but never give a wrong update. To make c
 the ring of ids into equal lanes, and each peer walks round its own. A peer that used more than three quarters of a
 lane in the last epoch gets a wider one. The ring turns every 32 epochs, so no row stays with a slow peer or one without
 a trainer.
-A peer that has used up its lane waits for the others, and crosses into theirs only if they do not close the epoch.
+A peer that has used up its lane waits for the others, and crosses into theirs only if they do not close the epoch. It then begins each
+contribution at a random place ([HANG 14](bugs/hang-14-small-data-set-skips.md)).
 
 **Measured** in virtual time with the real protocol: 16 peers that differ tenfold in speed, each four batches ahead, one
 frozen for 20 s after every ten epochs; 160 epochs of 256 samples; one seed. Each cell is the share of contributions

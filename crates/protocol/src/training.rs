@@ -236,6 +236,21 @@ impl Training {
         self.fingerprints.are_used() && self.offers.len() + 1 == MAX_CONTRIBUTIONS
     }
 
+    /// The fewest samples for which it cuts its next contribution.
+    ///
+    /// Contributions of a data set's rows can collide. Top-ups that only just made up for that would shrink, and run
+    /// out short of the target. So the later half are each as large as the mean of those before.
+    fn least_samples(&self, cx: &Context) -> Samples {
+        let (count, cut) = (self.offers.len(), self.offers.iter().map(|offer| offer.contribution.samples()));
+        if self.holds_back() {
+            cx.charter.target
+        } else if cx.charter.rows.is_some() && 2 * count >= MAX_CONTRIBUTIONS {
+            Samples(cut.sum::<Samples>().0 / count as u64)
+        } else {
+            Samples(0)
+        }
+    }
+
     /// How the next contribution is coming along, if there will be one.
     pub fn pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
         if self.gathering.is_some() && cx.since(self.cut_at) > work_patience(cx.charter.gradient_bytes()) {
@@ -251,11 +266,11 @@ impl Training {
         let period = period.max(self.fruitless);
         let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
         let (samples, next_in) = (self.piled(self.epoch) + gathering.sum(), self.next_batch_in(cx)?);
-        let (samples, batch, period, next_in) = match cx.charter.target.0.saturating_sub(samples.0) {
-            // Nothing comes until the pile is full, so it is forecast as one batch.
-            lacking @ 1.. if self.holds_back() => {
+        let (samples, batch, period, next_in) = match self.least_samples(cx).0.saturating_sub(samples.0) {
+            // Nothing comes until the pile has so many, so it is forecast as one batch.
+            lacking @ 1.. => {
                 let batches = lacking.div_ceil(batch.into()) as f64;
-                let whole = u32::try_from(cx.charter.target.0).unwrap_or(u32::MAX);
+                let whole = u32::try_from(self.least_samples(cx).0).unwrap_or(u32::MAX);
                 (Samples(0), whole, period.mul_f64(batches), next_in + period.mul_f64(batches - 1.0))
             }
             _ => (samples, batch, period, next_in),
@@ -278,7 +293,8 @@ impl Training {
         };
         let piled = self.piled(self.epoch);
         let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
-        let due = invited && in_reach && last_call && !self.holds_back() || open && self.is_full(cx, self.epoch);
+        let due =
+            invited && in_reach && last_call && piled >= self.least_samples(cx) || open && self.is_full(cx, self.epoch);
         let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
         let cuts = due && able && task.backlog < CUT_AHEAD && piled > Samples(0);

@@ -71,6 +71,8 @@ struct Stint {
     repeats: u64,
     /// Whether a contribution has been cut, so that leaving the lane no longer puts it at risk.
     offered: bool,
+    /// Whether it has used its lane up, and now draws from all the rows.
+    has_left_lane: bool,
 }
 
 impl Rows {
@@ -123,6 +125,7 @@ impl Rows {
             let stint = resumed.unwrap_or_else(|| Stint::new(tag, early.map_or(newest, |(_, lane)| lane)));
             self.paused.push(std::mem::replace(&mut self.stint, stint));
             self.paused.retain(|stint| stint.tag == round || stint.tag == round.next());
+            self.jump();
         } else if early.is_none() && self.stint.lane != Lane::whole(self.count) {
             self.stint.lane = newest;
         }
@@ -131,6 +134,17 @@ impl Rows {
     /// The peer has cut a contribution with this tag.
     pub fn offered(&mut self, tag: Epoch) {
         self.paused.iter_mut().chain([&mut self.stint]).for_each(|stint| stint.offered |= tag == stint.tag);
+        if self.stint.tag == tag {
+            self.jump();
+        }
+    }
+
+    /// Outside its lane a peer begins each contribution at a random place. One that walked on behind another would
+    /// lose every contribution to it.
+    fn jump(&mut self) {
+        if self.stint.has_left_lane {
+            self.cursor = self.rng.random_range(0..self.count);
+        }
     }
 
     /// The ids of a batch of `count` rows, which may be computed much later.
@@ -140,6 +154,15 @@ impl Rows {
         }
         self.judge_gaps()?;
         let lane = if count <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) };
+        if self.stint.has_left_lane {
+            // A jump may have led to rows that it has used.
+            for used in &self.stint.used {
+                if used.start < self.cursor + count && self.cursor < used.end {
+                    self.cursor = used.end;
+                }
+            }
+            self.cursor %= self.count;
+        }
         let along = match lane.offset_of(self.cursor) {
             along if along + count <= lane.len || lane.len == self.count => along,
             along if along <= lane.len => 0,
@@ -183,11 +206,13 @@ impl Rows {
         }
         stint.repeats += samples;
         // Others get the time to close the epoch. But they may be gone, or have no trainer.
-        if stint.offered || stint.repeats >= self.target.0 {
-            stint.lane = Lane::whole(self.count);
-        }
+        let leaves = (stint.offered || stint.repeats >= self.target.0) && stint.lane != Lane::whole(self.count);
         if stint.repeats >= self.target.0 + self.count {
             (stint.used, stint.repeats) = (Vec::new(), 0);
+        }
+        if leaves {
+            (stint.lane, stint.has_left_lane) = (Lane::whole(self.count), true);
+            self.jump();
         }
         false
     }
@@ -195,6 +220,6 @@ impl Rows {
 
 impl Stint {
     fn new(tag: Epoch, lane: Lane) -> Self {
-        Self { tag, lane, used: Vec::new(), repeats: 0, offered: false }
+        Self { tag, lane, used: Vec::new(), repeats: 0, offered: false, has_left_lane: false }
     }
 }

@@ -139,7 +139,6 @@ fn two_trainers_among_eight_helpers_close_epochs_on_the_smallest_data_set() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 14")]
 fn a_few_trainers_among_thirty_peers_give_no_epoch_up_on_the_smallest_data_set() {
     let mut given_up = 0;
     for (trainers, staleness) in [(3, Staleness::Zero), (6, Staleness::One)] {
@@ -147,8 +146,35 @@ fn a_few_trainers_among_thirty_peers_give_no_epoch_up_on_the_smallest_data_set()
         assert!(swarm.closes(2, PATIENCE));
         given_up += skips(&swarm);
     }
-    assert!(
-        given_up == 0,
-        "known issue HANG 14: trainers that outran their lanes collided, and {given_up} epochs were skipped"
-    );
+    assert!(given_up == 0, "trainers that outran their lanes collided, and {given_up} epochs were skipped");
+}
+
+/// Whether the first epoch is given up, with trainers in the first of thirty seats. `luck` seeds each one's rows.
+fn gives_up_the_first_epoch(trainers: usize, staleness: Staleness, luck: impl Fn(u64) -> u64) -> bool {
+    let charter = Charter { staleness, ..run_of(1024, Charter::fewest_rows(Samples(1024))) };
+    let mut swarm = Swarm::of(1, charter.clone(), 30, |index| {
+        let rows = Rows::new(&charter, charter.rows.unwrap(), luck(index as u64)).unwrap();
+        let batch_ms = if index < trainers { 47 } else { 10_000_000_000 };
+        Box::new(Picky { rows, habit: Habit { batch: 8, batch_ms, keeps: |_| true }, batches: 0 })
+    });
+    assert!(swarm.run(PATIENCE, |swarm| swarm.seals.contains_key(&Epoch(1)), |_, _| {}));
+    skips(&swarm) > 0
+}
+
+#[test]
+fn neighbours_that_outrun_their_lanes_do_not_run_out_of_contributions() {
+    for seed in 0..16 {
+        for (trainers, staleness) in [(3, Staleness::Zero), (3, Staleness::One), (4, Staleness::One)] {
+            let luck = |index| 100 * seed + index;
+            assert!(!gives_up_the_first_epoch(trainers, staleness, luck), "{trainers}, {staleness:?}, seed {seed}");
+        }
+    }
+}
+
+/// They all jump to the same places, which stands for bad luck.
+#[test]
+#[should_panic(expected = "known issue HANG 14")]
+fn neighbours_give_no_epoch_up_wherever_they_jump() {
+    let is_given_up = (0..100).any(|seed| gives_up_the_first_epoch(3, Staleness::One, |_| seed));
+    assert!(!is_given_up, "known issue HANG 14: too many contributions collided");
 }
