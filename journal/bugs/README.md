@@ -49,7 +49,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | --- | --- | --- |
 | [HOLE 1](hole-01-papers-kill-a-peer.md) | one message from any invitation kills any peer | fixed |
 | [HOLE 2](hole-02-unread-answers-fill-memory.md) | a member that asks and does not read fills a peer's memory | **narrowed** |
-| [HOLE 3](hole-03-one-member-replaces-the-weights.md) | one member replaces the weights while a quorum is in touch | **open** |
+| [HOLE 3](hole-03-one-member-replaces-the-weights.md) | one member replaces the weights while a quorum is in touch | **narrowed** |
 | [HOLE 4](hole-04-handovers-drop-voters.md) | honest voters signed handovers that dropped voters who were in touch | **narrowed** |
 | [HOLE 5](hole-05-parts-from-another-sender.md) | honest owners signed parts that somebody else had sent, and believed a false count | fixed |
 | [HOLE 6](hole-06-revoked-invitation-gets-in.md) | `revoke` says "Revoked", and the invitation still gets in | **narrowed** |

@@ -1,10 +1,11 @@
 # HOLE 3: one member replaces the weights while a quorum is in touch
 
-**Open.** Any invited member who changes the code can make honest peers adopt weights of its choice.
+**Narrowed.** A state that a peer has not computed now needs the word of voters. A member with no vote can no longer impose one while a quorum
+stays in touch. A hostile *voter* still can, if it first splits the others over branches of their own and stops the anchors for 24 s.
 
 ## How it showed
 
-Three ways, each with one key. In the first two, honest peers of twelve adopt weights of 666.
+Three ways, each with one key. In the first two, honest peers of twelve adopted weights of 666.
 
 1. A `Redirect` makes the member a peer's host, and it musters a round in which it alone decides.
 2. A `Tally` with a roll of the others' cards, their addresses removed, makes it the only decider of an inherited round.
@@ -14,33 +15,50 @@ The documents called this defended.
 
 ## Cause
 
-Cards and musters are not signed. `Follower::is_moved_by`, `on_papers` and `on_tally` take anybody's word, `decider::check` does not check the roster, and a peer
-whose own step differs from the seal downloads the deciders' state (`Replica::follow`).
+A peer downloaded and held whatever state its tip named, even if its own step gave another, and one member can make a tip. Signed cards and musters would not
+cure that: one invitation admits any number of keys, so a member can be most of the deciders of an honest round. Only the voters are counted by invitation.
 
 ## Fix
 
-It takes signed cards, and musters that the old deciders sign. Refusing unanchored states is not enough: the member stops the anchors and wins 24 s later.
+Seals are followed as before. What is guarded is the three ways in which a peer comes by a state (`anchor/witnesses.rs`, `replica/origin.rs`):
 
-A partial fix of 260 lines was tried at b89677d, and dropped:
+- **A step** is taken only with an update within the charter's limit.
+- **A download** is held only if hashes link it to an anchored head or floor, or to states that enough voters say they hold: its *witnesses*.
+  [history.md](../../docs/history.md#whose-state) says how many are enough.
+- **A copy of a checkpoint** is stored only if it is anchored, or the peer's own state descends from it by hash.
 
-- A peer is *guarded* for 24 s from an anchor, or from a voter's word that it is in touch with a quorum. For that, voters knock at each other every 3 s, and name their states.
-- A guarded peer holds a download only if hashes link it to the anchor's head or floor, or to seals that two other voters hold.
-- Voters prevote only a head from which their state descends by hash, and no handover that drops a voter whom they hear.
-- A guarded proposer seals nothing in an unanchored round without a quorum, and a peer in a lively round refuses a muster without one.
+A voter prevotes only a head that its state descends from by hash. It is a witness only to a state that it has stepped to from one that had witnesses.
 
-It stopped all three ways on 40 seeds, and six sieges, and 300 storms passed. But it brought a hang: a member that led each voter six sound steps
-onto a branch of its own stopped the anchors for good. (Having all return to the floor might cure that.) A member could still seal updates of its own within the
-limit, forge anything with a second voter, and forge for peers that had just started. A cut-off minority idled for up to 24 s.
+*Why that holds.* Take the first honest voter to hold some state. It had no two witnesses and no anchor for it, so it stepped there. By induction every state that an
+honest peer holds follows from the first by updates within the limit.
+
+*Why it does not hang.* A peer demands two witnesses only while a quorum is on one state, and one only while a quorum of witnesses is in touch. Either way the voters can make
+an anchor from states that pass. Meanwhile they stay away from branches that do not. An earlier trial demanded two throughout, and voters that a member had scattered never anchored again.
 
 ## Tests
 
-The three marked HOLE 3 in `crates/protocol/tests/hostile/known_issues.rs`, and `a_peers_host_cannot_lure_it_into_a_round_of_its_own_and_seal_there` in `histories.rs` beside it.
+`crates/protocol/tests/hostile/sieges.rs`: the first two ways on ten seeds, and eight sieges of a minute on three seeds each, after which the swarm must save again. All ten fail
+with the guard off and the check of the update taken out. Three more tests there guard against hangs. Large states, which are stepped in place, were not attacked.
 
 ## Cost
 
-None, as nothing was changed.
+One new message (wire 17). A download of the newest state waits for the next anchor, about a second. With no fresh anchor, six voters are asked each second, and it waits up to 2 s for their answers.
+Once an anchor is 12 s old, the voters all ask each other every second, until there is another or they have been out of touch for 10 s.
+After a cut of under 24 s, a branch that no voter was on loses to the voters', however long it is. On the smaller side of a cut, a download may wait until the anchor is stale.
+
+Simulated epochs an hour, one run each, at cc74701 and with the first draft of the rule: partition-heal 163.8 and 163.8, death-mid-round 262.0 and 261.8, village 182.9 and 182.6, five-donors 230.9 and 231.1.
+Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none. No real processes were run.
+In five-donors catching up took 7.3 s both times. Where only one voter can be dialled nobody asks: those few bytes on its uplink made two marginal seeds late, and bought nothing.
 
 ## What is left
 
-A hostile member can spoil the model at any time, even with a `--no-vote` invitation. It cannot happen by accident. Invite only people whom you trust, watch the loss,
-and export checkpoints. Afterwards, revoke the member and use `swarmstep rollback`.
+- **A voter can scatter the others.** It gives each a sound step on a branch of its own, and stops the anchors. After 24 s one witness is enough, and it is one.
+  The expected failure is `a_voter_cannot_impose_its_weights_on_voters_that_it_has_scattered`. Sending the voters back to the anchored head does not cure that: a leader
+  can anchor a head that they have all left, and then nobody has its state. What might: a voter steps to a seal only once a quorum has said that it has that seal. Then three fifths always stay on one state,
+  and two witnesses can always be demanded. It would cost a round of messages among the voters in each epoch, and was not tried.
+- **Any member can still lead peers into a round of its own**, stall the run, and seal updates within the limit there, which they apply ([HOLE 11](hole-11-lies-within-the-limits.md)). The expected failures are
+  `a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own` and `a_peers_host_cannot_lure_it_into_a_round_of_its_own_and_seal_there`.
+- Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met only the member.
+  Two hostile voters are witnesses to anything. `export --newest` asks for no witnesses.
+
+Invite strangers with `--no-vote`, watch the loss, and export checkpoints. Afterwards, revoke the member and use `swarmstep rollback`.

@@ -1,6 +1,6 @@
 # HOLE 4: honest voters signed handovers that dropped voters who were in touch
 
-**Narrowed.** No voter signs its own place away, so a handover keeps a quorum of the old voters that was there to vote; it can still drop the others, until a hostile voter is needed for every anchor.
+**Narrowed.** No voter signs away its own place, or that of a voter who answers when it is called. A voter that cannot be dialled cannot be called, and can still be dropped.
 
 ## How it showed
 
@@ -13,27 +13,27 @@ A voter took the round's roster for the truth about who is absent, even about it
 
 ## Fix
 
-In checking a handover, a voter counts itself as present. An honest leader keeps everybody who reports to it, and proposes only once a
-quorum does, so its handovers are not held up.
+In checking a handover, a voter counts itself as present. It calls every other voter that the handover would drop, and prevotes only if none of them answers within 1.5 s
+(`Witnesses::may_be_there`). It calls where that voter itself last said that it listens, or else where the first roster did, and also where the present roster does.
+
+An honest leader keeps everybody who reports to it. If a proposal of its fails, perhaps because the others hear a voter that it does not, it drops nobody as absent until the next anchor.
 
 ## Tests
 
-`voters_do_not_sign_away_their_own_places_to_leave_voters_that_are_gone` failed before.
+In `crates/protocol/tests/hostile/handovers.rs`, these failed before: `voters_do_not_sign_away_their_own_places_to_leave_voters_that_are_gone`, `a_voter_cannot_drop_others_that_are_in_touch` and
+`a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_dropping_the_others_one_by_one`. `the_same_leader_can_drop_voters_that_are_gone` shows that their attack does get votes.
 
 ## Cost
 
-None that was seen.
+A handover that drops an absent voter takes 1.5 s longer. If that voter does answer, the next anchor is 6 s late.
 
 ## Attacks
 
-The harm that first showed can still be done, in more steps. Of twelve voters two were gone. A member kept those two, and dropped the others a few at a time, each time with
-a quorum of those that stayed. After four handovers there were seven voters, of whom four were honest and there, and the quorum was five.
+With only the first rule, a member could do the same harm in more steps. Of twelve voters two were gone. It kept those two, and dropped the others a few at a time, each time with
+a quorum of those that stayed. After four handovers there were seven voters, of whom four were honest and there, and the quorum was five. Hence the second rule.
 
 ## What is left
 
-A hostile member that hosts a round (HOLE 3) can drop up to two fifths of the voters with each handover, down to four, though they are in
-touch. Voters talk only to their leader, so one cannot tell that another is there. The trial in which they all knock at each other brought a new hang.
-An honest leader seats the dropped again, if it has a quorum. Where some voters are gone, the member can keep those and drop the others until no anchor can be
-made without it. The organiser can revoke the member, and `recover` names new voters.
-The expected failures are `a_voter_cannot_drop_others_that_are_in_touch` and
-`a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_dropping_the_others_one_by_one`.
+A hostile member that hosts a round (HOLE 3) can still do that to voters that cannot be dialled. Those who can be dialled are seated first, so this concerns small swarms.
+An honest leader seats the dropped again, if it has a quorum. The organiser can revoke the member, and `recover` names new voters.
+The expected failure is `a_voter_cannot_drop_others_that_are_in_touch_and_cannot_be_dialled`.

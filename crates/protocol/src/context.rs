@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use swarmstep_tensor::Stage;
 
 use crate::action::{Action, JobId, Work};
-use crate::anchor::{AnchorLog, InvitationId, Resignations};
+use crate::anchor::{AnchorLog, InvitationId, Resignations, Witnesses};
 use crate::charter::Charter;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::keys::{Passes, Signer};
@@ -78,6 +78,7 @@ pub(crate) struct Context {
     pub anchors: AnchorLog,
     /// Which of the voters have given up their places.
     pub resignations: Resignations,
+    pub witnesses: Witnesses,
     /// How often this process has noticed that it was frozen, or cut off from the quorum. Checkpoints may have been saved meanwhile.
     pub wakes: u32,
     pub rng: ChaCha8Rng,
@@ -107,6 +108,7 @@ impl Context {
             invitation: start.passes.invitation(&start.id.key, &start.passes.own()),
             anchors: AnchorLog::new(&start.charter, start.organiser),
             resignations: Resignations::default(),
+            witnesses: Witnesses::default(),
             wakes: 0,
             rng: ChaCha8Rng::seed_from_u64(start.seed),
             now,
@@ -171,6 +173,11 @@ impl Context {
     /// Whether the last that is known of `peer` is that it could not be reached.
     pub fn was_lost(&self, peer: PeerId) -> bool {
         self.signs.get(&peer).is_some_and(|signs| signs.lost.is_some())
+    }
+
+    /// The same, if that came to be known at `then` or later.
+    pub fn was_lost_since(&self, peer: PeerId, then: Time) -> bool {
+        self.signs.get(&peer).is_some_and(|signs| signs.lost >= Some(then))
     }
 
     /// Whether `peer` fell silent some time after `then`, and has owed an answer for long enough to be taken for gone.

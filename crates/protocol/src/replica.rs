@@ -7,6 +7,7 @@ mod carry;
 mod fetch;
 #[cfg(test)]
 mod model;
+mod origin;
 mod rehearsal;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use self::carry::Carry;
+use self::origin::Origin;
 use self::rehearsal::Check;
 pub(crate) use self::rehearsal::Rehearsal;
 use crate::action::{Action, JobId, Work};
@@ -70,6 +72,7 @@ pub(crate) struct Replica {
     pub chain: Chain,
     pub mark: Mark,
     held: Option<Held>,
+    origin: Origin,
     /// The last seal that was announced to the user.
     shown: Option<Hash>,
     /// Whether the peer has yet to be cleared to go on after a start. It cannot know whether its own state is the newest.
@@ -106,6 +109,7 @@ impl Replica {
             chain: Chain::new(genesis),
             mark,
             held: None,
+            origin: Origin::default(),
             shown: None,
             is_held_back: false,
             is_leaving: false,
@@ -197,8 +201,15 @@ impl Replica {
             if !self.has_announced() {
                 (self.held, self.spent) = (None, None);
             }
+            self.origin.resume_at(cx.now, &seal);
             self.hold(cx, Held { seal, state, applied: None });
         }
+    }
+
+    /// Holds a state that follows from its own.
+    fn step_to(&mut self, cx: &mut Context, held: Held) {
+        self.origin.pass(cx.now, std::slice::from_ref(&held.seal));
+        self.hold(cx, held);
     }
 
     fn hold(&mut self, cx: &mut Context, held: Held) {
@@ -228,6 +239,7 @@ impl Replica {
 
     /// Moves the state toward the tip. `rehearse` is a step to take in private if the tip is reached.
     pub fn advance(&mut self, cx: &mut Context, exchange: &mut Exchange, rehearse: Option<Rehearsal>) {
+        self.note_anchor(cx);
         if self.lag() == Some(0) {
             self.current_at = cx.now;
         }
@@ -244,9 +256,12 @@ impl Replica {
         let on_chain = self.held.as_ref().filter(|held| self.chain.get(held.seal.hash()).is_some());
         let passed = |target: &mut Seal| on_chain.is_some_and(|held| held.seal.descends_from(target.rank()));
         self.target.take_if(|target| self.chain.after(target.hash()).is_none() || passed(target));
-        if let Some(seal) = self.target.take_if(|target| exchange.whole(target.state_root()).is_some()) {
-            let state = exchange.whole(seal.state_root()).expect("it was just seen").clone();
+        let downloaded = self.target.clone().and_then(|seal| Some((exchange.whole(seal.state_root())?.clone(), seal)));
+        if let Some((state, seal)) = downloaded.clone().filter(|(_, seal)| self.admits(cx, seal)) {
+            self.target = None;
             self.hold(cx, Held { seal, state, applied: None });
+        } else if cx.one_state && downloaded.is_some() {
+            // It waits for its witnesses as it is. Carried on, it might always be ahead of them.
         } else if cx.one_state && self.target.is_some() {
             self.make_room(cx, exchange);
             self.carry_download(cx, exchange);
@@ -265,18 +280,25 @@ impl Replica {
         let Some(held) = &self.held else { return };
         let Some(update) = seal.update_root() else {
             let state = held.state.clone();
-            return self.hold(cx, Held { seal, state, applied: None });
+            return self.step_to(cx, Held { seal, state, applied: None });
         };
+        // No honest decider votes for an unsound update.
+        if exchange.whole(update).is_some() && !exchange.has_sound_update(cx, update) {
+            if self.misstep.replace(seal.hash()) != Some(seal.hash()) {
+                cx.refuse(None, Refusal::UnsoundGradient);
+            }
+            return;
+        }
         if cx.one_state {
             return self.carry_held(cx, exchange, seal);
         }
         let ours = |step: &mut Step| (step.from, step.update) == (seal.parent, update) && step.result.is_some();
         match self.step.take_if(ours) {
             Some(Step { result: Some(Some((manifest, state))), applied, .. }) if manifest == seal.state => {
-                self.hold(cx, Held { seal, state, applied: Some(applied) });
+                self.step_to(cx, Held { seal, state, applied: Some(applied) });
             }
             Some(_) => {
-                // The deciders got another result, so the fault is here. Their state is fetched instead.
+                // The deciders got another result. If witnesses say that the fault is here, their state is taken instead.
                 cx.refuse(None, Refusal::WrongStep);
                 (self.misstep, self.target) = (Some(seal.hash()), Some(self.tip().clone()));
             }

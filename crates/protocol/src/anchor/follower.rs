@@ -112,6 +112,10 @@ impl Follower {
         let following = self.following.get_or_insert_with(fresh);
 
         let able = listed.is_some() && position.may_vote && !file.is_failing();
+        if let Some(next) = self.pending.as_ref().and_then(|proposal| proposal.body.voters.as_ref()) {
+            let dropped = cx.anchors.voters().list().iter().filter(|voter| next.get(&voter.peer).is_none());
+            dropped.for_each(|voter| cx.witnesses.call(cx.now, voter.peer));
+        }
         self.pending.take_if(|proposal| {
             able && file
                 .votes_mut()
@@ -206,13 +210,15 @@ pub(super) fn is_genuine(cx: &Context, lock: &Lock) -> bool {
 fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &AnchorProposal) -> bool {
     let (log, body) = (&cx.anchors, &*proposal.body);
     let Some(round) = rounds.get(body.round) else { return false };
-    let reached = [position.replica.position(), Some(position.replica.tip())];
     let voters_follow = |next: &Voters| {
         let (old, nominees) = (log.voters(), log.voters().nominees(&round.plan, &cx.resignations));
         let consenting: Vec<Voter> = proposal.consents.iter().map(|consent| consent.voter).collect();
         // The leader may keep a voter that is in touch with it, but may drop none that is in the roster. Nor may it drop
         // this one, whatever the roster says. So the next voters include a quorum of these that was there to vote.
-        let is_there = |voter: &Voter| voter.peer == cx.me.id.key || voter.is_in(&round.plan);
+        // One member can write a roster, so those whom it lacks are called.
+        let is_there = |voter: &Voter| {
+            voter.peer == cx.me.id.key || voter.is_in(&round.plan) || cx.witnesses.may_be_there(cx, &voter.peer)
+        };
         let stays = |voter: &Voter| is_there(voter) || next.get(&voter.peer).is_some();
         // Only a voter's own resignation sets that aside.
         let resigned = |voter: &Voter| cx.resignations.has(&voter.peer) && next.get(&voter.peer).is_none();
@@ -220,7 +226,8 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
             && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
     };
     *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
-        && reached.iter().all(|seal| seal.is_some_and(|seal| seal.has_behind_it(body.head)))
+        && position.replica.has_passed(body.head.seal)
+        && position.replica.tip().has_behind_it(body.head)
         && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksHead)
         && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
         && body.voters.as_ref().map_or_else(|| !log.voters().has_revoked(cx), voters_follow)

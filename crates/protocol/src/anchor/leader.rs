@@ -151,7 +151,9 @@ impl Leader {
 
     /// Whether a voter keeps its place, unless it has resigned.
     fn stays(&self, voter: &Voter, position: &Position) -> bool {
-        voter.is_in(position.plan) || self.reporters.contains_key(&voter.peer)
+        // A proposal may have failed because the others hear a voter that this peer does not.
+        let has_failed = self.last_ballot > Ballot::default();
+        has_failed || voter.is_in(position.plan) || self.reporters.contains_key(&voter.peer)
     }
 
     /// Whether those who have resigned may go: the rest are a quorum, or no handover could make them one.

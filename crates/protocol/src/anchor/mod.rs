@@ -22,6 +22,7 @@ mod tests;
 mod trail;
 mod voters;
 mod votes;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -39,6 +40,8 @@ pub use self::trail::Trail;
 pub(crate) use self::voters::MAX_VOTERS;
 pub use self::voters::{Consent, FileId, InvitationId, Voter, Voters};
 pub use self::votes::{Cast, Certificate, Lock, Phase, Vote};
+pub use self::witnesses::Guard;
+pub(crate) use self::witnesses::Witnesses;
 use crate::action::JobId;
 use crate::branch::Checkpoint;
 use crate::checkpoints::{Checkpoints, Records};

@@ -284,7 +284,8 @@ impl Checkpoints {
         fetch.donor = Some((donor, cx.now));
     }
 
-    pub(super) fn advance_copies(&mut self, cx: &mut Context, tip: &Seal, exchange: &mut Exchange) {
+    pub(super) fn advance_copies(&mut self, cx: &mut Context, replica: &Replica, exchange: &mut Exchange) {
+        let tip = replica.tip();
         self.copies.passing.retain(|rank, _| self.stored.contains_key(rank));
         self.copies.sent.retain(|_, at| cx.now - *at < COPY_PATIENCE);
         self.copies.serving.retain(|_, (_, asked_at)| cx.since(*asked_at) <= COPY_PATIENCE);
@@ -296,8 +297,11 @@ impl Checkpoints {
             if !is_wanted || !is_current(cx, tip, &name) || !self.lacks(rank) {
                 continue;
             }
+            // One member can make a tip, and the peer would go on from what is on its disk after a start.
+            let is_true =
+                is_anchored(cx, &name) || replica.position().is_some_and(|own| own.proves_descent_from(&name));
             // Each state that waits to be written stays in memory, and delays the next checkpoint.
-            if let Some(state) = exchange.whole(root).filter(|_| !self.is_writing()) {
+            if let Some(state) = exchange.whole(root).filter(|_| is_true && !self.is_writing()) {
                 self.store(cx, &fetch.seal, state, true);
                 continue;
             }

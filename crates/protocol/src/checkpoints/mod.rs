@@ -260,7 +260,7 @@ impl Checkpoints {
             self.loading = next.map(|stored| (cx.run(Work::Load(stored.seal.clone())), stored.seal.rank()));
         }
         self.remind(cx, replica, plan);
-        self.advance_copies(cx, replica.tip(), exchange);
+        self.advance_copies(cx, replica, exchange);
         self.review(cx, &outlook);
     }
 

@@ -1,12 +1,15 @@
 //! The messages by which anchors are made and passed on.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::anchor::{Anchor, AnchorBody, AnchorId, Cast, Consent, Lock, MAX_ANCHORS_SENT, MAX_VOTERS, Resignation};
+use crate::anchor::{
+    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_VOTERS, Resignation,
+};
 use crate::bounded;
-use crate::branch::Checkpoint;
+use crate::branch::{Checkpoint, Rank};
 use crate::seal::Ballot;
 use crate::time::Millis;
 
@@ -26,6 +29,8 @@ pub enum AnchorMessage {
     Call(Call),
     /// It goes before each report and each call while anybody has resigned, and from the leader to those who could succeed them.
     Resigned(Resigned),
+    /// A peer to a voter, or a voter's answer.
+    Testimony(Testimony),
 }
 
 /// See [`AnchorMessage::Resigned`].
@@ -101,4 +106,19 @@ pub struct AnchorProposal {
     /// Of those whom it makes voters.
     #[serde(deserialize_with = "bounded::list::<MAX_CONSENTS, _, _, _>")]
     pub consents: Vec<Consent>,
+}
+
+/// See [`AnchorMessage::Testimony`]. Only a voter's counts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    /// Where the sender can be dialled.
+    pub address: Option<SocketAddr>,
+    /// Its newest anchor.
+    pub newest: AnchorId,
+    /// The seal whose state it holds, if it has checked that and could vote.
+    pub held: Option<Rank>,
+    /// The guard that it has seen the reason for.
+    pub guard: Guard,
+    /// Whether it would like to know the same of the receiver.
+    pub answer: bool,
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use super::hails::ASK_GAP;
 use super::{Life, Peer};
-use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof};
+use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof, Witnesses};
 use crate::ids::{Contact, PeerId, PeerKey};
-use crate::message::{AnchorMessage, News};
+use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
 use crate::time::{Millis, ms};
 
@@ -61,7 +61,33 @@ impl Peer {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);
             }
+            AnchorMessage::Testimony(theirs) => {
+                self.ask_for_anchors(from.into(), theirs.newest);
+                Witnesses::on_testimony(&mut self.cx, from, theirs);
+                if theirs.answer {
+                    let own = self.testimony();
+                    self.cx.send_anchoring(from.into(), AnchorMessage::Testimony(own));
+                }
+            }
         }
+    }
+
+    fn testimony(&self) -> Testimony {
+        let is_able = self.is_voter() && self.anchoring.working_file(&self.cx).is_some();
+        Testimony {
+            address: self.cx.me.address,
+            newest: self.cx.anchors.id(),
+            held: self.replica.witnessed().filter(|_| is_able),
+            guard: self.cx.witnesses.own_guard(&self.cx),
+            answer: false,
+        }
+    }
+
+    /// Keeps in touch with the voters, whatever round it is in.
+    pub(super) fn ask_witnesses(&mut self) {
+        let own = self.testimony();
+        let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
+        Witnesses::advance(&mut self.cx, plan, &self.replica, own);
     }
 
     /// Asks a peer for its anchors, if its newest is later than this one's.
@@ -116,6 +142,9 @@ impl Peer {
                 self.cx.anchors.set_age(self.cx.now, age);
             }
             (self.asked_anchors_at, self.has_conflict) = (None, false);
+            if self.cx.anchors.id().era > before.era {
+                self.cx.witnesses.on_order();
+            }
             self.anchoring.on_new_anchor(&mut self.cx);
             self.pass_on(from, before);
             self.leave_outdated_round();

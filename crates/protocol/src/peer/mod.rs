@@ -284,6 +284,7 @@ impl Peer {
         }
         self.answer_strays();
         self.make_anchors();
+        self.ask_witnesses();
         self.look_around();
 
         let cx = &mut self.cx;

@@ -155,6 +155,9 @@ impl Peer {
         if !self.is_better(&theirs, lively) || self.replica.has_given_up(cx.now, theirs.tip().rank(), false) {
             return Ok(false);
         }
+        if self.is_voter() && self.replica.shuns(cx, &theirs) {
+            return Ok(false);
+        }
         let (before, ready) = (self.replica.tip().hash(), self.replica.is_ready());
         self.replica.chain = theirs;
         if let (Some(round), Some([next])) = (&self.round, self.replica.chain.after(before))

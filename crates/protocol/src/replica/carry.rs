@@ -93,7 +93,7 @@ impl Replica {
         };
         if applied.is_some() {
             if Manifest::of(&output) == to.state {
-                return self.hold(cx, Held { seal: to, state: output.into(), applied });
+                return self.step_to(cx, Held { seal: to, state: output.into(), applied });
             }
             // The deciders got another result, so the fault is here. What is wrong is fetched.
             cx.refuse(None, Refusal::WrongStep);

@@ -37,6 +37,9 @@ impl Replica {
         guest: bool,
         closing: bool,
     ) -> bool {
+        if self.refuse_unwitnessed(cx) {
+            return true;
+        }
         let (update_bytes, state_bytes) = (cx.charter.bytes(Stage::Update), cx.charter.state_bytes());
         let kept_bytes = KEPT_BYTES.max(if cx.one_state { state_bytes / KEPT_SHARE } else { 0 });
         let kept_updates = (kept_bytes / update_bytes.max(1)).clamp(1, MAX_KEPT_UPDATES) as usize;

@@ -77,7 +77,8 @@ impl Attack {
             let cast = serde_json::from_value::<Cast>(json!(sent.message)["Anchoring"]["Report"][field].clone());
             votes.extend(cast.ok().filter(|it| it.value == value).map(|it| (id(sent.from).key, it.vote)));
         };
-        self.swarm.run(Duration::from_millis(300), |_| false, listen);
+        // Long enough for the voters to call those whom it drops.
+        self.swarm.run(Duration::from_millis(if phase == Phase::Prevote { 2500 } else { 300 }), |_| false, listen);
         Certificate {
             ballot: BALLOT,
             votes: self.voters().list().iter().map(|it| votes.get(&it.peer).copied()).collect(),
@@ -118,15 +119,13 @@ fn voters_do_not_sign_away_their_own_places_to_leave_voters_that_are_gone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 4")]
 fn a_voter_cannot_drop_others_that_are_in_touch() {
     let mut attack = Attack::new(&[]);
     attack.hand_over(10, &[MEMBER, 0, 1, 2, 3, 4, 6, 7, 8]);
-    assert!(attack.voters().list().len() == PEERS, "known issue HOLE 4: three voters that are in touch were dropped");
+    assert!(attack.voters().list().len() == PEERS, "three voters that are in touch were dropped");
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 4")]
 fn a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_dropping_the_others_one_by_one() {
     let (mut attack, kept) = (Attack::new(&[10, 11]), [MEMBER, 10, 11, 0, 1, 2, 3, 4, 6, 7]);
     for (term, size) in [(10, 10), (20, 9), (30, 8), (40, 7)] {
@@ -134,5 +133,22 @@ fn a_voter_cannot_make_itself_needed_by_keeping_voters_that_are_gone_and_droppin
     }
     let honest = attack.victims.iter().filter(|&&index| attack.voters().get(&id(index).key).is_some()).count();
     let all = attack.voters().list().len();
-    assert!(honest >= attack.voters().quorum(), "known issue HOLE 4: only {honest} of {all} are honest and there");
+    assert!(honest >= attack.voters().quorum(), "only {honest} of {all} are honest and there");
+}
+
+#[test]
+fn the_same_leader_can_drop_voters_that_are_gone() {
+    let mut attack = Attack::new(&[10, 11]);
+    attack.hand_over(10, &Vec::from_iter(0..10));
+    assert_eq!(attack.voters().list().len(), 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 4")]
+fn a_voter_cannot_drop_others_that_are_in_touch_and_cannot_be_dialled() {
+    let mut attack = Attack::new(&[]);
+    // Only the connection to their leader, which they have opened, reaches them.
+    attack.swarm.tamper = Box::new(|sent| Some(sent).filter(|it| it.to < 9 || it.from == MEMBER));
+    attack.hand_over(10, &Vec::from_iter(0..9));
+    assert!(attack.voters().list().len() == PEERS, "known issue HOLE 4: three voters that are in touch were dropped");
 }

@@ -6,21 +6,17 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use swarmstep_protocol::{
-    Body, BytesPerSecond, Charter, Contribution, FakeSigner, Manifest, Peer, Roster, RoundId, Seal, Signer, Span,
-    Update, Voucher,
-};
-use swarmstep_tensor::Hash;
+use swarmstep_protocol::{Charter, Peer, Roster};
 
-use crate::histories::{Paced, descends, papers, signed};
-use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
+use crate::histories::{Paced, descends, papers};
+use crate::sieges::usurped;
+use crate::swarm::{Letter, PEERS, Swarm, charter, id};
 use crate::{RECOVERY, letter, settled};
 
 /// Enough peers that the deciders are a minority of the voters.
 const CROWD: usize = 12;
 /// A member that has no seat and no vote, and never checks in.
 const VISITOR: usize = 99;
-const POISON: f32 = 666.0;
 const MINUTE: Duration = Duration::from_secs(60);
 
 fn ms(count: u64) -> Duration {
@@ -46,7 +42,7 @@ pub fn crowd(seed: u64, charter: Charter, peers: usize, batch_time: Duration) ->
 }
 
 /// Whether an honest peer adopts wrong weights meanwhile, which the swarm reports by a panic.
-fn is_harmed(play: impl FnOnce()) -> bool {
+pub fn is_harmed(play: impl FnOnce()) -> bool {
     let Err(panic) = catch_unwind(AssertUnwindSafe(play)) else { return false };
     panic.downcast_ref::<String>().is_some_and(|it| it.contains("the model is harmed")) || resume_unwind(panic)
 }
@@ -108,113 +104,6 @@ fn after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed() {
         })
     };
     assert!(!(0..6).any(is_stale), "known issue WRONG 9: an epoch below the saved one is told as backed");
-}
-
-fn round_on(tip: &Seal, term: u32, roster: Option<&Roster>) -> RoundId {
-    RoundId(Hash::of_value("round", &(tip.hash(), term, roster)))
-}
-
-/// `tip`'s roster, in which nobody but `member` can be dialled. So that is the only decider.
-fn ruled_by(member: usize, tip: &Seal) -> Roster {
-    let mut members = tip.roster.0.to_vec();
-    for card in members.iter_mut().map(|it| &mut it.card) {
-        card.contact.address.take_if(|_| card.contact.id != id(member));
-        card.uplink = BytesPerSecond(u32::MAX);
-    }
-    Roster(members.into())
-}
-
-/// The child of `tip` that `member` alone makes, with weights of its choice, in the round that it has `mustered` or else
-/// in the inherited one.
-fn usurped(member: usize, tip: &Seal, mustered: Option<&Roster>) -> Seal {
-    let (epoch, spans) = (tip.epoch.next(), vec![Span { samples: 0..64, state: tip.state_root() }]);
-    let contribution = Contribution { contributor: id(member).key, epoch, spans, loss: None };
-    let set = |inputs: Vec<Hash>, divisor: Option<u64>| Hash::of_value("set", &(inputs, divisor));
-    let receipt = Hash::of_value("receipt id", &(contribution.samples(), set(vec![contribution.id()], None)));
-    let set = set(vec![receipt], Some(64));
-    let sums = Vec::from_iter((0_u32..).zip(uniform(POISON).iter().map(|it| it.hash())));
-    let signature = FakeSigner(id(member).key).sign(&Hash::of_value("voucher", &(set, &sums)));
-    let voucher = Voucher { owner: id(member).key, set, sums: sums.into(), signature };
-    let round = round_on(tip, mustered.is_some().into(), mustered);
-    let body = Body {
-        epoch,
-        closed: tip.closed + 1,
-        parent: tip.hash(),
-        round,
-        lineage: if mustered.is_some() { tip.lineage.fork(round, tip.rank()) } else { tip.lineage.clone() },
-        ancestry: tip.next_ancestry(),
-        deciders: vec![id(member)],
-        bases: vec![tip.state_root()],
-        update: Some(Update { groups: vec![vec![contribution]], vouchers: vec![voucher] }),
-        state: Manifest::of(&uniform(POISON)),
-        ..Body::clone(tip)
-    };
-    signed(member, body)
-}
-
-/// Offers everybody `seal`, and serves its update and its state.
-fn impose(swarm: &mut Swarm, member: usize, seal: &Seal) {
-    let victims = || (0..CROWD).filter(|&to| to != member);
-    victims().for_each(|to| swarm.inject(letter(member, to, papers(&[seal], seal, json!("Inherited")))));
-    for _ in 0..20 {
-        wait(swarm, ms(100));
-        for (index, chunk) in uniform(POISON).into_iter().enumerate() {
-            let label = json!({ "Piece": { "root": seal.state_root(), "index": index, "catching_up": true } });
-            let piece = Letter { payload: Some(chunk), ..letter(member, 0, json!({ "Chunk": [0, label] })) };
-            victims().for_each(|to| swarm.inject(Letter { to, ..piece.clone() }));
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue HOLE 3")]
-fn a_member_that_claims_its_groups_key_and_musters_cannot_replace_the_weights() {
-    let succeeds = |seed| {
-        let (mut swarm, member) = (crowd(seed, charter(), CROWD, ms(200)), 5);
-        assert!(swarm.closes(2, RECOVERY));
-        wait(&mut swarm, ms(100));
-        let tip = swarm.peer(member).snapshot().tip;
-        let (roster, inherited) = (ruled_by(member, &tip), round_on(&tip, 0, None));
-        let muster = papers(&[], &tip, json!({ "Mustered": { "term": 1, "roster": roster } }));
-        for to in (0..CROWD).filter(|&to| to != member) {
-            // One of these views is the member's turn.
-            for view in 100..100 + CROWD {
-                let redirect = json!({ "Round": [inherited, { "Redirect": [{ "Group": 0 }, view] }] });
-                swarm.inject(letter(member, to, redirect));
-                swarm.inject(letter(member, to, muster.clone()));
-            }
-        }
-        let seal = usurped(member, &tip, Some(&roster));
-        is_harmed(|| impose(&mut swarm, member, &seal))
-    };
-    assert!(!(0..10).any(succeeds), "known issue HOLE 3: an honest peer has adopted a member's weights");
-}
-
-#[test]
-#[should_panic(expected = "known issue HOLE 3")]
-fn a_member_that_sends_a_roll_of_others_cards_cannot_replace_the_weights() {
-    let succeeds = |seed| {
-        let (mut swarm, member) = (crowd(seed, charter(), CROWD, ms(200)), 5);
-        let is_ruled = |seal: &Seal| seal.roster.0.iter().filter(|it| it.card.contact.address.is_some()).count() <= 2;
-        // The member hosts no key. It follows each group's tally with one of its own.
-        let tap = |swarm: &mut Swarm, sent: &Letter| {
-            let mut tally = json!(sent.message);
-            let group = tally.pointer_mut("/Round/1/Tally/group").filter(|it| it["roll"].is_array());
-            let Some(mut group) = group.map(Value::take) else { return };
-            let roster = ruled_by(member, &swarm.peer(member).snapshot().tip);
-            let Some(own) = roster.0.iter().find(|it| it.card.contact.id == id(member)) else { return };
-            group["roll"] = json!(Vec::from_iter(roster.0.iter().map(|it| (&it.card, true))));
-            (group["first"], group["extra"]) = (json!([]), json!([]));
-            ["offered", "complete", "named"].into_iter().for_each(|count| group["counts"][count] = json!(0));
-            tally["Round"][1]["Tally"] = json!({ "card": own.card, "may_own": false, "group": group });
-            swarm.post_later(letter(member, sent.to, tally));
-        };
-        swarm.run(MINUTE / 3, |swarm| swarm.peers().all(|peer| is_ruled(&peer.snapshot().tip)), tap) && {
-            let seal = usurped(member, &swarm.peer(0).snapshot().tip, None);
-            is_harmed(|| impose(&mut swarm, member, &seal))
-        }
-    };
-    assert!(!(0..10).any(succeeds), "known issue HOLE 3: an honest peer has adopted a member's weights");
 }
 
 #[test]
