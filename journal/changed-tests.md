@@ -342,7 +342,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Let a calm's newest epoch await its anchor in the check from outside | Yes. Since the fix of WRONG 5 each new epoch is unbacked until its anchor, so no swarm that trains could pass. | Yes, in what it means. It accepts an unbacked answer, but only within 3 s of a backed ancestor from the same peer, and `backed` now says more. Backed answers were up to 2.3 s apart, so a busy machine may fail it wrongly. CI plays no such calm. |
 | List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |
 | The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Yes, as a reviewer found. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
-| `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
+| `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Yes, checked. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
 | Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Reviewer: not yet. The list of counted steps is still exact, and the check of each step's rows is the same |
 | The lab's checker counts `answered_too_soon` and `unbacked_below_saved` as violations (WRONG 6) | Yes, too lax. | Reviewer: not yet. Stricter, with one allowance: a peer that knows better counts once it has been in reach for 5 s, and only against a first answer. The rest is `epoch_forgotten`, as all of it passed before. Five of the checker's own tests expected those records to pass: they now expect the violation, and keep their other cases |
 | The lab's checker lets a started peer wait beside a running branch, and for a seat (WRONG 6) | Yes: it demanded the unbacked first answer that is the bug. | Reviewer: not yet. Looser in time, as the fix is. A wait for a quorum needs the record to show none, as before, but no longer that nobody runs; a wait for a newer state likewise. The new excuse `next_epoch` lasts from when a peer has caught up until 10 s after the second seal, and at most 60 s or three epochs. A swarm's minute after a wait now also begins at its anchor, as first answers may follow a skip. The checker's test of a wait beside a running branch now has both outcomes, and that of a full disk uses the wait for voters, which still needs that nobody runs |
@@ -368,3 +368,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The leader in `handovers.rs` waits 2.5 s for prevotes, not 0.3 s (HOLE 4) | Yes, too lax now: voters call the dropped for 1.5 s first, so the attack would have failed by its own haste | Reviewer: not yet. It gives the attacker more time, and the assertions are the same. A new test shows that the same leader does get votes for a true handover |
 | Two expected failures of HOLE 3 move to `sieges.rs` | No | Reviewer: not yet. Their bodies are the same. `usurped` is split in two so that the sieges can choose the term and the values |
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Reviewer: not yet. The marked peer must still be at its mark at that instant, and the others within two hops of 10 ms. The seed and the other limits are the same |
+| The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
+| The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Reviewer: not yet. The same callers, and still the exact set that is kept. Each source keeps as many places as before |

@@ -25,6 +25,12 @@ In `crates/node/tests/node/joining.rs`: `the_peer_that_invitations_name_comes_ba
 
 One more kind of answer at the door, in version 17 of the wire. The search holds the peer's port, and at most 128 handshakes and four charters.
 
+## Attacks
+
+From reading: a stranger is hung up on before it can send a parcel, and no caller can bring another charter. The peer knows no revocations yet, so a revoked member
+can bring the true charter, with addresses of its own choice. The invitation's places are still dialled, and the members still call.
+
 ## What is left
 
 It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.
+From reading: four invitations together, revoked ones too, can hold all four places for charters.

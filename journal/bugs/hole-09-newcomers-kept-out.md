@@ -14,7 +14,7 @@ and a caller that does not hang up keeps its place for two seconds.
 
 ## Fix
 
-`crates/node/src/admission/pool.rs`. A new handshake always gets a place: it takes the oldest of the IPv4 address, or IPv6 /48, that has most. So a crowd
+`crates/node/src/admission/pool.rs`. A new handshake always gets a place: it takes the one of median age of the IPv4 address, or IPv6 /48, that has most. So a crowd
 behind one address has all the room while nobody else wants it, and a caller from elsewhere cannot end a lone newcomer's handshake from fewer than 512 addresses.
 
 Errands are shared in the same way, by invitation, but among equals the newest is refused: a crowd that kept ending each other's downloads would finish none.
@@ -27,9 +27,15 @@ In `crates/node/src/net/tests/crowding.rs`: `a_revoked_volunteer_that_keeps_deli
 
 ## Cost
 
-If over 512 honest peers are in their handshakes at once, it is now the oldest that must dial again, and not the newest.
+If over 512 honest peers are in their handshakes at once, only the older half are sure to finish, where it was all 512.
+
+## Attacks
+
+The fix first ended the *oldest* handshake, and an honest crowd then never got in. Of 3,000 callers from one address, with handshakes of 0.9 s and a new call half a second after each failure,
+none was served in 25 s. With the median, all were in 11.4 s. The test is `a_crowd_from_one_address_that_keeps_calling_ends_no_handshake_that_is_well_under_way`, which failed before.
+From reading, every pool is bounded and forgets a source with its last task.
 
 ## What is left
 
-Sheer volume, as for any server: a flood that fills the link or the processor, or 512 calls within the time of one handshake from the newcomer's own address
-or from as many different ones. From reading: twelve invitations together can hold all of a peer's incoming connections. Revoke them.
+Sheer volume, as for any server: a flood that fills the link or the processor, or 256 calls within the time of one handshake from the newcomer's own address
+or from 512 different ones. From reading: twelve invitations together can hold all of a peer's incoming connections. Revoke them.

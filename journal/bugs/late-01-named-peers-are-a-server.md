@@ -25,6 +25,17 @@ In `crates/cli/tests/invitations.rs`: `an_invitation_names_the_members_that_answ
 ## Cost
 
 One more kind of knock, in version 17 of the wire. `invite` now uses the network, for up to two seconds if an address is silent. An invitation is longer, and shows members' addresses.
+A newcomer with the wrong version is told so only after its minute of patience if one of its places is silent.
+
+## Attacks
+
+One hostile member could do five things, and each has a test that failed before, in `crates/node/src/net/tests/scouting.rs` but for the first.
+
+- Be named after its revocation: `no_invitation_names_a_revoked_volunteers_peer_though_it_goes_on_answering`. The organiser's own list now decides, offline too.
+- Take every place, with 32 peers that answer first. The search now counts volunteers, and takes 16 addresses on each one's word.
+- Have its relay named in place of the honest member behind it. A member is now named only at the address that it gives itself.
+- Once named, hold a newcomer's search up until its patience ended, by never finishing the charter. The other places are now asked again meanwhile.
+- Once named, end that search by claiming another version while the honest members missed one call. That now counts only if nobody else helps.
 
 ## What is left
 

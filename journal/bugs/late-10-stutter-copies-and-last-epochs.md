@@ -34,8 +34,13 @@
 
 2. Two more signals, in version 17 of the wire. After a crash that closed no connection, a restarted peer waits up to 3 s for each peer that still has the old one.
 
+## Attacks
+
+On copies, these held, and have tests beside the others: a restart after a crash that closed no connection, and a true sign of life replayed to another life.
+From reading: no wall clock is used, the two lives cannot each find itself the younger, and a copy's resignation does not bind the original.
+
 ## What is left
 
 1. A machine that is swapping can slow everybody. Stop its peer.
-2. A peer that is silent for 2 to 3 s, because it is paused or its uplink is full, still loses that one connection to its copy. Two copies that share no peer do not notice each other.
+2. A peer that is silent for 2 to 3 s, because it is paused or its uplink is full, still loses that one connection to its copy. If it loses them all, neither leaves: the copy runs, and the original stays shut out, with a warning that names the cause. Two copies that share no peer do not notice each other.
 3. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.

@@ -2,15 +2,14 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Args;
 use swarmstep_node::disk::sync_name;
-use swarmstep_node::find_members;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Invitation, Name, Place};
+use swarmstep_node::{Member, find_members};
 use tempfile::NamedTempFile;
 
 use crate::Failure;
@@ -49,7 +48,7 @@ impl Command {
         let office = Office::open(&self.dir)?;
         let invite = if self.no_vote { Office::invite_without_vote } else { Office::invite };
         let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
-        let known = if self.peers.is_empty() { office.members() } else { Vec::new() };
+        let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
         let invitation = with_members(invitation, known, &office)?;
         match &self.out {
             Some(file) => keep(file, &invitation)?,
@@ -70,8 +69,8 @@ impl Command {
 }
 
 /// Fills an invitation's spare places with members that answer now, or else with those `known` from before.
-fn with_members(invitation: Invitation, known: Vec<SocketAddr>, office: &Office) -> io::Result<Invitation> {
-    let found = find_members(&invitation, &known)?;
+fn with_members(invitation: Invitation, known: Vec<Member>, office: &Office) -> Result<Invitation, Failure> {
+    let found = find_members(&invitation, &known, &office.revoked()?)?;
     match &found {
         Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
         Some(_) => {}
@@ -80,7 +79,8 @@ fn with_members(invitation: Invitation, known: Vec<SocketAddr>, office: &Office)
         }
     }
     let given = invitation.peers().to_vec();
-    let members = found.unwrap_or(known).into_iter().map(Place::from).filter(|place| !given.contains(place));
+    let members =
+        found.unwrap_or(known).into_iter().map(|it| Place::from(it.address)).filter(|place| !given.contains(place));
     Ok(invitation.with_peers(given.iter().cloned().chain(members)))
 }
 

@@ -68,6 +68,7 @@ fn a_volunteer_is_invited_revoked_and_invited_anew() {
 }
 
 #[test]
+#[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
 fn an_invitation_names_the_members_that_answer_and_so_outlasts_the_first_peer() {
     let (home, first) = run();
     let invite = |name| printed(swarmstep(home.path(), &["invite", name]));
@@ -98,6 +99,28 @@ fn an_invitation_names_the_members_that_answer_and_so_outlasts_the_first_peer() 
     let last_seen = cleo.listen_address().into();
     [ben, cleo].into_iter().for_each(leave);
     assert!(invite("eve").parse::<Invitation>().unwrap().peers().contains(&last_seen));
+}
+
+#[test]
+fn no_invitation_names_a_revoked_volunteers_peer_though_it_goes_on_answering() {
+    let (home, first) = run();
+    let invite = |name| printed(swarmstep(home.path(), &["invite", name])).parse::<Invitation>().unwrap();
+    let (host, usual) = (([127, 0, 0, 1], 0).into(), Config::new(home.path().join("mal"), invite("mal")));
+    let mal = Node::start(Config { listen: host, public_address: Some(host), ..usual }, None::<NoTrainer>, ()).unwrap();
+    let names_mal = || invite("ben").peers().contains(&mal.listen_address().into());
+    let began = Instant::now();
+    while !names_mal() {
+        assert!(began.elapsed().as_secs() < 60, "the invitation never names that member");
+    }
+    let seen = fs::read(home.path().join("members-seen")).unwrap();
+    // It is not delivered, so Mal's peer stays, as one that had been patched would.
+    Office::open(home.path()).unwrap().revoke(&"mal".parse().unwrap(), &[]).unwrap();
+    assert!(!names_mal());
+
+    first.handle().leave();
+    first.wait().unwrap();
+    fs::write(home.path().join("members-seen"), seen).unwrap();
+    assert!(!names_mal(), "nobody else answers");
 }
 
 #[test]

@@ -1,15 +1,15 @@
 //! From an invitation and a folder to the run's charter: off the disk if it is there, and otherwise from the swarm.
 
+use std::collections::HashSet;
 use std::io::Read;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use swarmstep_trust::door::Rebuff;
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
-use tokio::time::{Instant, sleep};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{debug, warn};
 
 use crate::admission::callers;
@@ -86,19 +86,29 @@ pub(crate) fn places_of(invitation: &Invitation, bootstrap: &[SocketAddr]) -> Ve
     bootstrap.iter().map(|address| Place::from(*address)).chain(invitation.peers().iter().cloned()).collect()
 }
 
-/// Asks all places at once. A refusal that bears no signature counts only if nobody else helps.
-async fn fetch(
+/// Asks all places at once. Any member may be among them, so only the organiser's signature ends the search while
+/// somebody is still silent, and one that is slow does not keep the others from being asked again.
+pub(crate) async fn fetch(
     mut transport: RawTransport,
     invitation: &Invitation,
     places: &[Place],
     patience: Duration,
 ) -> Result<SignedCharter, JoinError> {
     let (began, mut has_warned) = (Instant::now(), false);
+    let (mut errands, mut busy, mut other_version) = (JoinSet::new(), HashSet::new(), None);
     loop {
-        let ask = |address| errand::fetch_charter(errand::dial(&mut transport, address), VERSION, invitation);
-        let mut errands: FuturesUnordered<_> = places::resolve(places).await.into_iter().map(ask).collect();
-        let (mut other_version, mut refused, mut silent) = (None, false, false);
-        while let Some(outcome) = errands.next().await {
+        for address in places::resolve(places).await.into_iter().filter(|address| busy.insert(*address)) {
+            let (dialling, invitation) = (errand::dial(&mut transport, address), invitation.clone());
+            errands.spawn(async move { (address, errand::fetch_charter(dialling, VERSION, &invitation).await) });
+        }
+        let (mut refused, mut silent, again_at) = (false, false, Instant::now() + errand::ANSWER_LIMIT + RETRY_AFTER);
+        // The last time round, every errand has its whole time.
+        let is_last = again_at.duration_since(began) >= patience;
+        while let Some(Ok((address, outcome))) = match is_last {
+            true => errands.join_next().await,
+            false => timeout_at(again_at, errands.join_next()).await.ok().flatten(),
+        } {
+            busy.remove(&address);
             match outcome.inspect_err(|error| debug!(%error, "no charter")) {
                 Ok(charter) => return Ok(charter),
                 Err(ErrandError::Rebuff(Rebuff::Expelled(_))) => {
@@ -110,11 +120,12 @@ async fn fetch(
             }
         }
         let enough = places.is_empty() || began.elapsed() >= patience;
+        let is_settled = errands.is_empty() && (enough || !silent);
         match other_version {
-            Some(theirs) => return Err(JoinError::Version { ours: VERSION, theirs }),
-            None if refused && (enough || !silent) => return Err(JoinError::WrongInvitation),
-            None if enough => return Err(JoinError::NoRoute(places.into())),
-            None => sleep(RETRY_AFTER).await,
+            Some(theirs) if is_settled => return Err(JoinError::Version { ours: VERSION, theirs }),
+            None if refused && is_settled => return Err(JoinError::WrongInvitation),
+            None if enough && is_settled => return Err(JoinError::NoRoute(places.into())),
+            _ => sleep(RETRY_AFTER).await,
         }
         if began.elapsed() >= PROMPT && !std::mem::replace(&mut has_warned, true) {
             warn!("no peer of the swarm answers yet: this one goes on trying, for {} s in all", patience.as_secs());

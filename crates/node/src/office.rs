@@ -5,14 +5,13 @@
 //! | `organiser.key` | the secret key |
 //! | `charter` | the signed charter |
 //! | `peers` | the places that invitations name, one to a line; it may be edited |
-//! | `members-seen` | the members that answered when the last invitation was made, one to a line |
+//! | `members-seen` | the members that answered when the last invitation was made, and whose they are, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
 //! | `orders` | the era of each recovery and rollback that has been signed, one to a line |
 //! | `office.lock` | nothing; locked while a command works here |
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -20,6 +19,7 @@ use std::time::SystemTime;
 use swarmstep_protocol::{Charter, InvitationId};
 use swarmstep_trust::{Approval, Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Request, SignedCharter};
 
+use crate::Member;
 use crate::admission::invitation_id;
 use crate::disk::{self, FolderError, file};
 
@@ -156,15 +156,37 @@ impl Office {
         Ok(invitation.with_peers(peers))
     }
 
-    /// The members that [`Self::keep_members`] was last given. They are only hints, so damage is skipped.
-    pub fn members(&self) -> Vec<SocketAddr> {
-        let lines = self.lines(MEMBERS_FILE, |line| Some(line.parse::<SocketAddr>().ok()));
-        lines.into_iter().flatten().flatten().take(MAX_PLACES).collect()
+    /// The members that [`Self::keep_members`] was last given, but for those revoked since. They are only hints, so damage
+    /// is skipped.
+    pub fn members(&self) -> Result<Vec<Member>, OfficeError> {
+        let parse = |line: &str| {
+            let (address, volunteer) = line.split_once(' ')?;
+            Some(Member { address: address.parse().ok()?, volunteer: InvitationId(volunteer.parse().ok()?) })
+        };
+        let (lines, revoked) = (self.lines(MEMBERS_FILE, |line| Some(parse(line))), self.revoked()?);
+        Ok(lines
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter(|it| !revoked.contains(&it.volunteer))
+            .take(MAX_PLACES)
+            .collect())
+    }
+
+    /// The invitations that have been revoked here.
+    pub fn revoked(&self) -> Result<Vec<InvitationId>, OfficeError> {
+        let (mut revoked, mut revocations) = (Vec::new(), BTreeMap::<String, u32>::new());
+        for (_, name) in self.deeds()?.into_iter().filter(|(deed, _)| *deed == Deed::Revoked) {
+            let serial = revocations.entry(name.to_string()).or_default();
+            revoked.push(invitation_id(self.organiser.invite(&name, *serial).volunteer().key));
+            *serial += 1;
+        }
+        Ok(revoked)
     }
 
     /// Notes members that have answered, for when the usual peers are gone or this machine is offline.
-    pub fn keep_members(&self, members: &[SocketAddr]) -> Result<(), OfficeError> {
-        let lines: String = members.iter().map(|address| format!("{address}\n")).collect();
+    pub fn keep_members(&self, members: &[Member]) -> Result<(), OfficeError> {
+        let lines: String = members.iter().map(|it| format!("{} {}\n", it.address, it.volunteer.0)).collect();
         Ok(file::write(&self.folder.join(MEMBERS_FILE), lines.as_bytes())?)
     }
 

@@ -21,7 +21,7 @@ use crate::keys::{Identity, key_of};
 use crate::transport::{RawTransport, Socket, multiaddr};
 
 /// From the dial to the answer.
-const ANSWER_LIMIT: Duration = Duration::from_secs(6);
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(6);
 /// For all that follows a welcome. The 400M model's charter is under a megabyte.
 pub(super) const TIME_LIMIT: Duration = Duration::from_secs(60);
 pub(super) const MAX_CHARTER_BYTES: u64 = 64 << 20;

@@ -1,6 +1,5 @@
 //! A bounded number of tasks for callers, shared so that no one source can keep the others out.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -10,13 +9,16 @@ use futures::future::{AbortHandle, abortable};
 /// What a full pool does with a caller whose source has no less than its share.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WhenFair {
-    /// Ends the oldest task of the greediest source all the same. For short tasks, whose sources cost nothing to share.
+    /// Ends a task of the greediest source all the same. For short tasks, whose sources cost nothing to share.
     Evict,
     /// Refuses it. For long tasks, which would never finish in a crowd that kept ending them.
     Refuse,
 }
 
-/// When it is full, a new task takes the place of the oldest of the source that has most.
+/// When it is full, a new task takes the place of the one of median age among those of the sources that have most.
+///
+/// So the older half finish however fast callers come, and a new task is safe for a while however long old ones linger.
+/// If the oldest went, a crowd that calls again whenever it is hung up on would never finish any.
 #[derive(Clone)]
 pub(crate) struct Pool<Source>(Arc<Mutex<Tasks<Source>>>);
 
@@ -67,14 +69,17 @@ impl<Source: Copy + Ord> Tasks<Source> {
     fn begin(&mut self, source: Source, handle: AbortHandle) -> Option<u64> {
         if self.count >= self.capacity {
             let wanted = 1 + self.running.get(&source).map_or(0, BTreeMap::len);
-            let shares = self.running.iter().filter_map(|(&holder, tasks)| {
-                Some((if holder == source { wanted } else { tasks.len() }, Reverse(*tasks.keys().next()?), holder))
-            });
-            let (most, Reverse(oldest), greediest) = shares.max()?;
+            let share = |holder: Source, held: usize| if holder == source { wanted } else { held };
+            let most = self.running.iter().map(|(&holder, tasks)| share(holder, tasks.len())).max()?;
             if most <= wanted && self.when_fair == WhenFair::Refuse {
                 return None;
             }
-            self.end(greediest, oldest);
+            let greediest = self.running.iter().filter(|(holder, tasks)| share(**holder, tasks.len()) == most);
+            let mut theirs: Vec<_> =
+                greediest.flat_map(|(&holder, tasks)| tasks.keys().map(move |&number| (number, holder))).collect();
+            let middle = theirs.len() / 2;
+            let (number, holder) = *theirs.select_nth_unstable(middle).1;
+            self.end(holder, number);
         }
         (self.count, self.next_number) = (self.count + 1, self.next_number + 1);
         self.running.entry(source).or_default().insert(self.next_number, handle);
@@ -117,14 +122,14 @@ mod tests {
     }
 
     #[test]
-    fn a_greedy_source_loses_its_oldest_places_and_takes_nobody_elses() {
-        assert_eq!(kept(WhenFair::Evict, "abbbbbbc"), "a----bbc");
-        assert_eq!(kept(WhenFair::Refuse, "abbbbbbc"), "a-bb---c");
+    fn a_greedy_source_loses_its_own_places_and_takes_nobody_elses() {
+        assert_eq!(kept(WhenFair::Evict, "abbbbbbc"), "ab----bc");
+        assert_eq!(kept(WhenFair::Refuse, "abbbbbbc"), "ab-b---c");
     }
 
     #[test]
-    fn among_equals_the_oldest_goes_or_else_the_newest_is_refused() {
-        assert_eq!(kept(WhenFair::Evict, "abcde"), "-bcde");
+    fn among_equals_the_middle_one_goes_or_else_the_newest_is_refused() {
+        assert_eq!(kept(WhenFair::Evict, "abcde"), "ab-de");
         assert_eq!(kept(WhenFair::Refuse, "abcde"), "abcd-");
     }
 

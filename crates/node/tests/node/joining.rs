@@ -12,8 +12,7 @@ use swarmstep_protocol::{Charter, PeerKey, Seal};
 use tempfile::tempdir;
 
 use crate::toy::{
-    Toy, Volunteer, charter, founder, initial_state, invitation, invited, newcomer, organiser, status_when,
-    until_voters,
+    Toy, Volunteer, charter, founder, invitation, invited, newcomer, organiser, status_when, until_voters,
 };
 
 fn refusal(config: Config) -> JoinError {
@@ -94,6 +93,7 @@ fn a_newcomer_gets_the_charter_by_a_host_name_and_later_needs_none_of_the_invita
 }
 
 #[test]
+#[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
 fn the_peer_that_invitations_name_comes_back_from_an_empty_disk() {
     let home = tempdir().unwrap();
     // No other test listens on this host, so none can answer in the first peer's place.
@@ -113,6 +113,7 @@ fn the_peer_that_invitations_name_comes_back_from_an_empty_disk() {
 }
 
 #[test]
+#[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
 fn the_named_peer_that_has_lost_its_folder_joins_the_history_that_is_saved() {
     let home = tempdir().unwrap();
     // No other test listens on this host either.
@@ -126,7 +127,8 @@ fn the_named_peer_that_has_lost_its_folder_joins_the_history_that_is_saved() {
 
     // It even has the first weights, from which it could begin again.
     let config = invited(&at("emptied"), through("ada", named));
-    let mut emptied = Volunteer::start(Config { listen: named, initial_state: Some(initial_state()), ..config });
+    let mut emptied =
+        Volunteer::start(Config { listen: named, initial_state: Some(crate::toy::initial_state()), ..config });
     assert_ne!(emptied.node.id().key, old_key);
     assert!(emptied.until(|_| true).0.closed >= before.closed);
     train_together(&mut emptied, &others[0]);

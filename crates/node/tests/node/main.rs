@@ -3,7 +3,6 @@
 mod caps;
 mod codecs;
 mod joining;
-#[cfg(target_os = "linux")]
 mod reads;
 mod refusals;
 mod status;

@@ -69,3 +69,37 @@ async fn no_member_can_make_a_peer_believe_that_it_is_a_copy() {
     let next = victim.first(|event| matches!(event, Received { .. } | NetEvent::Barred(_)).then_some(event)).await;
     assert!(matches!(next, Received { .. }), "{next:?}");
 }
+
+#[tokio::test]
+async fn a_peer_that_restarts_after_a_crash_that_closed_no_connection_is_not_taken_for_a_copy() {
+    let ((before, mut after), mut other) = (original_and_copy().await, Host::with(public()).await);
+    let relay = Relay::to(other.address, FAST).await;
+    before.send(other.via(relay.address), 0, None);
+    other.expect(before.id, 0).await;
+    relay.cut();
+    after.send(other.contact(), 1, None);
+    assert_eq!(other.news().await, Lost(before.id));
+    other.expect(after.id, 1).await;
+    other.send(after.without_address(), 2, None);
+    let next = after.first(|event| matches!(event, Received { .. } | NetEvent::Barred(_)).then_some(event)).await;
+    assert!(matches!(next, Received { .. }), "{next:?}");
+}
+
+#[tokio::test]
+async fn a_true_sign_of_life_that_was_meant_for_another_life_makes_nobody_leave() {
+    let ((original, mut later), liar) = (original_and_copy().await, Host::with(public()).await);
+    liar.send(later.contact(), 0, None);
+    later.expect(liar.id, 0).await;
+    let meant_for = later.id.incarnation ^ 1;
+    let digest = Hash::of_value("sign of life", &(meant_for, u64::MAX));
+    let signature = original.ask(move |network| network.identity.sign(&digest)).await;
+    for other in [meant_for, later.id.incarnation] {
+        liar.order(move |network| {
+            let link = *network.sessions.links.keys().next().unwrap();
+            network.sessions.signal(link, Signal::Alive { other, up_ms: u64::MAX, signature });
+        });
+    }
+    liar.send(later.contact(), 1, None);
+    let next = later.first(|event| matches!(event, Received { .. } | NetEvent::Barred(_)).then_some(event)).await;
+    assert!(matches!(next, Received { .. }), "{next:?}");
+}

@@ -37,3 +37,16 @@ async fn idle_sockets_keep_no_newcomer_out_even_from_its_own_address() {
     let newcomer = invitation("ours", "eve");
     errand::fetch_charter(errand::dial(&mut transport, host.address), VERSION, &newcomer).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_crowd_from_one_address_that_keeps_calling_ends_no_handshake_that_is_well_under_way() {
+    let (host, mut transport) = (Host::with(public()).await, transport::tcp());
+    let socket = errand::dial(&mut transport, host.address).await.unwrap();
+    // Each of these stands for an honest caller whose next bytes are still on their way.
+    let mut crowd = Vec::new();
+    for _ in 0..600 {
+        crowd.push(TcpStream::connect(host.address).await.unwrap());
+    }
+    let newcomer = invitation("ours", "eve");
+    errand::fetch_charter(Box::pin(async { Ok(socket) }), VERSION, &newcomer).await.unwrap();
+}

@@ -6,6 +6,7 @@ mod copies;
 mod costs;
 mod crowding;
 mod rig;
+mod scouting;
 
 use std::time::Duration;
 

@@ -1,0 +1,96 @@
+//! Members who try to choose what an invitation names, or to keep its bearer out once it names them.
+
+use tokio::net::{TcpListener, TcpStream};
+
+use super::rig::invitation;
+use super::*;
+use crate::{JoinError, join, scout, transport};
+
+async fn host_of(name: &str, public_address: SocketAddr) -> Host {
+    let settings = settings_of(Identity::generate(), "ours", name, VERSION);
+    Host::with(Settings { public_address: Some(public_address), ..settings }).await
+}
+
+/// Returns once `to` would tell of `from`.
+async fn connect(from: &Host, to: &mut Host) {
+    from.send(to.contact(), 0, None);
+    to.expect(from.id, 0).await;
+    to.ask(Network::review_members).await;
+}
+
+/// What an invitation to `named` would name besides, if there were no hurry.
+async fn chosen(named: SocketAddr, known: &[SocketAddr]) -> Vec<SocketAddr> {
+    let mut found = Vec::new();
+    scout::search(&invitation("ours", "eve").with_peers([named.into()]), known, &[], &mut found).await;
+    scout::best(found).iter().map(|member| member.address).collect()
+}
+
+#[tokio::test]
+async fn a_volunteer_whose_many_peers_answer_first_keeps_no_other_out_of_an_invitation() {
+    let (mut named, ben, mut known) = (host_of("ada", any_port()).await, host_of("ben", any_port()).await, Vec::new());
+    connect(&ben, &mut named).await;
+    let mut crowd = Vec::new();
+    for _ in 0..16 {
+        let (mut seen, unseen) = (host_of("mal", any_port()).await, host_of("mal", any_port()).await);
+        connect(&unseen, &mut seen).await;
+        known.push(seen.address);
+        crowd.extend([seen, unseen]);
+    }
+    let far = Relay::to(named.address, Path { delay: Duration::from_millis(200), ..FAST }).await;
+    assert!(chosen(far.address, &known).await.contains(&ben.address));
+}
+
+#[tokio::test]
+async fn a_members_relay_to_another_member_is_not_named_in_its_place() {
+    let (mut named, ben) = (host_of("ada", any_port()).await, host_of("ben", any_port()).await);
+    // A relay can make Ben seem to have run for longer, by asking him later.
+    let relay = Relay::to(ben.address, Path { delay: Duration::from_millis(300), ..FAST }).await;
+    let mal = host_of("mal", relay.address).await;
+    connect(&ben, &mut named).await;
+    connect(&mal, &mut named).await;
+    assert_eq!(chosen(named.address, &[]).await, [ben.address]);
+}
+
+/// A way to `target` that hangs up on so many calls first, and ends no later one unless it `closes`.
+async fn way_to(target: SocketAddr, missed: usize, closes: bool) -> SocketAddr {
+    let listener = TcpListener::bind(any_port()).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        for _ in 0..missed {
+            drop(listener.accept().await);
+        }
+        while let Ok((mut near, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(target).await.unwrap();
+                let ((mut near_in, mut near_out), (mut far_in, mut far_out)) = (near.split(), far.split());
+                tokio::select! {
+                    _ = tokio::io::copy(&mut near_in, &mut far_out) => {}
+                    _ = tokio::io::copy(&mut far_in, &mut near_out) => {}
+                }
+                if !closes {
+                    std::future::pending::<()>().await;
+                }
+            });
+        }
+    });
+    address
+}
+
+/// A newcomer's search, with one place besides that of an honest member who misses the first call.
+async fn search_beside(hostile: SocketAddr) -> Result<(), JoinError> {
+    let honest = Host::with(public()).await;
+    let places = [hostile.into(), way_to(honest.address, 1, true).await.into()];
+    join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, Duration::from_secs(60)).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_named_member_that_never_finishes_the_charter_keeps_no_newcomer_out() {
+    let mal = host_of("mal", any_port()).await;
+    assert_eq!(search_beside(way_to(mal.address, 0, false).await).await, Ok(()));
+}
+
+#[tokio::test]
+async fn a_named_member_that_claims_another_version_keeps_no_newcomer_out() {
+    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
+    assert_eq!(search_beside(mal.address).await, Ok(()));
+}
