@@ -370,3 +370,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Reviewer: not yet. The marked peer must still be at its mark at that instant, and the others within two hops of 10 ms. The seed and the other limits are the same |
 | The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
 | The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Reviewer: not yet. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
+| `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Reviewer: not yet. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |

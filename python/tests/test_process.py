@@ -32,8 +32,11 @@ def test_the_package_and_the_peer_need_no_torch(office):
 
 def test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run(office):
     office.init(1)
-    with socket.create_server(("127.0.0.1", 0)) as mute:
+    with socket.socket() as mute:
+        mute.bind(("127.0.0.1", 0))
         invitation = office.invite("ann", "{}:{}".format(*mute.getsockname()))
+        # Only now, or the call that `invite` makes would be taken for the peer's.
+        mute.listen()
         process = office.script(
             f"""
             import threading
