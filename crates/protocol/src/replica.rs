@@ -99,8 +99,9 @@ pub(crate) struct Replica {
     target: Option<Seal>,
     /// When the state was last the tip's.
     current_at: Time,
-    /// The last few tips that could not be reached, and when. With room for only one, two such would take turns for ever.
+    /// The last few tips that could not be reached, and when each may be tried again. With room for only one, two such would take turns for ever.
     abandoned: VecDeque<(Rank, Time)>,
+    has_abandoned: bool,
 }
 
 impl Replica {
@@ -126,6 +127,7 @@ impl Replica {
             target: None,
             current_at: Time::default(),
             abandoned: VecDeque::new(),
+            has_abandoned: false,
         }
     }
 
@@ -173,7 +175,7 @@ impl Replica {
     /// Whether a seal of this rank was given up. It is tried again only after a while, and only on the word of a peer
     /// that `has_state`.
     pub fn has_given_up(&self, now: Time, rank: Rank, has_state: bool) -> bool {
-        self.abandoned.iter().any(|&(abandoned, at)| abandoned == rank && !(has_state && now - at > ABANDON_AFTER))
+        self.abandoned.iter().any(|&(abandoned, at)| abandoned == rank && !(has_state && now > at))
     }
 
     /// Lets a tip that was given up be followed again.
@@ -184,7 +186,10 @@ impl Replica {
     /// Gives up the tip, and goes back to the seal of its own state.
     fn abandon(&mut self, cx: &Context) {
         self.abandoned.truncate(MAX_ABANDONED - 1);
-        self.abandoned.push_front((self.tip().rank(), cx.now));
+        // After a start, a holder that cannot be dialled may only just be finding this peer. A liar gains one more try.
+        let is_first = !std::mem::replace(&mut self.has_abandoned, true) && self.is_held_back;
+        let pause = if is_first { Duration::ZERO } else { ABANDON_AFTER };
+        self.abandoned.push_front((self.tip().rank(), cx.now + pause));
         self.target = None;
         let own = self.held.as_ref().map_or_else(|| Seal::genesis(&cx.charter), |held| held.seal.clone());
         self.chain.go_back_to(&own);
