@@ -32,7 +32,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
 | [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | fixed |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
-| [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | **narrowed** |
+| [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | fixed |
 | [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | **narrowed** |
 | [WRONG 7](wrong-07-absurd-sample-count.md) | `step(gradient, 10**6)` takes all of an epoch's weight | fixed |
 | [WRONG 8](wrong-08-export-calls-older-the-newest.md) | `export` calls an older checkpoint the newest | fixed |

@@ -1,58 +1,59 @@
 # WRONG 5: a backed epoch is discarded after a plain cut
 
-**Narrowed.** An epoch is backed only once an anchor's head has reached it; cuts can still lose it if no quorum hears of that anchor.
+**Fixed.** An epoch is backed only once two anchors in a row have reached it, and no voter that has it leaves it for a longer branch.
 
 ## How it showed
 
 In `python -m outside --case deciders-cut-off`, 14 of 16 cuts that took most of the deciders near a close lost one backed epoch. Clients saw two
-states as backed under one number. It also happened twice in storms that were not aimed at it.
+states as backed under one number. After a first fix, which waited for one anchor, three cuts in a row still lost one in four of six seeds.
 
 ## Cause
 
-`Peer::assure` called a seal beyond the anchored head backed as long as the roster listed a quorum, and a roster keeps the silent for 3 s. The deciders
-are a minority of the voters. Cut off, they seal; the quorum never hears of it, and seals that epoch again.
+`Peer::assure` called a seal beyond the anchored head backed as long as the roster listed a quorum. The deciders are a minority of the voters.
+Cut off, they seal; the quorum never hears of it, and seals that epoch again.
+
+One anchor is not enough either. A voter that has precommitted an anchor does not know that it was made, and chooses its branch by the anchor before.
+If the leader is cut off with the anchor, the voters can all leave its head for a longer branch, and then no longer have that state.
 
 ## Fix
 
-What was one word is now two. `Assurance::has_quorum` is the old rule. Holders delete checkpoints by it and warnings go by it, so neither has changed.
-The lab records both. `Assurance::backed` is the newest seal of the peer's history that an anchor's head has reached, while it has a quorum.
-Users are told by that. A status names it as `backed_epoch`, and a progress line says "backed to 344" where the newest epoch is not yet.
+- `Assurance::has_quorum` is the old rule. Holders delete checkpoints by it and warnings go by it. Users are told by `Assurance::backed`.
+- Each anchor names a *backed* seal: the head of the anchor before, if its own descends from that. A peer that has a quorum tells that as backed, or the floor if that is later.
+- A branch that lacks the backed seal is of a lower tier than any that has it.
+- An anchor with a new head is followed at once by a second that names the same.
+- A peer consents to become a voter only once it has the anchored head, since new voters can be a quorum by themselves.
+
+**Why that is enough.** Let an anchor make B backed. A quorum prevoted it, each with a state that descends from B, and each knowing the anchor whose head is B.
+By that anchor and every later one, all branches that have the backed seal outrank all that lack it. So none of them leaves B while it runs, or prevotes
+a head that lacks it. Every later quorum has one of them, or a new voter that has B too. No step rests on a timeout.
+
+The other fix that was thought of, to keep the state of a lock's head, needs room for a second state, which a peer of a large model lacks.
 
 ## Tests
 
-- `an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders`, which failed before, and `in_a_calm_swarm_the_backed_epoch_keeps_up_and_never_falls`, in `crates/protocol/tests/hostile/backing.rs`.
-- The model in `anchor/models/backed.rs` finds a backed epoch that a quorum lacks if the new condition is left out.
-- `test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed`, in `python/tests/test_branches.py`.
-- From outside, `deciders-cut-off` holds.
+- In `crates/protocol/tests/hostile/backing.rs`: `an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders` and
+  `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it`. Each failed before its fix.
+- `no_backed_epoch_is_lost_in_a_series_of_cuts` makes eleven random cuts in a row, many just as an anchor is made. With one anchor it lost a backed epoch in 5 of 47 seeds, and with two in none of 500.
+- The model in `anchor/models/cuts.rs` has the real anchors and tiers. It finds a loss if one anchor will do, and if the tiers go by the head alone. It has no handovers.
+- The lab's checker demands that what was told as backed stays in the history while a voter that had it runs (`check/backing.rs`).
+- `test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed`, in `python/tests/test_branches.py`. From outside, `deciders-cut-off` holds.
 
 ## Cost
 
-No message and no epoch is changed. `backed` trails each seal until its anchor, and there is at most one of those a second. In a calm swarm of eight in memory, the newest epoch was backed
-at 90% of all looks with batches of 4 s, and at 66% with batches of 0.1 s. Each epoch was backed within two seconds. Slower links and disks lower those shares, and so do
-shorter epochs: with real peers and epochs of 0.3 s it was about a quarter.
+An anchor is about 100 bytes larger, so messages and vote files have a new format, and older folders are refused untouched. There are up to twice as many anchors: two for each epoch,
+and two a second at most unless the floor moves. No epoch waits for one.
+
+In a calm swarm of eight in memory, the newest epoch is backed at 86% of all looks with batches of 4 s, and at 53% with batches of 0.1 s. With one anchor that was 90% and 66%.
+Each epoch is backed within two seconds. Slower links and disks lower those shares, and so do shorter epochs.
 
 A loop that reads `backed` just after each new epoch would never see it true. So once it has been false for 5 s for want of an anchor alone, one read in Python waits for that, up to 2 s.
-At worst such a loop loses two seconds in seven. A loop that does not read `backed` loses nothing. An alert on the `backed` metric must move to `backed_epoch`.
+At worst such a loop loses two seconds in seven. An alert on the `backed` metric must move to `backed_epoch`.
 
 ## Attacks
 
-- Three cuts in a row, the second aimed at the moment when the leader has an anchor's votes, lost a backed epoch in four of six seeds. That is what is left.
-- The checker now demands that what was told as backed stays in the history, while a voter that had it runs (`check/backing.rs`). With the old rule put back it fails seed 291, one of the first 300.
-  With the fix it fails none of the fixed seeds, nor of 800 others, half of them with old, empty and full disks and broken pairs.
-- Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile. After a Ctrl-C the next read waited again, which is mended.
-  Without the wait, a lone peer's loop saw `backed` at none of 84 reads.
+Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile. The second anchor has had only the tests above.
 
 ## What is left
 
-A voter that has precommitted an anchor does not know that it was made, and chooses its branch by the anchor before. So a backed epoch is lost with no blackout if all of this happens:
-the few peers that have its anchor are cut off before a quorum hears of it; the other voters have no quorum until the anchor before is stale; they then meet a longer branch that began at or after
-that earlier head; and nobody who kept the epoch is back within a minute. It takes the epochs between those two anchors, usually one. Nothing saved is lost, and the peers that lose it
-say that they have discarded it. Go by `saved` for what must last.
-
-The expected failure is `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it`, in `crates/protocol/tests/hostile/known_issues.rs`. With the leader back 40 s after the others meet, none of its six seeds loses anything.
-
-Two fixes are untried. An epoch could be backed only by the anchor after the one that reached it, since a quorum then knows of the first; that takes up to 8 s, or a second anchor at once.
-Or a voter could keep the state of its lock's head. It must still follow the longer branch, or no quorum might form.
-
-The first has since been built, and is not in yet. It also needs each anchor to name the backed seal, and a tier for the branches that lack it. In random series of eleven cuts it lost nothing in 403 seeds, against
-5 of 47 without it. But it changes the storm of seed 10247738 in `crates/lab/tests/fuzz.rs` so that the only server is wiped, and that swarm then misses its minute by a second ([LATE 9](late-09-other-late-seeds.md)).
+Nothing that cuts or pauses can do. A voter that is restarted keeps the backed state only if it is a holder. So backed epochs are still lost if a quorum meets in which every voter that had them has been
+restarted, and nobody who has them, none of the five holders either, comes within a minute. To that quorum it is a blackout with the holders away: see [CHECK 2](check-02-silent-excuses.md#what-is-left).

@@ -10,7 +10,7 @@ use crate::key::{OrganiserKey, Secret, signed};
 
 /// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
-const FORMAT_LINE: &[u8] = b"swarmstep format 2\n";
+const FORMAT_LINE: &[u8] = b"swarmstep format 3\n";
 const ANY_FORMAT: &[u8] = b"swarmstep format ";
 
 /// Which run, and whose. Every signature in this crate covers both, so none counts in another run.

@@ -58,6 +58,9 @@ pub struct AnchorBody {
     pub head: Rank,
     /// The branch of the update before the head's last. A blackout may leave the holders with no more than that.
     pub stem: RoundId,
+    /// The newest earlier head that the next anchor's head descended from. Those who voted for that next anchor both had
+    /// this seal and knew it as a head, so they leave it for no branch, and vote for none, that lacks it.
+    pub backed: Rank,
     /// The round on that seal in which they were. Its id fixes its roster.
     pub round: RoundId,
     /// Every later history descends from this state, unless the organiser orders otherwise.
@@ -80,9 +83,13 @@ pub struct AnchorBody {
 pub enum Tier {
     /// It does not descend from the floor. Nobody follows it or trains on it.
     BelowFloor,
-    /// It descends from the floor, but lacks more than the head's last update.
+    /// It descends from the floor, but lacks the backed seal, and more than the head's last update.
+    LacksBacked,
+    /// It lacks the backed seal, but has all of the head's updates before the last.
+    NearBacked,
+    /// It descends from the floor and the backed seal, but lacks more than the head's last update.
     LacksHead,
-    /// It does not descend from the head, but has all of the head's updates before the last.
+    /// It does not descend from the head, but has the backed seal and all of the head's updates before the last.
     NearHead,
     /// It descends from the head.
     HasHead,
@@ -116,6 +123,7 @@ impl AnchorBody {
             handover: charter.id(),
             head: seal.rank(),
             stem: RoundId::default(),
+            backed: seal.rank(),
             round: RoundId::default(),
             floor: seal.checkpoint(),
             past: Vec::new(),
@@ -140,6 +148,7 @@ impl AnchorBody {
             handover: charter.id(),
             head: head.unwrap_or(floor.rank),
             stem: RoundId::default(),
+            backed: floor.rank,
             round: RoundId::default(),
             floor,
             past,
@@ -177,6 +186,7 @@ impl AnchorBody {
             handover,
             head,
             stem: head.branch,
+            backed: self.backed,
             round,
             floor,
             past,
@@ -259,10 +269,15 @@ impl AnchorBody {
             Tier::BelowFloor
         } else if has_head {
             Tier::HasHead
-        } else if seal.lineage.includes_update(seal.rank(), self.stem, self.head.closed.saturating_sub(1)) {
-            Tier::NearHead
         } else {
-            Tier::LacksHead
+            let has_backed = self.backed.epoch <= self.floor.rank.epoch || seal.has_behind_it(self.backed);
+            let is_near = seal.lineage.includes_update(seal.rank(), self.stem, self.head.closed.saturating_sub(1));
+            match (has_backed, is_near) {
+                (true, true) => Tier::NearHead,
+                (true, false) => Tier::LacksHead,
+                (false, true) => Tier::NearBacked,
+                (false, false) => Tier::LacksBacked,
+            }
         }
     }
 

@@ -18,7 +18,7 @@ use crate::plan::Plan;
 use crate::pulse::Pulse;
 use crate::seal::{Ballot, Seal};
 use crate::time::Time;
-use crate::{AnchorId, Checkpoint};
+use crate::{AnchorId, Checkpoint, Rank};
 
 /// A leader that has failed is tried again after this long, if it is still in the roster.
 const PASSED_OVER_FOR: Duration = SILENCE.saturating_mul(5);
@@ -122,7 +122,9 @@ impl Follower {
                 .prevote(proposal.ballot, &proposal.body, || is_valid(cx, position, rounds, proposal))
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
-        let offered = file.voter(cx).filter(|_| !file.is_out_of_order(cx));
+        // New voters can be a quorum by themselves, so each must have what the handover will make backed.
+        let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
+        let offered = file.voter(cx).filter(|_| may_join && !file.is_out_of_order(cx));
         let gist = (
             cx.anchors.id(),
             file.synced_votes().cloned(),
@@ -205,6 +207,12 @@ pub(super) fn is_genuine(cx: &Context, lock: &Lock) -> bool {
     lock.certificate.proves(Phase::Prevote, lock.body.hash(), cx.anchors.voters(), &*cx.signer)
 }
 
+/// Whether both a peer's state and its tip descend from `seal`.
+fn has_reached(position: &Position, seal: Rank) -> bool {
+    let reached = [position.replica.position(), Some(position.replica.tip())];
+    reached.iter().all(|it| it.is_some_and(|it| it.has_behind_it(seal)))
+}
+
 /// Whether a voter that has no lock may prevote a proposal: it has caught up to the head, and it would have proposed the
 /// same from that round.
 fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &AnchorProposal) -> bool {
@@ -228,7 +236,7 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
     *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
         && position.replica.has_passed(body.head.seal)
         && position.replica.tip().has_behind_it(body.head)
-        && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksHead)
+        && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksBacked)
         && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
         && body.voters.as_ref().map_or_else(|| !log.voters().has_revoked(cx), voters_follow)
 }

@@ -235,12 +235,23 @@ impl Leader {
         let floor = self.floor(cx, position);
         let is_prompt = floor != log.newest().floor || position.at_rest;
         let may_wait = !is_prompt && self.short_since.is_none();
-        if may_wait && age.is_some_and(|age| age < HEARTBEAT) || !is_settled(cx, position, rounds) {
+        if may_wait && age.is_some_and(|age| age < HEARTBEAT) {
+            // A head is backed only by the anchor after its own, so that follows at once, and names the same round.
+            let newest = log.newest();
+            let is_due = newest.backed != newest.head && !log.voters().has_revoked(cx);
+            let round = rounds.get(newest.round).filter(|_| is_due && position.head.has_behind_it(newest.head))?;
+            let body = Arc::new(log.next(&round.head, newest.round, floor, None));
+            return Some(AnchorProposal { ballot, body, consents: Vec::new() });
+        }
+        if !is_settled(cx, position, rounds) {
             return None;
         }
         let consents = self.consents(cx, position);
         let voters = self.next_voters(cx, position, &consenting(&consents));
-        let is_news = is_prompt || voters.is_some() || log.newest().round != plan.id;
+        let is_news = is_prompt
+            || voters.is_some()
+            || log.newest().round != plan.id
+            || log.newest().backed != position.head.rank();
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
             let consents = if voters.is_some() { consents } else { Vec::new() };
             AnchorProposal { ballot, body: Arc::new(log.next(position.head, plan.id, floor, voters)), consents }

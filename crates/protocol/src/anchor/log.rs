@@ -213,7 +213,9 @@ impl AnchorLog {
     /// What the next anchor says if it names this round on `head`, this floor, and these voters.
     pub(crate) fn next(&self, head: &Seal, round: RoundId, floor: Checkpoint, voters: Option<Voters>) -> AnchorBody {
         let stem = head.lineage.branch_of(head.closed.saturating_sub(1)).unwrap_or_default();
-        AnchorBody { stem, ..self.newest().next(self.handover, (head.rank(), round), floor, voters) }
+        let last = self.newest();
+        let backed = if head.has_behind_it(last.head) { last.head } else { last.backed };
+        AnchorBody { stem, backed, ..last.next(self.handover, (head.rank(), round), floor, voters) }
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.

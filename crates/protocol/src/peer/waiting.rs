@@ -27,7 +27,7 @@ pub struct Assurance {
     /// Whether a quorum is on its branch, by a fresh anchor whose roster was made since it last started or woke.
     /// Checkpoints go by this. The newest epochs on that branch may be known to a minority only.
     pub has_quorum: bool,
-    /// The newest seal that is *backed*: the peer has a quorum, has got that far itself, and an anchor's head has too.
+    /// The newest seal that is *backed*: the peer has a quorum, has got that far itself, and so have two anchors in a row.
     pub backed: Option<Rank>,
     /// Why it tells no epoch, if it is not just catching up.
     pub waits: Option<Wait>,
@@ -101,14 +101,15 @@ impl Peer {
         let told = if replica.has_announced() { replica.shown().map(|held| &held.seal) } else { replica.position() };
         let has_quorum =
             head.is_some_and(|head| replica.assurance.has_quorum || told.is_some_and(|it| it.has_behind_it(head)));
-        // The deciders may be cut off with a seal that the quorum never hears of. Only an anchor shows that it has heard.
-        let anchored = self.cx.anchors.newest().head;
-        let backed = match told {
-            _ if !has_quorum => None,
-            None => replica.assurance.backed,
-            Some(told) if told.has_behind_it(anchored) => Some(anchored),
-            // The tip has the head, so an earlier seal that leads to the tip leads to the head.
-            Some(told) => Some(told.rank()).filter(|&it| it.epoch < anchored.epoch && replica.tip().has_behind_it(it)),
+        // The deciders may be cut off with a seal that the quorum never hears of, and so may the leader with an anchor.
+        let (anchor, tip) = (self.cx.anchors.newest(), replica.tip());
+        let kept = [anchor.backed, anchor.floor.rank].into_iter().filter(|&it| tip.has_behind_it(it));
+        let backed = match (told, kept.max_by_key(|it| it.epoch).filter(|_| has_quorum)) {
+            (_, None) => None,
+            (None, _) => replica.assurance.backed,
+            (Some(told), Some(kept)) if told.has_behind_it(kept) => Some(kept),
+            // The tip has that seal, so an earlier one that leads to the tip leads to it.
+            (Some(told), Some(kept)) => Some(told.rank()).filter(|&it| it.epoch < kept.epoch && tip.has_behind_it(it)),
         };
         let waits = self.hold_first_answer(has_quorum, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);

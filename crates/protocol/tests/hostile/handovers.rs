@@ -95,6 +95,7 @@ impl Attack {
             handover: if newest.voters.is_some() { newest.hash() } else { newest.handover },
             head: tip.rank(),
             stem: tip.lineage.branch(),
+            backed: newest.head,
             round,
             reached: newest.reached.max(tip.epoch),
             voters: Some(Voters::new(next.copied())),

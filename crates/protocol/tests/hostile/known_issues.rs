@@ -1,6 +1,5 @@
 //! Bugs that are still open. Each test fails in its last assertion, and its file in `journal/bugs` says why.
 
-use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
@@ -8,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Peer, Roster};
 
-use crate::histories::{Paced, descends, papers};
+use crate::histories::{Paced, papers};
 use crate::sieges::usurped;
 use crate::swarm::{Letter, PEERS, Swarm, charter, id};
 use crate::{RECOVERY, letter, settled};
@@ -45,45 +44,6 @@ pub fn crowd(seed: u64, charter: Charter, peers: usize, batch_time: Duration) ->
 pub fn is_harmed(play: impl FnOnce()) -> bool {
     let Err(panic) = catch_unwind(AssertUnwindSafe(play)) else { return false };
     panic.downcast_ref::<String>().is_some_and(|it| it.contains("the model is harmed")) || resume_unwind(panic)
-}
-
-#[test]
-#[should_panic(expected = "known issue WRONG 5")]
-fn a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it() {
-    const PEERS: usize = 20;
-    fn part(swarm: &mut Swarm, side: impl Fn(usize) -> usize) {
-        let sides = Vec::from_iter((0..PEERS).map(side));
-        swarm.tamper = Box::new(move |it| (sides[it.from] == sides[it.to]).then_some(it));
-    }
-    let newest = |swarm: &Swarm| swarm.history.values().max_by_key(|seal| seal.epoch).expect("there is one").clone();
-    let backed = |peer: &Peer| peer.snapshot().assurance.backed;
-    let is_discarded = |seed| {
-        let mut swarm = crowd(seed, charter(), PEERS, ms(2000));
-        assert!(swarm.run(RECOVERY, |it| it.peers().all(|peer| backed(peer) == Some(newest(it).rank())), |_, _| {}));
-        // Three fast trainers go on alone from the anchored head.
-        let fork = newest(&swarm);
-        let rivals = Vec::from_iter((0..PEERS).rev().filter(|&index| !fork.deciders.contains(&id(index))).take(3));
-        rivals.iter().for_each(|&index| swarm.set_trainer(index, Paced(ms(50))));
-        part(&mut swarm, |index| usize::from(rivals.contains(&index)));
-        // The others anchor one more epoch. Before word of that has left the leader, they are cut off from it and in two.
-        let leader = Cell::new(None);
-        let sever = |swarm: &mut Swarm, _: &Letter| {
-            leader.set((0..PEERS).find(|&index| swarm.peer(index).anchors().newest().head.closed > fork.closed));
-            let side = |index| if rivals.contains(&index) { 2 } else { index % 2 };
-            leader.get().into_iter().for_each(|it| part(swarm, |index| if index == it { 3 } else { side(index) }));
-        };
-        assert!(swarm.run(RECOVERY, |_| leader.get().is_some(), sever));
-        let leader = leader.get().expect("it has run until then");
-        wait(&mut swarm, ms(300));
-        let Some(told) = backed(swarm.peer(leader)) else { return false };
-        wait(&mut swarm, ms(30_000));
-        part(&mut swarm, |index| usize::from(index == leader));
-        rivals.iter().for_each(|&index| swarm.set_trainer(index, Paced(ms(2000))));
-        wait(&mut swarm, 2 * MINUTE);
-        let saved = &swarm.history[&swarm.peer(rivals[0]).anchors().saved().expect("it was before").rank.seal];
-        told.epoch <= saved.epoch && !descends(&swarm, saved, &swarm.history[&told.seal])
-    };
-    assert!(!(0..6).any(is_discarded), "known issue WRONG 5: what is saved does not descend from a backed epoch");
 }
 
 #[test]

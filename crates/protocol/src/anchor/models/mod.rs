@@ -4,6 +4,7 @@
 
 mod backed;
 mod ballots;
+mod cuts;
 mod handovers;
 mod keeping;
 mod receipts;

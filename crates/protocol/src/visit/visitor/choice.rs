@@ -98,7 +98,7 @@ impl Visitor {
             is_known && !it.stored.contains(&floor) && it.held.is_none_or(|(tier, _)| tier == Tier::BelowFloor)
         };
         let gives_up = self.wish == Some(Wish::Best) && self.survey.holdings().all(|(_, holdings)| has_none(holdings));
-        if gives_up { Tier::BelowFloor } else { Tier::LacksHead }
+        if gives_up { Tier::BelowFloor } else { Tier::LacksBacked }
     }
 
     /// The states that the peers are at, if the wish is for one of them.
