@@ -44,6 +44,12 @@ A run still passes, with a line that says "known issue", if
 - a checkpoint is called saved up to 10 s after one of its three copies was lost (`copy_just_lost`). No leader can know of a loss while the holder's
   word is on its way, but the record does not show when that word was sent, so a leader that could have known passes too.
 
+Neither of the two losses has a fix that keeps the other promises.
+
+- Epochs that only harmed disks had exist nowhere. To a quorum that has restarted, an absent disk looks like a harmed one. Voters could refuse for ever a head that lacks the backed seal. A blackout that
+  took the holders for good would then stop the run until the organiser recovers, which gives up the same epochs. So they wait a minute, and only `saved` is promised beyond that. That rule was not run.
+- A copy can be lost just after its holder's last word, however many words are asked for. To the leader that is the same as a loss just after the save, and the two holders that are left make it good in the same way.
+
 Nor does any rule demand that epochs close during a storm: [HANG 21](hang-21-hung-mark-stops-the-host.md) stopped a swarm for 148 s in a run that passed.
 
 Read the "Excused" lines of a run before you trust its "Passed". The expected failure is `a_record_fails_if_only_an_open_bug_excuses_it`.

@@ -22,6 +22,9 @@ Every change of the protocol shifts the seeds, so those named here and in [fuzzi
 
 ## Fix
 
+With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A peer that has just
+started now tries the first tip that it gave up again at once, on the word of a peer that has the state. That seed, in `crates/lab/tests/fuzz.rs`, failed without this.
+
 Tried at b89677d, and not kept: forgetting neighbours that have had nothing to offer for 3 s mended 11047811. Waiting for new guests and remembering starvation mended four seeds,
 but not the rate: their storms under other seeds failed 11 times in 180, against 8. A shorter handshake would narrow the first cause, and only a public place to look would close it.
 
@@ -31,7 +34,7 @@ but not the rate: their storms under other seeds failed 11 times in 180, against
 
 ## Cost
 
-None, as nothing was changed.
+A member that claims a state which it lacks can hold a starting peer up for 10 s more, once.
 
 Seed 20000347 ("waits for quorum without cause", at 72 s) fails now and at b89677d, and is not traced.
 

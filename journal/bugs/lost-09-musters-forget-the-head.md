@@ -38,5 +38,7 @@ claimed an ancestor that it lacked, and none was wrong about an epoch that it sa
 
 After about fifty musters with no quorum, let a quorum meet for one anchor, and let its leader vanish before it has told anybody. If
 over sixty more musters follow before that anchor is heard of, the swarm goes back to its head. No backed epoch is lost, but the unbacked ones since
-are. Nobody can rule that out with a seal of bounded size. `export --newest` keeps the work of a swarm that has long had no quorum, and `recover` gives it one.
+are. Nobody can rule that out with a seal of bounded size. The branch's peers may include no voter that had the anchor's lock, so they cannot know which muster
+to remember. Nor may a forgotten muster count as had: a branch that lacks the head could then draw a voter that has just voted to make that head [backed](wrong-05-backed-epoch-discarded.md#fix).
+ `export --newest` keeps the work of a swarm that has long had no quorum, and `recover` gives it one.
 The expected failure is `a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_musters_on_either_side`.
