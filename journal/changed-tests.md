@@ -373,3 +373,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Reviewer: not yet. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |
 | A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same. Reviewer: not yet |
 | The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Reviewer: not yet |
+| A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same | Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |
+| The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case | Checked |

@@ -56,4 +56,4 @@ The peers warn in each of these cases, and the organiser can run `swarmstep reco
   `a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first`. The last four cannot know whether the eight have left for good. If they go on saving, the eight know
   nothing of it, and would lose it by starting alone. So either the voters shrink, or saving ends for good once two fifths have left with no successor, which is how this bug first showed. They shrink.
 
-Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, and two fifths whose disks fill within half a minute, until some have room.
+Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, as it does if [most of those who stay are behind](wrong-05-backed-epoch-discarded.md#cost), and two fifths whose disks fill within half a minute, until some have room.

@@ -22,6 +22,7 @@ If the leader is cut off with the anchor, the voters can all leave its head for 
 - A branch that lacks the backed seal is of a lower tier than any that has it.
 - An anchor with a new head is followed at once by a second that names the same.
 - A peer consents to become a voter only once it has the anchored head, since new voters can be a quorum by themselves.
+- A handover can drop voters who prevoted it, by their resignations or for another machine of their invitation. So its leader locks it only if those of the next voters who have neither prevoted nor just consented are no quorum.
 
 **Why that is enough.** Let an anchor make B backed. A quorum prevoted it, each with a state that descends from B, and each knowing the anchor whose head is B.
 By that anchor and every later one, all branches that have the backed seal outrank all that lack it. So none of them leaves B while it runs, or prevotes
@@ -33,6 +34,7 @@ The other fix that was thought of, to keep the state of a lock's head, needs roo
 
 - In `crates/protocol/tests/hostile/backing.rs`: `an_epoch_that_was_told_as_backed_outlasts_a_cut_that_takes_its_deciders` and
   `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it`. Each failed before its fix.
+- `voters_who_quit_do_not_hand_over_to_others_that_all_lack_the_backed_epoch`, there too, failed without the rule for handovers.
 - `no_backed_epoch_is_lost_in_a_series_of_cuts` makes eleven random cuts in a row, many just as an anchor is made. With one anchor it lost a backed epoch in 5 of 47 seeds, and with two in none of 403.
 - The model in `anchor/models/cuts.rs` has the real anchors and tiers. It finds a loss if one anchor will do, and if the tiers go by the head alone. It has no handovers.
 - The lab's checker demands that what was told as backed stays in the history while a voter that had it runs (`check/backing.rs`).
@@ -46,12 +48,16 @@ and two a second at most unless the floor moves. No epoch waits for one.
 In a calm swarm of eight in memory, the newest epoch is backed at 86% of all looks with batches of 4 s, and at 53% with batches of 0.1 s. With one anchor that was 90% and 66%.
 Each epoch is backed within two seconds. Slower links and disks lower those shares, and so do shorter epochs.
 
+Voters who quit together hand over only if two fifths of the next voters have caught up within their 4 s. Otherwise saving waits until some are back, or the organiser recovers.
+
 A loop that reads `backed` just after each new epoch would never see it true. So once it has been false for 5 s for want of an anchor alone, one read in Python waits for that, up to 2 s.
 At worst such a loop loses two seconds in seven. An alert on the `backed` metric must move to `backed_epoch`.
 
 ## Attacks
 
-Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile. The second anchor has had only the tests above.
+Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile.
+
+Resignations broke the fix. Eight of twelve voters backed two epochs, and quit. They handed over to four that were in touch but had neither, and those went on without them. The rule for handovers mends that.
 
 ## What is left
 

@@ -116,6 +116,8 @@ impl Leader {
         if let Some((proposal, _)) = &self.proposal
             && Some(proposal.ballot) > self.lock_ballot()
             && let Some(certificate) = self.gather(cx, proposal.ballot, &proposal.body, |report| report.prevote)
+            && (self.lock.as_ref().is_some_and(|lock| lock.body == proposal.body)
+                || passes_state_on(cx, &proposal.body, &certificate))
         {
             self.lock = Some(Lock { body: proposal.body.clone(), certificate });
             self.proposal = Some((proposal.clone(), cx.now));
@@ -303,6 +305,15 @@ impl Leader {
             }
         }
     }
+}
+
+/// Whether every quorum of the next voters has one that is known to have the backed seal: it has prevoted, or it is new and
+/// has consented. That is always so unless the handover drops voters who prevoted it.
+fn passes_state_on(cx: &Context, body: &AnchorBody, prevotes: &Certificate) -> bool {
+    let silent = cx.anchors.voters().list().iter().zip(&*prevotes.votes).filter(|(_, vote)| vote.is_none());
+    body.voters
+        .as_ref()
+        .is_none_or(|next| silent.filter(|(it, _)| next.get(&it.peer).is_some()).count() < next.quorum())
 }
 
 fn consenting(consents: &[Consent]) -> Vec<Voter> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use swarmstep_protocol::{Epoch, Note, Peer};
+use swarmstep_protocol::{Charter, Epoch, Note, Peer, Traffic};
 
 use crate::RECOVERY;
 use crate::histories::{Paced, descends};
@@ -83,6 +83,36 @@ fn a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it
         told.epoch <= saved.epoch && !descends(&swarm, saved, &swarm.history[&told.seal])
     };
     assert!(!(0..6).any(is_discarded), "what is saved does not descend from a backed epoch");
+}
+
+#[test]
+fn voters_who_quit_do_not_hand_over_to_others_that_all_lack_the_backed_epoch() {
+    const PEERS: usize = 12;
+    let backed = |peer: &Peer| peer.snapshot().assurance.backed.expect("it has a quorum");
+    let saved = |peer: &Peer| peer.anchors().saved().expect("it was before").rank;
+    for seed in 0..3 {
+        let mut swarm = crowd(seed, Charter { checkpoint_every: 5, ..charter() }, PEERS, ms(2000));
+        // Four voters stay in touch, and get no more updates. The other eight back some, and quit.
+        let tip = swarm.peer(0).snapshot().tip;
+        let behind = Vec::from_iter((0..PEERS).rev().filter(|&index| !tip.deciders.contains(&id(index))).take(4));
+        let leavers = Vec::from_iter((0..PEERS).filter(|index| !behind.contains(index)));
+        let (starved, is_bulk) =
+            (behind.clone(), |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update));
+        swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(starved.contains(&it.to) && is_bulk(it))));
+        assert!(swarm.run(RECOVERY, |it| backed(it.peer(leavers[0])).closed > tip.closed + 1, |_, _| {}));
+        let told = backed(swarm.peer(leavers[0]));
+        swarm.quit_together(&leavers);
+        swarm.tamper = Box::new(move |it| Some(it).filter(|it| behind.contains(&it.from) && behind.contains(&it.to)));
+        wait(&mut swarm, 3 * MINUTE);
+
+        swarm.tamper = Box::new(Some);
+        leavers.iter().for_each(|&index| swarm.reboot(index));
+        let has_gone_on =
+            |swarm: &Swarm| swarm.peer(0).anchors().saved().is_some_and(|it| it.rank.closed > told.closed);
+        assert!(swarm.run(2 * RECOVERY, has_gone_on, |_, _| {}), "seed {seed} is stuck");
+        let last = &swarm.history[&saved(swarm.peer(0)).seal];
+        assert!(descends(&swarm, last, &swarm.history[&told.seal]), "seed {seed}: a backed epoch was lost");
+    }
 }
 
 /// Cuts a swarm again and again, most often just as an anchor is made, and then heals it. Gives the backed epochs that
