@@ -145,3 +145,23 @@ fn a_voter_that_nobody_answers_has_quit_within_five_seconds() {
     assert!(own.clone().any(|line| line.entry == Entry::Offline { how: Exit::Quit }));
     assert_eq!(own.clone().find(|line| line.t >= 45.0).map(|line| line.t), None);
 }
+
+#[test]
+fn voters_who_die_as_the_swarm_is_switched_off_are_not_handed_its_votes() {
+    let events = "{ at_s = 20, do = 'kill', class = 'dead', share = 1.0 }, { at_s = 20, do = 'quit', class = 'go', share = 1.0 },
+        { at_s = 40, do = 'join', class = 'go', count = 9 }";
+    for seed in 1..=4 {
+        let played = play(seed, &[("go", 9, 0), ("dead", 3, 0)], events, 150);
+        assert!(saves_after(&played, 40.0), "seed {seed}: the voters are {:?}", voters(&played, 40.0));
+    }
+}
+
+#[test]
+fn a_voter_that_has_long_been_dead_does_not_make_up_a_quorum_of_successors() {
+    let events = "{ at_s = 10, do = 'kill', class = 'dead' }, { at_s = 30, do = 'quit', class = 'go', share = 1.0 },
+        { at_s = 40, do = 'quit', class = 'last', share = 1.0 }, { at_s = 50, do = 'join', class = 'go', count = 6 }";
+    for seed in 1..=8 {
+        let played = play(seed, &[("go", 6, 0), ("last", 2, 0), ("dead", 1, 0)], events, 150);
+        assert!(saves_after(&played, 50.0), "seed {seed}: the voters are {:?}", voters(&played, 50.0));
+    }
+}

@@ -167,13 +167,22 @@ impl Leader {
                 && voters.nominees(position.plan, &cx.resignations).iter().all(is_lost)
     }
 
+    /// Whether a quorum of these voters has just reported, and has not resigned. Those who died without a word have not
+    /// resigned either, and may still be in the roster, but to hand them the votes would end the run.
+    fn can_go_on(&self, cx: &Context, next: &Voters) -> bool {
+        let has_reported = |peer| self.reporters.get(peer).is_some_and(|reporter| cx.since(reporter.at) < SWITCH_OFF);
+        let peers = next.list().iter().map(|voter| &voter.peer);
+        peers.filter(|peer| has_reported(*peer) && !cx.resignations.has(peer)).count() >= next.quorum()
+    }
+
     /// Who should vote next, if that is worth a handover.
     fn next_voters(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
         let (old, stays) = (cx.anchors.voters(), |voter: &Voter| self.stays(voter, position));
         let without_those_older = |wait: Duration| {
             let resigned = |voter: &Voter| cx.resignations.age(cx.now, &voter.peer).is_some_and(|age| age >= wait);
             let old = old.unrevoked(cx);
-            old.succeed_without(resigned, stays, consenting).unwrap_or_else(|| old.succeed(stays, consenting))
+            let next = old.succeed_without(resigned, stays, consenting).filter(|next| self.can_go_on(cx, next));
+            next.unwrap_or_else(|| old.succeed(stays, consenting))
         };
         let next = without_those_older(Duration::ZERO);
         let is_due = match self.short_since {
