@@ -358,10 +358,10 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 
 | change | was the old test wrong? | is the new one as strict? | reviewer |
 | --- | --- | --- | --- |
-| The checker no longer excuses a quorum lost to quits alone while three voters stayed. In its own tests, the record that earns `voters_not_replaced` has a quit and a kill, where it had two quits | Yes: it excused HANG 4 | Stricter. The record with two quits must now be a violation | not yet |
-| The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | not yet |
-| The hostile swarm's `leave` lets time pass until the peer has left its round | It took leaving to need no time, and a voter now waits for its leader | Yes. The one test that uses it asserts the same, and the wait must be under a second | not yet |
-| LATE 10's expected failure has uplinks of 4 Mbit/s for 8, and longer plays | It came to pass by chance, since a voter now stays a moment as it leaves. That bug is not fixed | Yes. The assertions are the same, and it fails for its named reason | not yet |
+| The checker no longer excuses a quorum lost to quits alone while three voters stayed. In its own tests, the record that earns `voters_not_replaced` has a quit and a kill, where it had two quits | Yes: it excused HANG 4 | Stricter. The record with two quits must now be a violation | checked: it only takes an excuse away |
+| The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | checked: the old tests get the old choices, and the new rule and flag are off |
+| The hostile swarm's `leave` lets time pass until the peer has left its round | It took leaving to need no time, and a voter now waits for its leader | Yes. The one test that uses it asserts the same, and the wait must be under a second | checked: its one user has the same assertions, and the wait is short beside the 20 s between rereads of a copy |
+| LATE 10's expected failure has uplinks of 4 Mbit/s for 8, and longer plays | It came to pass by chance, since a voter now stays a moment as it leaves. That bug is not fixed | Yes. The assertions are the same, and it fails for its named reason | checked: the same assertions, aimed at the case that is still open |
 | The run of the tests behind NATs gets `go_on_alone` (WRONG 6) | Yes: peers restart there with one of three voters gone, and had to answer. | Reviewer: not yet. Steps and assertions are the same. They are about finding each other, which a restarted pair still must |
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Reviewer: not yet. The offers and the limit are the same |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Reviewer: not yet. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |

@@ -18,7 +18,7 @@ A voter kept its place while it was in the round's roster, and a round was begun
   (`verdict::needs_upkeep`). The next anchor then hands over as usual.
 - A voter that is asked to leave signs a **resignation** (`anchor/resignations.rs`), and goes on voting until its leader lets it go, but trains no more and tells no epoch. If the rest are a
   quorum, that takes a quarter of a second. If not, it stays to vote for a handover to the rest and to any other peers that may vote.
-- That handover is made only if those who stay are a quorum of the next voters (`Voters::succeed_without`). So with fewer than three staying, or if all resign
+- That handover is made only if those who stay are a quorum of the next voters (`Voters::succeed_without`), and the leader has just heard from them. So with fewer than three staying, or if all resign
   within 1.5 s of each other, the voters stay as they are. Three voters may become two, since all three were needed anyway. They never become one.
 - A voter whose writes have failed or hung for 15 s resigns too, and is seated again once its disk works.
 
@@ -42,6 +42,14 @@ Three peers that may vote and stay while all the others quit together now become
 In the simulator: nine of twelve quit 0.1 to 4 s apart; all 32 voters quit at once beside six other peers; seven of twelve resigned, and came back behind a cut on the same and on older disks;
 and swarms were switched off at once, within 1.5 s, and slowly, and restarted with a bare quorum.
 
+A second attack broke it: **the votes were handed to the dead.** A voter that had been killed had not resigned, and so counted as one who stays. If three died as the
+rest were switched off, or one had long been dead and two stayed, no restart had a quorum, though it had before resignations. The leader now counts only those who have reported
+within 1.5 s: `voters_who_die_as_the_swarm_is_switched_off_are_not_handed_its_votes` and `a_voter_that_has_long_been_dead_does_not_make_up_a_quorum_of_successors`.
+
+These held: rolling restarts of 2 to 12 voters; three becoming two with a cut at five moments of the handover and two old disks; nine of twelve quitting while the other three
+were cut off or killed at six moments, and three came back on old disks; and the models. Replays and hostile leaders were only read for: a resignation names one life and one
+handover, and so one run and one order, and a peer keeps at most one for each voter. The three arguments below were checked, and stand.
+
 ## What is left
 
 The peers warn in each of these cases, and the organiser can run `swarmstep recover`. Keep four or more voters online from the start, and to switch a swarm off, stop all its machines together.
@@ -55,5 +63,8 @@ The peers warn in each of these cases, and the organiser can run `swarmstep reco
 - **A swarm that is switched off slowly restarts with any quorum of its last voters, who are four,** and not with those who left first:
   `a_swarm_that_is_switched_off_one_by_one_restarts_with_the_two_thirds_that_left_first`. The last four cannot know whether the eight have left for good. If they go on saving, the eight know
   nothing of it, and would lose it by starting alone. So either the voters shrink, or saving ends for good once two fifths have left with no successor, which is how this bug first showed. They shrink.
+
+**Three liars that stay while all the others quit become the quorum,** though 32 voters otherwise bear seven. Nothing tells them from three honest peers who stay, and who must be able to go on.
+Likewise a lying leader can hand the votes of a swarm that is being switched off to three dead voters, since only the leader checks that they are there. Both need `recover`.
 
 Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, as it does if [most of those who stay are behind](wrong-05-backed-epoch-discarded.md#cost), and two fifths whose disks fill within half a minute, until some have room.

@@ -48,6 +48,8 @@ rsync, btrfs, XFS, FAT, macOS and Windows were not tried, and the code for Windo
 
 - The original kept its vote after `cp` within one overlayfs, as in a container, and after a copy from a read-only mount. Both are listed below.
 - A copy by hard links lost its claimed vote again when the original was deleted. A claim now makes a new witness.
+- The mark on a replaced file was attacked by reading only. It is set after the new file has its name, and not on Windows, which leaves the cases listed below.
+  If a copy by hard links is started or claimed, it marks the file that it shares with the original, which then has no vote until it is seated again or claimed.
 
 ## What is left
 
@@ -67,7 +69,7 @@ These leave no more trace than a snapshot does. The first three have expected fa
 - The only voter's original, left behind by a move that recorded no read: by reflink, by `cp` within one overlayfs, from a read-only
   mount, by a tool that opens files with `O_NOATIME`, or (once the peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
 - Among several voters, the original of a folder that was moved and claimed is one old disk, of which the voters bear some.
-- A vote file that is put back by a hard link and then touched; or in place, on a file system that keeps no time of birth.
+- A vote file that was moved aside and is moved back. One that is put back by a hard link, if it is then touched, if its peer died just as it replaced it, or on Windows. One that is put back in place, on a file system that keeps no time of birth.
 - Any copy, if the file system gives a file neither a lasting number nor a time of birth, or another number when it is renamed.
 
 The same argument holds for each. An original whose copying left no trace has the bytes and times that it would have with no copy, and must then vote, or no peer could restart.
