@@ -22,6 +22,7 @@
    If one does, it is passed on to the new life, which leaves and says why if it is the younger. The sign is signed with their own key, so no member can fake it.
 3. Tried, and not yet in the tree: a peer that is asked to leave stays for up to 4 s while its newest update has a chunk that no neighbour has announced or acknowledged,
    and that update is under 2 s old or has been asked for since. The test then passed on all 20 seeds. It builds on the resignations of HANG 4, and has not been fuzzed.
+   On uplinks of 4 Mbit/s the other got the last state in 20 plays of 20 with it, and in 8 without; on 2 Mbit/s, in 19 with it. It must also keep such a leaver from consenting to be a voter, or a swarm that is being switched off could hand it the votes.
 
 ## Tests
 
