@@ -375,3 +375,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Reviewer: not yet |
 | A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same | Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |
 | The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case | Checked |
+| HANG 8's test of many groups has five sleepers a second for three, a limit of 60 s for 64, and lasts 80 s for 90 (009d797) | No: it was minutes old, and was made harder | Yes, checked. It fails with churn turned off. The expected failures of HANG 21 and LATE 8 lost only their markers |
+| The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Reviewer: not yet. The times and assertions are the same |
+| LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | Reviewer: not yet. Same seeds, workload and assertions. While the bug lasts the verdict is not reached, so until then it is less strict |

@@ -23,6 +23,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 12](lost-12-backed-epochs-on-full-disks.md) | on full disks peers tell backed epochs that are on no disk | fixed |
 | [LOST 13](lost-13-sleeper-in-a-blackout.md) | a blackout through which one peer slept lost backed epochs | fixed |
 | [LOST 14](lost-14-rollback-targets-all-recent.md) | a large model had nothing older than two hours to roll back to | fixed |
+| [LOST 15](lost-15-backed-epochs-on-slow-disks.md) | where every holder's sync is slower than an epoch, backed epochs are on no disk | **open** |
 
 ## Wrong answers
 
@@ -101,6 +102,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
+| [LATE 13](late-13-swamped-downlinks.md) | a swarm whose only owners have thin downlinks keeps falling apart | **open** |
 
 ## The checks themselves
 

@@ -22,12 +22,12 @@ twice the time allowed for a close, and the longest wait for stragglers: a littl
 
 **An owner** drops a sender's oldest unnamed sum in place of refusing its newest.
 
-**Churn** (`swarm_host/dropouts.rs`) is high from when two who could own in the second round have vanished within 20 s, until none has for 30 s. It outlasts hosts and rounds. While it is:
+**Churn** (`swarm_host/dropouts.rs`) is high from when two who could own in the second round have vanished within 20 s, until none has for 30 s. The same peer twice in a row counts once. It outlasts hosts and rounds. While it is:
 
 - the forecast aims at 125% of the target, and at 25 points more, up to 200%, for each 8 s since the target was offered;
 - from then on every group sums all that it has, and gives a set 1.5 s and the time to send it before it names the next;
 - bars for anything but forgery lapse after 10 s, nobody is barred for a collapsed link, and an owner that is back may own and host again;
-- only max(3, groups / 6) peers own in the second round, and three in a group. This needs uplinks with which so few can send the update to every group and decider in 8 s.
+- only max(3, groups / 6) peers own in the second round, and three in a group. This needs uplinks with which so few, without the strongest of all, can send the update to every group and decider in 8 s.
 
 Such rules were also tried alone or in pairs, and left the longest epoch at 187 to 300 s. Single runs differ threefold, so compare several seeds.
 
@@ -37,17 +37,30 @@ Such rules were also tried alone or in pairs, and left the longest epoch at 187 
 | 300 peers, an eighth away | 135, 114, 119 | 36, 36 |
 | 80 peers on 20 Mbit/s, a tenth away | 174, 106 | 69, 75 |
 
-On 32 real processes, a seventh of them away, the median epoch took 13 s and the longest 20. The deadline has only its unit test: no play was seen to reach it.
+On 32 real processes, a seventh of them away, the median epoch took 13 s and the longest 20.
 
 ## Tests
 
-`epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out`, in `crates/lab/tests/round_endings.rs`, and the unit tests of `deadline.rs`, `dropouts.rs` and `owner.rs`.
+`epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out`, in `crates/lab/tests/round_endings.rs`, `crates/protocol/tests/hostile/deadlines.rs`, and the unit tests of `deadline.rs`, `dropouts.rs` and `owner.rs`.
 
 ## Cost
 
 Briefs, notices and orders have new fields. While churn is high an epoch computes a quarter more than it needs, and most of that is not counted: 800 peers take 26 s for one, against 16 s when calm.
 Two chance departures cost that too, for 30 s. A round that loses most of its offered samples, and needs minutes to compute them again, is begun again once.
 Epochs an hour, before and after, on one seed each: open-lexicon 177.8 and 175.7, cable-town 69.6 and 78.9, village 182.9 and 182.5, death-mid-round 262.0 and 261.6.
+
+## Attacks
+
+Three things broke, and are mended:
+
+- The deadline grew only eightfold. Uploads of 25 minutes that were forecast at seconds were given up for ever, where with no deadline they closed. It now grows without limit.
+- One strong peer of 40, asleep for 6 s in every 18, kept churn high by itself: 20 epochs for 26, and the longest took 89 s for 33. Two keys can still do that.
+- One strong uplink, true or claimed, was enough to leave the work to three owners. The longest epochs of three seeds, 58, 42 and 86 s, are now 45, 42 and 58.
+
+These held. With a third of 80 peers away, no round of four seeds lasted over 33 s before it was sealed or given up. A round whose uploads never end is given up after 126 s, and without the deadline never.
+Batches of 320 s, 400M on 2 Mbit/s, and an epoch of 25 minutes after the only fast trainer had died never met the deadline. Absurd times in briefs stopped nothing.
+Each unit test fails when its rule is taken out. Eviction was only read and unit-tested: an owner stops reporting what it has evicted, and sums only whole columns.
+[LATE 13](late-13-swamped-downlinks.md) was found on the way.
 
 ## What is left
 

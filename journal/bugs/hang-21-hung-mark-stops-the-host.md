@@ -19,7 +19,7 @@ A peer that waited for its disk also said that it was behind, and was on no roll
 `Replica::advance` waits for the mark only until it counts as failing ([HANG 3](hang-03-hung-mark.md)). The peer then follows in private, as on a full disk. It still tells no
 epoch, and offers nothing, until its mark is synced.
 
-From then on it does not say that it is behind, and nor does a holder whose update has waited for the disk for 10 s and a second for each 25 MB. Its group's host lists it as checked in (`Counts::unfit`), so it is not taken for unheard.
+From then on it does not say that it is behind, and nor does a holder whose update has waited for the disk for 10 s and a second for each 25 MB, and for twice as long as its last. Its group's host lists it as checked in (`Counts::unfit`), so it is not taken for unheard.
 
 ## Tests
 
@@ -27,9 +27,12 @@ From then on it does not say that it is behind, and nor does a holder whose upda
 
 ## Cost
 
-A peer whose sync suddenly takes over 10 s may skip the epochs that closed meanwhile, and tells the newest. Where few can be dialled, a seal now waits no longer than that for a holder's slow sync. Tallies have a new field.
+A peer whose sync suddenly takes over 10 s may skip the epochs that closed meanwhile, and tells the newest. A holder whose disk suddenly slows holds no seal back until that first slow sync has ended. Tallies have a new field.
 
 ## Attacks
 
 The replica's model never let a mark hang. Its two peers that fork, restart and yield now do, and promise 1 holds. Marks that fail or hang for up to 70 s at random,
 with restarts, and marks of 300 s at any number of four peers, made no epoch fall.
+
+At first a holder stopped holding seals back once its sync had taken 10 s, whatever its disk. On disks that were only slow, that left up to four times as many backed epochs on no disk, and made a third as many saves.
+Now the limit follows the disk (`holders_whose_syncs_are_slow_hold_every_seal_back`). The rest is [LOST 15](lost-15-backed-epochs-on-slow-disks.md).

@@ -69,11 +69,13 @@ fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
         run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
         class = [{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 },
                  { name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
-    let musters = (1..=12).any(|seed| {
-        let lines = play(seed, text, &Options::default()).lines;
-        lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
-    });
-    assert!(!musters, "known issue LATE 8: healthy rounds were given up");
+    for seed in 1..=12 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
+        let musters = played.lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }));
+        assert!(!musters, "known issue LATE 8: healthy rounds were given up");
+        assert!(played.report.passed(), "seed {seed}: {}", played.report);
+    }
 }
 
 /// Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
@@ -88,4 +90,17 @@ fn epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out
                  { at_s = 1, do = 'partition', count = 1, for_s = 20, every_s = 1 }]";
     let played = play(1, text, &Options::default());
     assert!(played.report.epoch_s.max < 60.0, "{}", played.report);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 13")]
+fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
+    let text = "seed = 1
+        duration_s = 300
+        run = { target_samples = 1500, padding_mb = 100, checkpoint_every = 10 }
+        class = [{ name = 'a', count = 2, samples_per_s = 3, up_mbit = 100, down_mbit = 10, latency_ms = 20 },
+                 { name = 'n', count = 12, samples_per_s = 3, up_mbit = 100, latency_ms = 20, reachable = false }]";
+    let lines = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).lines;
+    let musters = lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count();
+    assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
 }

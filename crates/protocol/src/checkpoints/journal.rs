@@ -2,11 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
+
+use swarmstep_tensor::Stage;
 
 use super::{Checkpoints, Condition};
 use crate::action::{Action, JobId, Work};
 use crate::branch::Rank;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::note::Note;
 use crate::replica::Held;
 use crate::seal::Seal;
@@ -33,6 +36,8 @@ pub(super) struct Journal {
     base: Option<Rank>,
     /// The seal up to which it is written or being written without a gap.
     end: Option<Rank>,
+    /// How long the last update to be synced took.
+    took: Duration,
 }
 
 impl Journal {
@@ -82,9 +87,10 @@ impl Journal {
 }
 
 impl Checkpoints {
-    /// Since when an update has been waiting to be synced, if one is.
-    pub fn syncing_since(&self) -> Option<Time> {
-        self.journal.backlog().min()
+    /// How long an update has been waiting to be synced, if one is, and not for far too long even for this disk.
+    pub fn syncing_for(&self, cx: &Context) -> Option<Duration> {
+        let limit = work_patience(cx.charter.bytes(Stage::Update)).max(2 * self.journal.took);
+        self.journal.backlog().min().map(|since| cx.since(since)).filter(|&time| time <= limit)
     }
 
     /// Syncs a holder's new state: as an update if it has the one before, and whole if not or if it `is_stored` anyway.
@@ -147,7 +153,7 @@ impl Checkpoints {
             self.journal.end.take_if(|_| self.journal.base < Some(rank));
             return self.disk_failed_at = Some(cx.now);
         }
-        entry.writing = None;
+        self.journal.took = entry.writing.take().map_or(Duration::ZERO, |(_, since)| cx.since(since));
         let mut synced = self.stored.values().filter(|stored| stored.condition == Condition::Verified);
         if let Some(base) = synced.rfind(|base| self.journal.after(&base.seal).any(|it| it.rank() == rank)) {
             self.note_journaled(cx, &base.seal);

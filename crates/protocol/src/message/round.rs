@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use crate::contribution::Contribution;
-use crate::ids::{Contact, Epoch, Samples, Seat};
+use crate::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::keys::Signature;
 use crate::layout::{Layout, SliceId};
 use crate::payload::Manifest;
@@ -157,8 +157,8 @@ pub struct Notice {
     pub view: View,
     /// For the group's sum.
     pub orders: Orders,
-    /// See [`Brief::dropout_ago`].
-    pub dropout_ago: Option<Millis>,
+    /// See [`Brief::dropout`].
+    pub dropout: Option<(PeerKey, Millis)>,
     /// Where owners send their chunks of that sum.
     pub swarm_layout: Option<Layout>,
     /// What the swarm expects.
@@ -244,8 +244,8 @@ pub struct Brief {
     pub outlook: Outlook,
     /// How far ahead curves should reach.
     pub horizon: Millis,
-    /// How long ago one who could own in the second round last dropped out.
-    pub dropout_ago: Option<Millis>,
+    /// Who last dropped out of those who could own in the second round, and how long ago, if that is recent.
+    pub dropout: Option<(PeerKey, Millis)>,
     /// How long ago the target was first offered, and in how long it was then expected to be with the owners.
     pub offered: Option<(Millis, Millis)>,
     /// How many peers are present, if a majority of the deciders is.

@@ -24,7 +24,7 @@ use self::waiting::{Clearance, Hearsay};
 use crate::action::{Action, JobId};
 use crate::anchor::Anchoring;
 use crate::checkpoints::Checkpoints;
-use crate::context::{Context, HEARTBEAT, work_patience};
+use crate::context::{Context, HEARTBEAT};
 use crate::event::Event;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::lobby::Lobby;
@@ -335,8 +335,7 @@ impl Peer {
         let may_train = mark <= round.parent.epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
         let pace = self.training.pace(&self.cx, upload).filter(|_| ready && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
-        let syncing_for = self.checkpoints.syncing_since().map(|since| self.cx.since(since));
-        let syncing_for = syncing_for.filter(|&time| time <= work_patience(self.cx.charter.bytes(Stage::Update)));
+        let syncing_for = self.checkpoints.syncing_for(&self.cx);
         // To hold a seal back does not mend a disk, or end a step that hangs.
         let behind_for = self.replica.behind_for(&self.cx).or(syncing_for);
         let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx) && !self.cx.is_step_overdue());

@@ -316,7 +316,7 @@ impl GroupHost {
                 let notice = Notice {
                     view,
                     orders,
-                    dropout_ago: word.dropouts.last_ago(cx.now),
+                    dropout: word.dropouts.recent(cx.now),
                     swarm_layout,
                     outlook: word.outlook,
                     working,

@@ -41,7 +41,7 @@ impl Round {
                     // A delegate has it at first hand.
                     if self.delegate.is_none() {
                         (self.copies, self.mark) = (notice.copies, notice.mark);
-                        self.past.dropouts = Dropouts::as_told(cx.now, notice.orders.churn, notice.dropout_ago);
+                        self.past.dropouts = Dropouts::as_told(cx.now, notice.orders.churn, notice.dropout);
                     }
                 }
             }
@@ -56,7 +56,7 @@ impl Round {
                 {
                     self.working = brief.heads.map(|heads| (cx.now, heads)).or(self.working);
                     (self.copies, self.mark) = (brief.copies, brief.mark);
-                    self.past.dropouts = Dropouts::as_told(cx.now, brief.orders.churn, brief.dropout_ago);
+                    self.past.dropouts = Dropouts::as_told(cx.now, brief.orders.churn, brief.dropout);
                     delegate.on_brief(cx.now, plan, self.seat, brief);
                 }
             }

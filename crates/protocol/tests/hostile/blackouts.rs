@@ -1,13 +1,15 @@
 //! Everybody restarts but one peer, which has slept, and which then trains by itself until its branch is the longest.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Peer, Seal};
+use swarmstep_protocol::{Charter, Peer, Seal, Work};
 
 use crate::RECOVERY;
 use crate::forger::kind;
 use crate::histories::{Paced, descends};
-use crate::swarm::{Letter, PEERS, Steady, Swarm, charter};
+use crate::swarm::{Letter, Mishap, PEERS, Steady, Swarm, charter};
 
 const SLEEPER: usize = 3;
 const NAP: Duration = Duration::from_secs(30);
@@ -71,4 +73,34 @@ fn no_backed_epochs_are_lost_to_a_sleepers_branch_though_anchors_were_held_up() 
     let told = snapshot.held.clone().filter(|_| snapshot.is_backed()).unwrap_or(head.clone());
     let lost = lost_in_a_blackout(swarm, &told);
     assert!(lost <= 1, "{lost} backed epochs are lost");
+}
+
+/// The most backed updates that are on no disk at one time, once every state and update takes 15 s to sync, while marks and
+/// votes are quick. A blackout would lose them. Undisturbed, an epoch takes a second and a half.
+pub fn most_backed_on_no_disk() -> u64 {
+    const SYNC: Duration = Duration::from_secs(15);
+    let mut swarm = Swarm::of(0, charter(), 5, |_| Box::new(Steady));
+    assert!(swarm.closes(8, RECOVERY));
+    let clock = Rc::new(Cell::new(swarm.now));
+    let writes = Rc::new(RefCell::new(vec![(swarm.now, swarm.closed() + 1)]));
+    let (now, begun) = (clock.clone(), writes.clone());
+    swarm.meddle = Box::new(move |_, work| {
+        let (Work::Store { seal, .. } | Work::StoreUpdate { seal, .. }) = work else { return None };
+        begun.borrow_mut().push((now.get() + SYNC, seal.closed));
+        Some(Mishap::Takes(SYNC))
+    });
+    let second = |_| {
+        swarm.run(Duration::from_secs(1), |_| false, |swarm, _| clock.set(swarm.now));
+        let backed = swarm.peers().map(Peer::snapshot).filter(|it| it.is_backed()).filter_map(|it| it.held);
+        let synced = writes.borrow().iter().filter(|(at, _)| *at <= swarm.now).map(|(_, closed)| *closed).max();
+        backed.map(|held| held.closed).max().unwrap_or(0).saturating_sub(synced.unwrap_or(0))
+    };
+    // Until its first slow sync has ended, a holder cannot tell its disk from one that hangs.
+    (0..260).map(second).skip(60).max().unwrap_or(0)
+}
+
+#[test]
+fn holders_whose_syncs_are_slow_hold_every_seal_back() {
+    let unsynced = most_backed_on_no_disk();
+    assert!(unsynced <= 5, "{unsynced} backed updates are on no disk");
 }

@@ -156,3 +156,10 @@ fn two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five() {
         "known issue LATE 10: the swarm is slowed fivefold"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue LOST 15")]
+fn at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow() {
+    let unsynced = crate::blackouts::most_backed_on_no_disk();
+    assert!(unsynced <= 1, "known issue LOST 15: {unsynced} backed updates are on no disk");
+}

@@ -6,9 +6,6 @@ use std::time::Duration;
 
 use crate::time::{Millis, Time};
 
-/// No round gets more than so many times what an epoch's first gets.
-const MAX_STRETCH: u32 = 8;
-
 /// When the target was first offered, and how long its uploads were then expected to take.
 #[derive(Clone, Copy, Default)]
 pub(in crate::round) struct Deadline(Option<(Time, Duration)>);
@@ -36,7 +33,7 @@ impl Deadline {
     /// Whether the round has had its uploads' time twice, and `closing` besides. It gets as much again for each of the
     /// `long_rounds` before it, so a swarm that is slower than it seems still closes its epoch in the end.
     pub fn has_passed(self, now: Time, closing: Duration, long_rounds: u32) -> bool {
-        self.0.is_some_and(|(at, uploads)| now - at > (2 * uploads + closing) * (long_rounds + 1).min(MAX_STRETCH))
+        self.0.is_some_and(|(at, uploads)| now - at > (2 * uploads + closing) * (long_rounds + 1))
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use swarmstep_tensor::Stage;
 
 use crate::context::Context;
-use crate::ids::{BytesPerSecond, Samples};
+use crate::ids::{BytesPerSecond, PeerKey, Samples};
 use crate::message::Churn;
 use crate::plan::Plan;
 use crate::time::{Millis, Time, ms};
@@ -27,24 +27,26 @@ const RAISE_EVERY: Duration = ms(8000);
 #[derive(Clone, Copy, Default)]
 pub(in crate::round) struct Dropouts {
     pub churn: Churn,
-    last_at: Option<Time>,
+    /// Who last dropped out, and when.
+    last: Option<(PeerKey, Time)>,
 }
 
 impl Dropouts {
-    pub fn as_told(now: Time, churn: Churn, last_ago: Option<Millis>) -> Self {
-        Self { churn, last_at: last_ago.map(|ago| now - ago.get()) }
+    pub fn as_told(now: Time, churn: Churn, last: Option<(PeerKey, Millis)>) -> Self {
+        Self { churn, last: last.map(|(peer, ago)| (peer, now - ago.get())) }
     }
 
-    pub fn last_ago(self, now: Time) -> Option<Millis> {
-        self.last_at.map(|at| (now - at).into())
+    /// Who last dropped out and how long ago, if that still matters.
+    pub fn recent(self, now: Time) -> Option<(PeerKey, Millis)> {
+        self.last.filter(|&(_, at)| now - at <= CALM_AFTER).map(|(peer, at)| (peer, (now - at).into()))
     }
 
-    /// One who could own in the second round has gone.
-    pub fn on_dropout(&mut self, now: Time) {
-        if self.last_at.is_some_and(|at| now - at < APART.start) {
+    /// One who could own in the second round has gone. One that keeps going counts once, since it is only replaced.
+    pub fn on_dropout(&mut self, now: Time, peer: PeerKey) {
+        if self.last.is_some_and(|(last, at)| last == peer || now - at < APART.start) {
             return;
         }
-        let is_second = self.last_at.replace(now).is_some_and(|at| APART.contains(&(now - at)));
+        let is_second = self.last.replace((peer, now)).is_some_and(|(_, at)| APART.contains(&(now - at)));
         if is_second && self.churn == Churn::Low {
             self.churn = Churn::High;
         }
@@ -52,17 +54,23 @@ impl Dropouts {
 
     /// Decides anew, given the `uplinks` of those present who could own.
     pub fn advance(&mut self, cx: &Context, plan: &Plan, uplinks: impl Iterator<Item = BytesPerSecond>) {
-        if self.last_at.is_none_or(|at| cx.now - at > CALM_AFTER) {
+        if self.recent(cx.now).is_none() {
             self.churn = Churn::Low;
         } else if self.churn == Churn::High {
-            let mut bytes: Vec<u64> = uplinks.map(|uplink| uplink.bytes_in(SENDING_TIME)).collect();
-            bytes.sort_unstable();
             let copies = (plan.groups.len() + plan.deciders.len()) as u64;
-            if bytes.iter().rev().take(few_owners(plan)).sum::<u64>() >= copies * cx.charter.bytes(Stage::Update) {
+            if sendable(uplinks, few_owners(plan)) >= copies * cx.charter.bytes(Stage::Update) {
                 self.churn = Churn::FewOwners;
             }
         }
     }
+}
+
+/// The bytes that the `few` strongest can send in time, without the strongest of all. That one may be the next to go,
+/// or may only claim to be strong.
+fn sendable(uplinks: impl Iterator<Item = BytesPerSecond>, few: usize) -> u64 {
+    let mut bytes: Vec<u64> = uplinks.map(|uplink| uplink.bytes_in(SENDING_TIME)).collect();
+    bytes.sort_unstable();
+    bytes.iter().rev().skip(1).take(few).sum()
 }
 
 /// How many own in the second round under [`Churn::FewOwners`].
@@ -87,11 +95,30 @@ mod tests {
     fn churn_is_high_after_two_dropouts_that_are_neither_together_nor_far_apart() {
         let is_high = |times: &[u64]| {
             let mut dropouts = Dropouts::default();
-            times.iter().for_each(|&at| dropouts.on_dropout(Time(ms(at))));
+            times.iter().zip(0..).for_each(|(&at, nth)| dropouts.on_dropout(Time(ms(at)), PeerKey([nth; 32])));
             dropouts.churn == Churn::High
         };
         assert!(is_high(&[0, 5000]) && is_high(&[0, 300, 600]));
         assert!(!is_high(&[0, 0, 300]) && !is_high(&[0, 25_000, 50_000]));
+    }
+
+    #[test]
+    fn one_peer_neither_makes_churn_high_nor_keeps_it_so() {
+        let (mut dropouts, [one, other]) = (Dropouts::default(), [1, 2].map(|nth| PeerKey([nth; 32])));
+        let mut on_dropout = |at, peer| {
+            let now = Time(ms(at));
+            dropouts = Dropouts::as_told(now, dropouts.churn, dropouts.recent(now));
+            dropouts.on_dropout(now, peer);
+            (dropouts.churn, dropouts.recent(now + ms(15_000)).is_some())
+        };
+        assert_eq!([on_dropout(0, one), on_dropout(5000, one)], [(Churn::Low, true); 2]);
+        assert_eq!([on_dropout(6000, other), on_dropout(25_000, other)], [(Churn::High, true), (Churn::High, false)]);
+    }
+
+    #[test]
+    fn one_strong_uplink_is_no_reason_to_have_few_owners() {
+        let with = |strongest| sendable([100, strongest, 100, 100, 100].into_iter().map(BytesPerSecond), 3);
+        assert_eq!([with(100), with(u32::MAX)], [2400; 2]);
     }
 
     #[test]

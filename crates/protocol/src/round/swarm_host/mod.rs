@@ -156,7 +156,7 @@ impl SwarmHost {
         for peer in self.entries.expire(cx) {
             self.register.strike(peer);
             if plan.seat_of(peer).is_some_and(|seat| owners.contains(&seat)) {
-                self.dropouts.on_dropout(cx.now);
+                self.dropouts.on_dropout(cx.now, peer.key);
             }
         }
         self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, owners));
@@ -247,7 +247,7 @@ impl SwarmHost {
         let heads = self.turnout(cx, plan, uplink);
         let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
         let (offered, copies) = (self.deadline.to_brief(cx.now), self.copies.count);
-        let dropout_ago = self.dropouts.last_ago(cx.now);
+        let dropout = self.dropouts.recent(cx.now);
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
         let mark = self.mark(cx.anchors.newest().epoch_limit());
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
@@ -258,7 +258,7 @@ impl SwarmHost {
                 let senders = self.sum.senders(entry.seat);
                 let ask = entry.ask.clone();
                 let brief =
-                    Brief { view, orders, senders, ask, outlook, horizon, dropout_ago, offered, heads, mark, copies };
+                    Brief { view, orders, senders, ask, outlook, horizon, dropout, offered, heads, mark, copies };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
