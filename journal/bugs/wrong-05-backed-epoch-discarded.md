@@ -59,6 +59,10 @@ Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it wit
 
 Resignations broke the fix. Eight of twelve voters backed two epochs, and quit. They handed over to four that were in touch but had neither, and those went on without them. The rule for handovers mends that.
 
+The series of cuts was played again, on 50 to 70 seeds each, with disks that fill, with old disks, with a blackout, with an order, and with voters who quit and come back. No backed epoch was lost.
+With quits, 4 of 52 seeds did not save again. In two, resignations outlived a restart, because the hostile swarm restarts a peer under its old id, as no real one does.
+In the other two one peer stayed alone, which is not traced. An idle swarm of eight is backed again after a restart, and after a blackout.
+
 ## What is left
 
 Nothing that cuts or pauses can do. A voter that is restarted keeps the backed state only if it is a holder. So backed epochs are still lost if a quorum meets in which every voter that had them has been
