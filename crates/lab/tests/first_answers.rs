@@ -105,6 +105,18 @@ fn a_peer_that_restarts_answers_within_half_a_minute_though_no_epoch_closes() {
     }
 }
 
+#[test]
+fn a_guest_that_makes_the_quorum_is_seated_at_once_if_the_only_dialable_peer_waits_for_that() {
+    let hidden = |name| class(name, 1, 0).replace(" }", ", reachable = false }");
+    let run = "target_samples = 8, padding_mb = 0.1, checkpoint_every = 2";
+    let events = "{ at_s = 40, do = 'kill', class = 'back', for_s = 28 },
+                  { at_s = 50, do = 'kill', class = 'server', for_s = 5 }";
+    for played in plays(run, &[class("server", 1, 0), hidden("running"), hidden("back")], events, 90).take(2) {
+        let (first_s, ..) = told(&played, "back").find(|told| told.0 > 68.0).expect("it answers again");
+        assert!(first_s < 74.0, "all three voters are there from 68 s, and it answers at {first_s} s");
+    }
+}
+
 /// Two fast peers get far ahead of five slow ones behind a cut, from 60 s until 150 s. One of them loses its disk.
 fn ahead_behind_a_cut(events: &str) -> impl Iterator<Item = Played> + use<> {
     let fast = |name| class(name, 1, 0).replace("samples_per_s = 6", "samples_per_s = 40");

@@ -80,6 +80,7 @@ impl Round {
             } else if !decider.is_engaged()
                 && (verdict::should_regroup(cx, host, plan, upload)
                     || verdict::is_shut(cx, host, plan)
+                    || verdict::guests_bring_quorum(cx, host, plan)
                     || verdict::needs_upkeep(cx, host, plan, upload)
                     || verdict::needs_new_cards(cx, host, plan, upload))
             {

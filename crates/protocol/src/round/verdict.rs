@@ -1,5 +1,6 @@
 //! What the swarm's proposer makes of a round: a seal, a skip, or a new roster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::swarm_host::SwarmHost;
@@ -88,6 +89,22 @@ pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, uploa
         && is_time_for_upkeep(cx, host, plan, upload)
         && (host.register.present().any(has_started)
             || host.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
+}
+
+/// Whether the round should begin again because its guests bring the quorum that some of its members wait for. Those
+/// sum nothing meanwhile, so the seal that would seat the guests may never come, however near the forecast puts it.
+pub(super) fn guests_bring_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
+    let (voters, is_seated) = (cx.anchors.voters(), |card: &Card| plan.seat_of(card.contact.id).is_some());
+    let count = |counts: &dyn Fn(&Card) -> bool| {
+        let keys = host.register.present().filter(|card| counts(card)).map(|card| card.contact.id.key);
+        keys.filter(|key| voters.get(key).is_some()).collect::<BTreeSet<_>>().len()
+    };
+    host.age(cx) > YOUNG
+        && host.register.guests() > 0
+        && is_gathered(cx, host, plan)
+        && host.register.present().any(|card| card.started.is_some() && is_seated(card))
+        && count(&is_seated) < voters.quorum()
+        && count(&|_| true) >= voters.quorum()
 }
 
 /// Whether the round should begin again because nobody can call on its host, and a member has since become dialable.
