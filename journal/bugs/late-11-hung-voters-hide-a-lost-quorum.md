@@ -26,6 +26,10 @@ Who may vote, and who is seated, is as it was.
 
 A new roster when such a write becomes overdue in a swarm at rest, and another when it ends.
 
+## Attacks
+
+The change was only read, and its test run. Nothing was found.
+
 ## What is left
 
 A voter's disk is seen to hang only once it has something to write, which may be after the minute for absent voters.

@@ -37,7 +37,7 @@ fn peers_behind_every_kind_of_nat_train_together_and_only_the_dialable_claim_to_
 
 #[test]
 fn peers_that_meet_behind_one_nat_keep_its_addresses_from_the_world() {
-    let Some(mut swarm) = Swarm::found() else { return };
+    let Some(mut swarm) = Swarm::found_to_go_on_alone() else { return };
     let mut home = swarm.home(Nat::PortPreserving);
     let (attic, cellar) = (home.host().unwrap(), home.host().unwrap());
     swarm.join("attic", &attic, Way { also_knows: Some(at(&cellar)), ..Way::default() }, None);
@@ -95,7 +95,7 @@ fn peers_go_on_when_their_routers_forget_and_give_up_an_address_that_no_longer_w
 
 #[test]
 fn peers_find_each_other_after_a_restart_when_all_that_the_invitation_names_are_gone() {
-    let Some(mut swarm) = Swarm::found() else { return };
+    let Some(mut swarm) = Swarm::found_to_go_on_alone() else { return };
     let (public, mut home) = (swarm.internet.host().unwrap(), swarm.home(Nat::Symmetric));
     let hidden = home.host().unwrap();
     let any_port = Way { port: 0, ..Way::default() };

@@ -20,9 +20,8 @@ use crate::peer::{ARGUMENTS, Adopted, ORDERS, Orders, PARAMETERS, model};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_swarmstep");
 const UPNP_SWITCH: &str = "SWARMSTEP_UPNP";
-/// Some tests have peers start when one of two or three voters has gone for good.
-const RECIPE: &str = "name = 'nat'\nweights = 'first.safetensors'\ntarget_samples = 128\ncheckpoint_every = 4\nstaleness = 0\n\
-     go_on_alone = true";
+const RECIPE: &str =
+    "name = 'nat'\nweights = 'first.safetensors'\ntarget_samples = 128\ncheckpoint_every = 4\nstaleness = 0";
 const FIRST_PEER: &str = "run/first-peer";
 pub const PORT: u16 = 4001;
 /// Only a failing test waits this long.
@@ -79,6 +78,15 @@ pub struct Swarm {
 impl Swarm {
     /// Starts a run on one public machine. `None` where there are no namespaces, unless this is CI.
     pub fn found() -> Option<Self> {
+        Self::of(RECIPE)
+    }
+
+    /// The same for a test in which peers start when one of two or three voters may have gone for good.
+    pub fn found_to_go_on_alone() -> Option<Self> {
+        Self::of(&format!("{RECIPE}\ngo_on_alone = true"))
+    }
+
+    fn of(recipe: &str) -> Option<Self> {
         let mut internet = Internet::new().inspect_err(skip).ok()?;
         let (tell, told) = mpsc::channel();
         let mut swarm = Self {
@@ -95,7 +103,7 @@ impl Swarm {
         let (model, address) = (model(), at(&swarm.founder));
         let weights = File::create(swarm.folder().join("first.safetensors")).unwrap();
         checkpoint::write(weights, &model, &model.cut(&vec![1.0; PARAMETERS]), &Default::default()).unwrap();
-        fs::write(swarm.folder().join("run.toml"), RECIPE).unwrap();
+        fs::write(swarm.folder().join("run.toml"), recipe).unwrap();
         swarm.as_organiser(&["init", "run.toml", "--dir", "run", "--peer", &address.to_string()]);
         let mut join = join_on(&swarm.founder);
         join.args(["--dir", FIRST_PEER, "--no-upnp"]);

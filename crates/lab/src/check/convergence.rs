@@ -421,13 +421,13 @@ impl<'a> Swarm<'a> {
         }
     }
 
-    /// Whether the round that could first seat a guest, on the branch of `newest`, is still to come, is under way, or has
-    /// only just begun. That may take a minute, or three epochs if those are longer.
+    /// Whether this is a new peer that has caught up, and the first seal that could seat it, on the branch of `newest`, is
+    /// still to come or has only just come. One that has been in the run with this disk is not new.
     fn awaits_boundary(&self, peer: &Peer, newest: Digest, t: f64) -> bool {
         let longest_s = if self.epoch_s < f64::MAX { CALM_S.max(3.0 * self.epoch_s) } else { CALM_S };
-        peer.guest_since_s.is_some_and(|since_s| {
+        peer.guest_since_s.filter(|_| !peer.has_joined && peer.wait.is_none_or(is_last_step)).is_some_and(|since_s| {
             let later = self.history.ancestry(newest).take_while(|known| known.t > since_s + CHECK_IN_S);
-            t - since_s <= longest_s && later.skip(1).all(|known| t - known.t <= FIRST_ANSWER_S)
+            t - since_s <= longest_s && later.last().is_none_or(|first| t - first.t <= FIRST_ANSWER_S)
         })
     }
 

@@ -14,7 +14,7 @@ pub enum Excuse {
     NoState,
     /// After a blackout a peer says that it waits for those who are away, and somebody is.
     BlackoutsMinute,
-    /// A peer that has just started has caught up, and says that it waits for a seat. The epoch after that boundary is still open.
+    /// A new peer has caught up and says that it waits for a seat, and no epoch has ended since, or one only just has.
     NextEpoch,
     /// A peer is behind on a link that cannot carry the state in a minute, or an update in an epoch.
     ThinLink,

@@ -60,3 +60,21 @@ fn nor_does_a_false_tally() {
     }
     assert!(lies > 0, "no tally went from one peer to another");
 }
+
+#[test]
+fn a_mark_in_hails_moves_the_swarm_no_further_than_any_mark_and_the_peer_that_heard_it_answers() {
+    let mut swarm = settled(1);
+    let limit = swarm.peer(0).anchors().newest().epoch_limit();
+    swarm.tamper = Box::new(move |letter| {
+        let claim = |started: &mut serde_json::Value| *started = json!({ "mark": limit, "file": null });
+        Some(edited(&letter, "/Hail/standing/card/started", claim).unwrap_or(letter))
+    });
+    for index in [1, 2, 3] {
+        swarm.reboot(index);
+        assert!(swarm.run(RECOVERY, |swarm| !swarm.peer(index).snapshot().is_held_back, |_, _| {}), "it still waits");
+        assert!(swarm.closes(3, RECOVERY), "it has stopped");
+    }
+    let highest = swarm.history.values().map(|seal| seal.epoch).max().unwrap();
+    assert!(highest >= limit, "the lie was never told");
+    assert!(highest.0 < limit.0 + 1000, "those who heard of {limit} have driven the swarm to {highest}");
+}

@@ -663,15 +663,21 @@ fn beside_a_running_branch_a_peer_may_wait_for_a_quorum_only_if_there_is_none() 
 }
 
 #[test]
-fn a_guest_that_has_caught_up_may_wait_for_the_next_epoch_and_no_longer() {
-    for (sealed_at_s, is_excused) in [(80.0, true), (106.0, true), (100.0, false)] {
+fn a_new_guest_that_has_caught_up_may_wait_for_the_next_epoch_and_no_longer() {
+    for (how, sealed_at_s, next_at_s, is_excused) in [
+        (Exit::Wipe, 80.0, 85.0, true),
+        (Exit::Wipe, 106.0, 111.0, true),
+        (Exit::Wipe, 100.0, 105.0, false),
+        (Exit::Wipe, 80.0, 100.0, false),
+        (Exit::Kill, 80.0, 85.0, false),
+    ] {
         let mut script = five();
-        restart(&mut script, 51.0, "u", Exit::Kill);
+        restart(&mut script, 51.0, "u", how);
         script.add(90.0, "u", Entry::Waiting { wait: Some(Wait::Seat) });
         script.seal_epoch(sealed_at_s, "a7", "a6", ALL);
         script.all(sealed_at_s, &FIVE[..4], unbacked("a7"));
-        script.seal_epoch(sealed_at_s + 5.0, "a8", "a7", ALL);
-        script.all(sealed_at_s + 5.0, &FIVE[..4], unbacked("a8"));
+        script.seal_epoch(next_at_s, "a8", "a7", ALL);
+        script.all(next_at_s, &FIVE[..4], unbacked("a8"));
         end(&mut script, 114.0);
         match is_excused {
             true => assert_kept(&script),
