@@ -97,7 +97,11 @@ fn a_saved_checkpoint_gets_new_holders_as_its_holders_leave(run: &Run) {
         let next = run.lines.iter().find(|l| matches!(l.entry, Entry::Applied { epoch, .. } if epoch > held + 1));
         let since_s = next.map_or(f64::MAX, |line| line.t).max(absence.during_s.start);
         let later: Vec<u64> = run.lines.iter().filter(|line| line.t > since_s).filter_map(stored).collect();
-        assert!(next.is_none() || later.iter().any(|epoch| *epoch >= held), "nobody replaced {absence:?}");
+        // A holder that leaves sooner than that can be replaced sooner too, by a peer beyond the first five.
+        let mut storers = BTreeSet::new();
+        let copies = run.lines.iter().filter(|line| stored(line) == Some(held) && storers.insert(&line.peer));
+        let is_copied = copies.skip(5).any(|line| line.t > absence.during_s.start);
+        assert!(next.is_none() || is_copied || later.iter().any(|epoch| *epoch >= held), "nobody replaced {absence:?}");
         copied += usize::from(later.contains(&held));
     }
     assert!(copied >= 2, "only {copied} holders were replaced before the next checkpoint");
