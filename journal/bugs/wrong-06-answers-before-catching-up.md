@@ -47,7 +47,7 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 ## Attacks
 
 - **A swarm stood still with a quorum in touch** (seed 10003022, for 28 s). Its only dialable peer was seated, waited for a quorum and so summed nothing, while the voter that it lacked was a guest
-  that waited for the next seal. Such a round now begins again at once (`verdict::guests_bring_quorum`). Its test is `a_guest_that_makes_the_quorum_is_seated_at_once…`, whose guest took 11 s before and takes 2.
+  that waited for the next seal. Such a round now begins again at once (`verdict::guests_bring_quorum`). Its test is `a_guest_that_makes_the_quorum_is_seated_at_once…`.
 - **The checker's excuse `next_epoch` hid that, and LATE 13.** It is now only for a new peer, and ends with the first epoch boundary.
 - The README's helper waits for a quorum if it is started after the only trainer has ended, as does a second volunteer after the first has quit. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md#what-is-left), which
   now stops training as well as saving. The README says so.
