@@ -383,6 +383,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | HANG 8's test of many groups has five sleepers a second for three, a limit of 60 s for 64, and lasts 80 s for 90 (009d797) | No: it was minutes old, and was made harder | Yes, checked. It fails with churn turned off. The expected failures of HANG 21 and LATE 8 lost only their markers |
 | The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Reviewer: not yet. The times and assertions are the same |
 | LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | Reviewer: not yet. Same seeds, workload and assertions. While the bug lasts the verdict is not reached, so until then it is less strict |
-| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 13) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
-| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 13 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
+| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
+| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
 | `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Reviewer: not yet. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was |

@@ -39,7 +39,7 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 | one of eight | 20 s | 0.4 | 20.4 |
 
 - A peer answers only once it is seated, which takes up to an epoch. It could not contribute sooner, and its first contribution is no later than it was. With a quarter of the 400M model on crowded links, catching up
-  took 202 s for 137. That can break promise 4's minute, which is [LATE 13](late-13-first-answer-waits-for-a-seat.md).
+  took 202 s for 137. That can break promise 4's minute, which is [LATE 14](late-14-first-answer-waits-for-a-seat.md).
 - **Where there is no quorum, nobody who starts trains or sums.** In a run of two or three voters that is so while any one of them is away, where a minute's wait used to do, and a newcomer waits too. Peers that were running go on,
   unless all who can be dialled have restarted. `go_on_alone = true` gives up this fix for a run that would rather train.
 - Notices and briefs have one more field (wire 17).
@@ -48,7 +48,7 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 
 - **A swarm stood still with a quorum in touch** (seed 10003022, for 28 s). Its only dialable peer was seated, waited for a quorum and so summed nothing, while the voter that it lacked was a guest
   that waited for the next seal. Such a round now begins again at once (`verdict::guests_bring_quorum`). Its test is `a_guest_that_makes_the_quorum_is_seated_at_once…`.
-- **The checker's excuse `next_epoch` hid that, and LATE 13.** It is now only for a new peer, and ends with the first epoch boundary.
+- **The checker's excuse `next_epoch` hid that, and LATE 14.** It is now only for a new peer, and ends with the first epoch boundary.
 - The README's helper waits for a quorum if it is started after the only trainer has ended, as does a second volunteer after the first has quit. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md#what-is-left), which
   now stops training as well as saving. The README says so.
 - These held in the simulator: epochs of 45 to 750 s (a first answer within 28 s), a peer that restarts every 12 s, and restarts of all, of most, and of the only dialable peer. On real processes: a sole voter,

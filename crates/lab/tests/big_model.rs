@@ -75,7 +75,7 @@ count = 2
 "#;
 
 #[test]
-#[should_panic(expected = "known issue LATE 13")]
+#[should_panic(expected = "known issue LATE 14")]
 fn newcomers_catch_up_in_time_while_updates_fill_the_uplinks_and_nobody_else_falls_behind() {
     let mut report = play(&Scenario::parse(CROWDED, &[]).unwrap(), &Options::default()).report;
     // The state alone takes 128 s, so neither has merely replayed.
@@ -85,5 +85,5 @@ fn newcomers_catch_up_in_time_while_updates_fill_the_uplinks_and_nobody_else_fal
     let late = report.violations.len();
     report.violations.retain(|it| !it.evidence.starts_with("waits for seat"));
     assert!(report.passed(), "{report}");
-    assert!(late == 0, "known issue LATE 13: {late} newcomers tell no epoch, though a seal has seated them");
+    assert!(late == 0, "known issue LATE 14: {late} newcomers tell no epoch, though a seal has seated them");
 }

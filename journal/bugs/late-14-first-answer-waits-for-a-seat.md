@@ -1,4 +1,4 @@
-# LATE 13: with a large model, the first answer after a start can miss the minute
+# LATE 14: with a large model, the first answer after a start can miss the minute
 
 **Open.** It is a cost of the fix for [WRONG 6](wrong-06-answers-before-catching-up.md). The peer has the verified state in time, and answers by itself up to two epochs later.
 
