@@ -206,3 +206,20 @@ fn in_a_calm_swarm_the_backed_epoch_keeps_up_and_never_falls() {
         assert!(batch_ms < 1000 || hits > 500, "{hits}");
     }
 }
+
+#[test]
+fn in_an_idle_swarm_the_last_epoch_is_backed_again_after_a_restart_and_after_a_blackout() {
+    const PEERS: usize = 8;
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().is_backed());
+    for seed in 0..4 {
+        let mut swarm = crowd(seed, charter(), PEERS, ms(500));
+        (0..PEERS).for_each(|index| swarm.set_trainer(index, Paced(1000 * MINUTE)));
+        wait(&mut swarm, ms(10_000));
+        let closed = swarm.closed();
+        for restarted in [0..0, 0..1, PEERS - 1..PEERS, 0..PEERS] {
+            restarted.clone().for_each(|index| swarm.reboot(index));
+            assert!(swarm.run(MINUTE, is_backed, |_, _| {}), "seed {seed}: not backed after restarting {restarted:?}");
+        }
+        assert_eq!(swarm.closed(), closed);
+    }
+}
