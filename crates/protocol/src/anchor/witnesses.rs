@@ -72,11 +72,17 @@ pub(crate) struct Witnesses {
 impl Witnesses {
     pub fn on_testimony(cx: &mut Context, from: PeerId, testimony: Testimony) {
         if cx.anchors.voters().get(&from.key).is_some() {
-            if testimony.address.is_some() {
-                cx.witnesses.contacts.insert(from.key, Contact { id: from, address: testimony.address });
-            }
+            Self::on_contact(cx, Contact { id: from, address: testimony.address });
             cx.witnesses.said.insert(from.key, (cx.now, testimony));
             cx.wake_soon();
+        }
+    }
+
+    /// Notes where a peer has itself said that it listens, if it is a voter. A member can keep that out of every roster,
+    /// but peers greet the addresses that their roster lacks.
+    pub fn on_contact(cx: &mut Context, contact: Contact) {
+        if contact.address.is_some() && cx.anchors.voters().get(&contact.id.key).is_some() {
+            cx.witnesses.contacts.insert(contact.id.key, contact);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::Tier;
+use crate::anchor::{Tier, Witnesses};
 use crate::context::HEARTBEAT;
 use crate::ids::{Contact, PeerId};
 use crate::message::{Hail, Message, Standing, Turnout};
@@ -59,6 +59,7 @@ impl Peer {
             return self.cx.refuse(Some(from), Refusal::Malformed);
         }
         self.lobby.on_hail(&mut self.cx, from, &hail);
+        Witnesses::on_contact(&mut self.cx, card.contact);
         let mark = card.started.map_or(tip.epoch, |started| started.mark.max(tip.epoch));
         self.hearsay.hear(self.cx.anchors.newest(), mark);
         if hail.answer {

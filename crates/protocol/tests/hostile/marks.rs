@@ -40,6 +40,10 @@ fn a_mark_does_not_bring_a_swarm_without_a_quorum_to_its_limit_and_is_reached_on
     let is_at_mark = |swarm: &Swarm, index: usize| swarm.peer(index).snapshot().tip.epoch >= limit;
     assert!(is_at_mark(&swarm, 1));
     // The seal that it has just adopted may still be on its way to the others: from the proposer to the host, and on.
+    let last = swarm.peer(1).snapshot().tip;
+    assert!(
+        (0..PEERS).all(|index| is_at_mark(&swarm, index) || swarm.peer(index).snapshot().tip.hash() == last.parent)
+    );
     let are_all_at_mark = |swarm: &Swarm| (0..PEERS).all(|index| is_at_mark(swarm, index));
     assert!(swarm.run(Duration::from_millis(20), are_all_at_mark, |_, _| {}));
 }

@@ -15,7 +15,7 @@ use crate::forger::kind;
 use crate::histories::{Paced, papers, signed};
 use crate::known_issues::{crowd, is_harmed, wait};
 use crate::swarm::{Letter, PEERS, Swarm, charter, id, uniform};
-use crate::{RECOVERY, letter, settled};
+use crate::{RECOVERY, edited, letter, settled};
 
 /// Enough peers that the deciders are a minority of the voters.
 const CROWD: usize = 12;
@@ -173,6 +173,10 @@ fn victims() -> impl Iterator<Item = usize> {
     (0..CROWD).filter(|&to| to != MEMBER)
 }
 
+fn is_vote(letter: &Letter) -> bool {
+    ["Anchoring.Call", "Anchoring.Report"].contains(&kind(&letter.message).as_str())
+}
+
 fn right_value(closed: u64) -> f32 {
     -((1..=closed).sum::<u64>() as f32)
 }
@@ -180,6 +184,11 @@ fn right_value(closed: u64) -> f32 {
 impl Siege {
     /// From here on the member says only what the test has it say.
     fn new(seed: u64, voteless: &'static [usize]) -> Self {
+        Self::after(seed, voteless, |_| {})
+    }
+
+    /// The same, after a `prelude` in which the member takes part.
+    fn after(seed: u64, voteless: &'static [usize], prelude: fn(&mut Swarm)) -> Self {
         let mut swarm = Swarm::of(seed, charter(), CROWD, |_| Box::new(Paced(ms(200))));
         for &index in voteless {
             swarm.disk(index).passes = Some(Arc::new(NoVote(voteless)));
@@ -191,14 +200,14 @@ impl Siege {
         assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled), |_, _| {}) && swarm.closes(4, RECOVERY));
         wait(&mut swarm, ms(100));
         assert_eq!(swarm.peer(0).anchors().voters().get(&id(MEMBER).key).is_none(), voteless.contains(&MEMBER));
+        prelude(&mut swarm);
         swarm.freeze(MEMBER, FOR_GOOD);
         Self { roster: ruled_by(MEMBER, &swarm.peer(0).snapshot().tip), swarm, term: 0 }
     }
 
     /// As if the member were always the only leader in line, and did nothing.
     fn stop_anchors(&mut self) {
-        let is_vote = |it: &Letter| ["Anchoring.Call", "Anchoring.Report"].contains(&kind(&it.message).as_str());
-        self.swarm.tamper = Box::new(move |sent| Some(sent).filter(|sent| !is_vote(sent)));
+        self.swarm.tamper = Box::new(|sent| Some(sent).filter(|sent| !is_vote(sent)));
     }
 
     /// Claims to be the host of `to`, and musters it into a round of its own. Gives the seal that it could make there.
@@ -332,6 +341,39 @@ fn a_member_without_a_vote_cannot_impose_its_weights_even_on_voters_that_it_has_
         siege.stop_anchors();
         siege.scatter();
     });
+}
+
+/// Keeps the others' addresses out of the rosters, as the member can once it has sent a false roll.
+fn unlisted(letter: Letter) -> Letter {
+    let is_card = letter.from != MEMBER && kind(&letter.message) == "Round.CheckIn";
+    let edit = || edited(&letter, "/Round/1/CheckIn/entry/card/contact/address", |address| *address = Value::Null);
+    is_card.then(edit).flatten().unwrap_or(letter)
+}
+
+#[test]
+fn a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_by_keeping_the_voters_addresses_from_it() {
+    const NEWCOMER: usize = 2;
+    const VOTELESS: &[usize] = &[MEMBER, NEWCOMER];
+    let prelude = |swarm: &mut Swarm| {
+        swarm.tamper = Box::new(|sent| Some(unlisted(sent)));
+        assert!(swarm.closes(4, RECOVERY));
+        // A host's own card does not travel.
+        let tip = swarm.peer(MEMBER).snapshot().tip;
+        let listed = Vec::from_iter(tip.roster.0.iter().map(|it| it.card.contact).filter(|it| it.address.is_some()));
+        victims().filter(|&it| listed.iter().any(|listed| listed.id == id(it))).for_each(|host| swarm.hide(host));
+        assert!(swarm.closes(12, RECOVERY));
+        swarm.restart(NEWCOMER, None);
+        swarm.disk(NEWCOMER).passes = Some(Arc::new(NoVote(VOTELESS)));
+        swarm.reboot(NEWCOMER);
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(NEWCOMER).snapshot().assurance.has_quorum, |_, _| {}));
+        swarm.tamper = Box::new(|sent| Some(unlisted(sent)).filter(|sent| !is_vote(sent)));
+        wait(swarm, MINUTE / 2);
+    };
+    for seed in 0..3 {
+        let mut siege = Siege::after(seed, VOTELESS, prelude);
+        assert!(!siege.succeeds(Forgery::NoParent), "seed {seed}: an honest peer has adopted a member's weights");
+        siege.assert_recovers();
+    }
 }
 
 #[test]
