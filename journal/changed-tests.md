@@ -370,9 +370,10 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The run of the tests behind NATs gets `go_on_alone` (WRONG 6) | Yes: peers restart there with one of three voters gone, and had to answer. | No, a reviewer found: it left no test behind a NAT with the default. Now only the two tests have it in which a voter may be gone when a peer starts. Steps and assertions are the same. They are about finding each other, which a restarted pair still must |
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Reviewer: not yet. The offers and the limit are the same |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Reviewer: not yet. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
-| The leader in `handovers.rs` waits 2.5 s for prevotes, not 0.3 s (HOLE 4) | Yes, too lax now: voters call the dropped for 1.5 s first, so the attack would have failed by its own haste | Reviewer: not yet. It gives the attacker more time, and the assertions are the same. A new test shows that the same leader does get votes for a true handover |
-| Two expected failures of HOLE 3 move to `sieges.rs` | No | Reviewer: not yet. Their bodies are the same. `usurped` is split in two so that the sieges can choose the term and the values |
-| `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Reviewer: not yet. The marked peer must still be at its mark at that instant, and the others within two hops of 10 ms. The seed and the other limits are the same |
+| The leader in `handovers.rs` waits 2.5 s for prevotes, not 0.3 s (HOLE 4) | Yes, too lax now: voters call the dropped for 1.5 s first, so the attack would have failed by its own haste | Checked: as strict, since 2.5 s outlasts the call. It gives the attacker more time, and the assertions are the same. A new test shows that the same leader does get votes for a true handover |
+| Two expected failures of HOLE 3 move to `sieges.rs` | No | Checked, line by line. Their bodies are the same. `usurped` is split in two so that the sieges can choose the term and the values |
+| `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Checked, and made stricter: at that instant the others may lack only that one seal. The marked peer must still be at its mark then, and the others within two hops of 10 ms. The seed and the other limits are the same |
+| `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Reviewer: not yet. The old sieges have none, and take the same steps |
 | The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
 | The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Reviewer: not yet. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
 | `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Reviewer: not yet. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |

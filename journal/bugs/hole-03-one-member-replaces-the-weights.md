@@ -47,8 +47,24 @@ Once an anchor is 12 s old, the voters all ask each other every second, until th
 After a cut of under 24 s, a branch that no voter was on loses to the voters', however long it is. On the smaller side of a cut, a download may wait until the anchor is stale.
 
 Simulated epochs an hour, one run each, at cc74701 and with the first draft of the rule: partition-heal 163.8 and 163.8, death-mid-round 262.0 and 261.8, village 182.9 and 182.6, five-donors 230.9 and 231.1.
-Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none. No real processes were run.
+Of 200 storms with every added fault the same two failed before and after, and of 200 with wrong steps none.
 In five-donors catching up took 7.3 s both times. Where only one voter can be dialled nobody asks: those few bytes on its uplink made two marginal seeds late, and bought nothing.
+
+Honest swarms pay where most voters fall behind together and only one has gone on. In the simulator, with the guard off and on:
+
+- With one dialable voter, stragglers wait until the anchor is stale. The slowest took 5 s without the guard, and 12 or 25 s with it (two seeds).
+- Four slow voters slept for 8 s, and a fast fifth closed an epoch every 0.3 s alone. In four seeds of six its branch, which used to win, now lost: 193 epochs, none of them
+  backed. It runs on until the others close an epoch, which cost 568 with slower ones. After a sleep of 12 or 16 s it loses with or without the guard.
+  What might cure both: a peer with a guard seals nothing in a round that lacks a quorum. That was not tried.
+
+## Attacks
+
+**Broken, and mended.** A member with no vote kept everybody's addresses out of the rosters, so a newcomer knew of no voter to ask. The member then stopped the anchors, and the newcomer adopted its weights,
+with all voters in touch. Peers now also learn those addresses from the voters' hails. `a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_by_keeping_the_voters_addresses_from_it` failed before.
+
+**Held.** Simulated swarms of 400M and 150M in place, fast epochs, thin links, restarts of all but one, and four minutes without a quorum, on two seeds each with the guard off and on:
+nobody was left behind, and saving went on, at the cost above. On real processes `partition`, `turnover`, `rollback` and `recover` held (seed 41).
+By reading: a testimony counts only from a voter's own connection, a peer keeps one for each voter, and a question draws one answer of the same size. So many keys gain nothing.
 
 ## What is left
 
@@ -58,7 +74,9 @@ In five-donors catching up took 7.3 s both times. Where only one voter can be di
   and two witnesses can always be demanded. It would cost a round of messages among the voters in each epoch, and was not tried.
 - **Any member can still lead peers into a round of its own**, stall the run, and seal updates within the limit there, which they apply ([HOLE 11](hole-11-lies-within-the-limits.md)). The expected failures are
   `a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own` and `a_peers_host_cannot_lure_it_into_a_round_of_its_own_and_seal_there`.
-- Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met only the member.
+- Read from the code, and not tried: nothing is guarded with fewer than four voters, or once the anchor is stale if fewer than two honest voters can be dialled, or for a newcomer that has met only the member,
+  or whose patrol has yet to greet two voters, or whose link the member keeps so full that their answers take over 2 s. A false seal uses up a state that is stepped in place. A voter that then goes back
+  to an old state on its disk is no witness until the next anchor, and if two fifths do so the guard falls.
   Two hostile voters are witnesses to anything. `export --newest` asks for no witnesses.
 
 Invite strangers with `--no-vote`, watch the loss, and export checkpoints. Afterwards, revoke the member and use `swarmstep rollback`.

@@ -32,6 +32,8 @@ A handover that drops an absent voter takes 1.5 s longer. If that voter does ans
 With only the first rule, a member could do the same harm in more steps. Of twelve voters two were gone. It kept those two, and dropped the others a few at a time, each time with
 a quorum of those that stayed. After four handovers there were seven voters, of whom four were honest and there, and the quorum was five. Hence the second rule.
 
+That rule was reviewed, and not attacked anew. A voter cannot call one whose address it does not know, and a member can keep addresses out of the rosters. Voters now learn them from hails too (HOLE 3).
+
 ## What is left
 
 A hostile member that hosts a round (HOLE 3) can still do that to voters that cannot be dialled. Those who can be dialled are seated first, so this concerns small swarms.
