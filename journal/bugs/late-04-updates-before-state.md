@@ -1,6 +1,6 @@
 # LATE 4: stragglers fetched updates before the state that they needed first
 
-**Narrowed.** A straggler fetches the state first, and a newcomer replays no more than the state's size; behind one thin uplink some are still a little late.
+**Fixed.** A straggler fetches the state first, a newcomer replays no more than the state's size, and seals wait for those whom few servers starve.
 
 ## How it showed
 
@@ -12,25 +12,37 @@ updates where the state was the size of one (seed 11013961).
 `Replica::fetch` wanted the updates before the state, and each new seal put another in front. `ALWAYS_REPLAYED` also applied to
 peers that had told their users of no epoch.
 
+With that mended, three sleepers were still late in one seed of ten. No chunk was sent twice. The server's uplink went on what could have waited:
+
+- Each straggler ordered a trickle of every update beside the state, so that donors would keep it. That took a sixth of the uplink for each update.
+- No seal waited for a guest in its first 15 s, so one more epoch closed, whose update took 8 s for each peer.
+- The host forgot that a peer was starved for as long as the round lacked samples. One `Slow` report at the close then freed the seal, and those seeds took 90 s.
+
 ## Fix
 
 The state goes first, while the updates since are few enough that donors still keep them. A large state is still carried band by
 band. `ALWAYS_REPLAYED` applies only to a peer that has announced an epoch.
 
+While the state's donors decline it, and would keep the updates through one more seal, no update is ordered. In a round with few servers, a guest that has been
+starved is waited for at once. The host remembers starvation for 3 s, whether or not the round had its samples.
+
 ## Tests
 
-`three_sleepers_get_a_state_within_the_minute` and `newcomers_do_not_replay_three_updates_…` in `crates/lab/tests/sole_server.rs`, on six seeds each.
+`three_sleepers_get_a_state_within_the_minute`, the same `…_whatever_the_seed`, and `newcomers_do_not_replay_three_updates_…`, in `crates/lab/tests/sole_server.rs`.
 
 ## Cost
 
-None measured. Seeds of this kind that are late for other causes belong to LATE 9.
+Where few servers are too busy for a newcomer, the swarm pauses for its download up to 15 s sooner.
 
 ## Attacks
 
-The three sleepers have little time to spare. Under seeds 7 to 46 the last of them took from 43 to 62 s, and in five of the forty it was up to 2.2 s over
-the minute (7, 18, 19, 20 and 26). Why was not traced.
+| the last sleeper is in step after | seeds | median | longest | late |
+| --- | --- | --- | --- | --- |
+| before the three changes | 60 | 53 s | 91 s | 7 |
+| remembering starvation | 100 | 53 s | 64 s | 7 |
+| and no trickle | 100 | 47 s | 58 s | 0 |
+| and waiting at once | 200 | 39 s | 54 s | 0 |
 
 ## What is left
 
-Several stragglers that share one thin uplink can miss the minute by a few seconds. They catch up by themselves. The expected failure is
-`three_sleepers_get_a_state_within_the_minute_whatever_the_seed`.
+A peer that is not behind still fetches the draft of a seal that is held back, ahead of the stragglers: 8 s here. Seeds that are late for other causes belong to LATE 9.

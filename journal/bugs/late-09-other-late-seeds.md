@@ -10,31 +10,33 @@ Every change of the protocol shifts the seeds, so those named here and in [fuzzi
 ## Cause
 
 - **The handshake.** If the only peer that could introduce two others goes for good within about a second of a newcomer's first packet, or of a cut's healing, they never meet.
-- A member replays an old `Have`, which overwrites a donor's bitmap until the next seal (seed 11047811).
-- A guest is not waited for in its first 15 s (10210636), and `Stragglers::on_open` forgets that a peer was starved, so one `Slow` report frees the seal.
+- Mended: a member replayed an old `Have`, which overwrote a donor's bitmap until the next seal (seed 11047811).
+- A guest that is not starved is not waited for in its first 15 s (10210636).
 - A peer in a round of its own drops the swarm's seals for 10 to 36 s, since `is_proven` wants them inherited from the anchored head (10266807).
 - The host waits only a second for members that it has not heard from (10244652).
 - An address moves 0.2 s before its peer sleeps, and nobody is told (77005631).
 - At 400M a newcomer on DSL must fetch updates beside the state, and takes 19 minutes where the state alone needs 11.
-- Peers that were in a round with a sole server wait 13 s for it though it has restarted under a new id, if that round had begun. In seed 10247738 such a wait and 28 downloads took 53 s of the minute.
-  Its storm broke no promise under 200 other seeds, but one of them took 58 s.
+- Mended: peers that were in a round with a sole server waited 13 s for it though it had restarted under a new id (10247738).
 - Not traced: seeds 10201597, 10262202, 13004784 and 14000872.
 
 ## Fix
 
-With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A peer that has just
+With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A stalled download sends each neighbour a `Have` every 3 s. A peer that has just
 started now tries the first tip that it gave up again at once, on the word of a peer that has the state. That seed, in `crates/lab/tests/fuzz.rs`, failed without this.
 
-Tried at b89677d, and not kept: forgetting neighbours that have had nothing to offer for 3 s mended 11047811. Waiting for new guests and remembering starvation mended four seeds,
-but not the rate: their storms under other seeds failed 11 times in 180, against 8. A shorter handshake would narrow the first cause, and only a public place to look would close it.
+Tried at b89677d, and not kept: forgetting neighbours that have had nothing to offer for 3 s mended 11047811.A peer whose round has gone quiet, and that can reach none of its deciders, greets the roster's addresses. If a new id answers at a decider's, it leaves the round.
+A download for which no neighbour has had anything for 3 s tells them again what it has, and a peer answers a `Have` that repeats the last.
+
+A shorter handshake would narrow the first cause, and only a public place to look would close it.
 
 ## Tests
 
-`peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handshake`, in `crates/lab/tests/known_issues.rs`. The other causes have no test of their own.
+`peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handshake`, in `crates/lab/tests/known_issues.rs`. `peers_do_not_wait_for_their_round_to_stall_…` is in `sole_server.rs` beside it, and `an_old_have_from_the_only_donor_…` in `crates/protocol/src/transfer/exchange/tests.rs`. The other causes have no test of their own.
 
 ## Cost
 
 A member that claims a state which it lacks can hold a starting peer up for 10 s more, once.
+Up to four greetings every 0.7 s from a peer that has lost its deciders, for 10 s.
 
 Seed 20000347 ("waits for quorum without cause", at 72 s) fails now and at b89677d, and is not traced.
 

@@ -1,6 +1,6 @@
 //! A swarm in which one peer serves all, and cannot tell its own troubles from its stragglers'.
 
-use swarmstep_lab::record::Entry;
+use swarmstep_lab::record::{Entry, Line};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Mischief, Options, Played, Trick};
 
@@ -119,13 +119,12 @@ fn three_sleepers_get_a_state_within_the_minute() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 4")]
 fn three_sleepers_get_a_state_within_the_minute_whatever_the_seed() {
     let scenario = |seed| Scenario::parse(&format!("seed = {seed}\n{THREE_SLEEPERS}"), &[]).unwrap();
     let plays = (7..=100).map(|seed| sim::play(&scenario(seed), &Options::default()));
     let breach = plays.flat_map(|played| played.report.violations).next().map(|breach| breach.to_string());
     assert!(breach.iter().all(|words| words.contains("after any churn")), "{breach:?}");
-    assert!(breach.is_none(), "known issue LATE 4: {breach:?}");
+    assert!(breach.is_none(), "{breach:?}");
 }
 
 #[test]
@@ -138,4 +137,15 @@ fn newcomers_do_not_replay_three_updates_where_the_state_is_the_size_of_one() {
                  { name = 'new', count = 0, spare = 4, samples_per_s = 0.1, up_mbit = 20, latency_ms = 25, reachable = false }]
         event = [{ at_s = 100, do = 'join', class = 'new', count = 4 }]",
     );
+}
+
+#[test]
+fn peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted() {
+    for (seed, deed) in [(1, "kill"), (2, "kill"), (3, "wipe"), (4, "wipe")] {
+        let played = play(seed, &format!(r#"{{ at_s = 70, do = "{deed}", class = "server", for_s = 1 }}"#), Vec::new());
+        let back = played.lines.iter().rfind(|line| matches!(line.entry, Entry::Online)).unwrap();
+        let is_in_step = |line: &&Line| line.t > back.t && matches!(line.entry, Entry::CaughtUp { .. });
+        let took_s = played.lines.iter().filter(is_in_step).find(|line| line.peer == back.peer).unwrap().t - back.t;
+        assert!(took_s < 11.0, "seed {seed}: the server was in step {took_s:.1} s after its start");
+    }
 }

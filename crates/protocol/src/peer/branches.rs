@@ -4,7 +4,9 @@
 use super::Peer;
 use crate::anchor::Tier;
 use crate::chain::Chain;
+use crate::ids::Contact;
 use crate::message::Standing;
+use crate::round::Round;
 
 impl Peer {
     /// Whether its tip descends from the floor.
@@ -17,10 +19,23 @@ impl Peer {
         let (tip, may_go_on) = (self.replica.tip().hash(), self.may_go_on());
         self.round.take_if(|round| round.parent.hash() != tip || !may_go_on);
         // Nothing has been computed in it, and others may be mustering without the state that this peer has.
-        if self.turnout().is_some_and(|turnout| !turnout.lively) {
-            let cx = &self.cx;
-            self.round
-                .take_if(|round| !round.is_running(cx) && round.plan.decider_ids().iter().all(|&id| cx.was_lost(id)));
+        if self.has_lost_deciders() {
+            self.round.take_if(|round| !round.is_running(&self.cx));
+        }
+    }
+
+    /// Whether its round has gone quiet, though not yet for long enough to be given up, and no decider can be reached.
+    pub(super) fn has_lost_deciders(&self) -> bool {
+        let are_lost = |round: &Round| round.plan.decider_ids().iter().all(|&id| self.cx.was_lost(id));
+        self.turnout().is_some_and(|turnout| !turnout.lively) && self.round.as_ref().is_some_and(are_lost)
+    }
+
+    /// Leaves a round that has lost its deciders, if `met` has answered at the address of one. That one has restarted, then,
+    /// and there is nothing to wait for.
+    pub(super) fn leave_round_of_predecessor(&mut self, met: Contact) {
+        let is_replaced = |old: Contact| old.address.is_some() && old.address == met.address && old.id != met.id;
+        if self.has_lost_deciders() {
+            self.round.take_if(|round| round.plan.deciders.iter().any(|&seat| is_replaced(round.plan.contact(seat))));
         }
     }
 

@@ -48,6 +48,7 @@ impl Peer {
 
     pub(super) fn on_met(&mut self, contact: Contact) {
         if contact.id != self.cx.me.id {
+            self.leave_round_of_predecessor(contact);
             self.lobby.on_met(self.cx.now, contact);
             self.hail(contact, true);
         }
@@ -97,11 +98,12 @@ impl Peer {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
         self.lobby.share(&mut self.cx, &plan);
         if let Some(turnout) = self.turnout() {
-            // Its round may have died while it slept. Members that have restarted are at the roster's addresses under new
-            // ids, so they hear nothing that it sends, and may be waiting for its state.
+            // Its round may have died, perhaps while it slept. Members that have restarted are at the roster's addresses
+            // under new ids, so they hear nothing that it sends, and may be waiting for its state.
             let alive_at = self.round.as_ref().map_or(self.cx.now, |round| round.alive_at());
             let awake_for = self.cx.since(alive_at);
-            if !turnout.lively && awake_for < self.cx.now - alive_at && awake_for > HEARTBEAT {
+            let has_slept = !turnout.lively && awake_for < self.cx.now - alive_at && awake_for > HEARTBEAT;
+            if has_slept || self.has_lost_deciders() {
                 self.lobby.greet_roster(&mut self.cx, &plan);
             }
             return self.lobby.probe(&mut self.cx, &plan, turnout.heads);

@@ -59,12 +59,20 @@ impl Replica {
         if let Some(target) = target.filter(|_| is_state_first) {
             exchange.want(cx, target.state_root(), &target.state, true);
         }
+        // Where its donors are too busy, even a trickle of updates takes their time from it. One more seal must not cost any.
+        let is_state_alone = is_state_first
+            && since.len() < kept_updates
+            && target.is_some_and(|target| exchange.is_scarce(cx, target.state_root()));
         for seal in since {
             if let Some((root, manifest)) = seal.update_root().zip(seal.update_manifest()) {
                 if exchange.want(cx, root, manifest, guest) {
                     exchange.introduce(cx, root, mates.iter().copied());
                 }
-                needed.push(root);
+                if is_state_alone {
+                    exchange.skip(cx, root, 0..manifest.0.len() as u32);
+                } else {
+                    needed.push(root);
+                }
             }
         }
         if let Some(Held { seal, state, .. }) = &self.held {

@@ -45,9 +45,10 @@ impl Status<'_> {
         self.announced && !self.owes_sum
     }
 
-    /// Whether it is fit for the next roster but lacks the newest state, or has been catching up for too long.
-    pub(super) fn is_straggling(&self, cx: &Context, is_seated: bool) -> bool {
-        let is_overdue = |time| time > CATCH_UP_GRACE && cx.charter.awaits_downloads();
+    /// Whether it is fit for the next roster but lacks the newest state, or has been catching up for too long
+    /// or is bound to, since it `was_starved`.
+    pub(super) fn is_straggling(&self, cx: &Context, is_seated: bool, was_starved: bool) -> bool {
+        let is_overdue = |time| (was_starved || time > CATCH_UP_GRACE) && cx.charter.awaits_downloads();
         self.behind_for.is_some_and(|time| is_seated || self.ready || is_overdue(time))
     }
 }

@@ -44,7 +44,7 @@ pub(crate) use self::member::Status;
 use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
 use crate::context::Context;
 use crate::ids::{Contact, Epoch, Seat};
-use crate::message::Turnout;
+use crate::message::{Lag, Turnout};
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -115,6 +115,8 @@ pub(crate) struct Round {
     /// As last told to the user.
     stage: Option<Stage>,
     stepped_down: bool,
+    /// Whether this peer has been behind in it because its few servers were too busy. Each further epoch would take their time.
+    was_starved: bool,
     /// Whether it has dialled its partners for the close.
     warm: bool,
     /// When it may next greet those who are missing.
@@ -148,6 +150,7 @@ impl Round {
             bequest: None,
             stage: None,
             stepped_down: false,
+            was_starved: false,
             warm: false,
             next_greeting_at: cx.now,
             plan,
@@ -208,9 +211,9 @@ impl Round {
         self.step_down(cx);
         self.pass_over_idle_host(cx, status.uplink);
         self.cast(cx);
-        let lag = status
-            .is_straggling(cx, self.seat.is_some())
-            .then(|| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
+        let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
+        self.was_starved |= lag == Some(Lag::Starved) && self.plan.has_few_servers();
+        let lag = lag.filter(|_| status.is_straggling(cx, self.seat.is_some(), self.was_starved));
         self.member.advance(cx, &self.plan, self.seat, status, lag);
         self.host_group(cx);
         if let Some(delegate) = &mut self.delegate {

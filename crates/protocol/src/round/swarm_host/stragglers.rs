@@ -59,7 +59,7 @@ pub(super) struct Stragglers {
     pub patience: Duration,
     /// When the round last lacked samples.
     open_at: Time,
-    /// When a straggler was last starved, if that was since then.
+    /// When a straggler was last starved.
     starved_at: Option<Time>,
     /// Why the seal is held back, and when that was last decided.
     held: (Option<Hold>, Time),
@@ -82,7 +82,7 @@ impl Stragglers {
 
     /// Notes that the round still lacks samples. Every wait is counted from the last such call.
     pub fn on_open(&mut self, now: Time) {
-        (self.open_at, self.starved_at) = (now, None);
+        self.open_at = now;
     }
 
     pub fn held(&self) -> Option<Hold> {

@@ -71,6 +71,12 @@ impl Exchange {
         self.order(cx, uplink);
     }
 
+    /// Whether `root` is incomplete, and a donor has lately been too busy to send it.
+    pub fn is_scarce(&self, cx: &Context, root: Hash) -> bool {
+        let missing = self.blobs.get(&root).filter(|blob| blob.whole.is_none());
+        missing.and_then(|blob| blob.declined_at).is_some_and(|at| cx.now - at < LINGER)
+    }
+
     /// Orders as much as the downlink has lately carried.
     fn order(&mut self, cx: &mut Context, uplink: &Uplink) {
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
