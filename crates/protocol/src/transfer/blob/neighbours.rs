@@ -26,6 +26,8 @@ const REST: Duration = ms(200);
 /// A neighbour that never answers is told again this often, a few times.
 const RETELL: Duration = ms(1000);
 const MAX_RETELLS: u32 = 6;
+/// When no neighbour has had anything to give for this long, they are all asked again.
+const ASK_AGAIN: Duration = ms(3000);
 
 impl Blob {
     pub fn introduce(&mut self, cx: &Context, contact: Contact) {
@@ -68,8 +70,9 @@ impl Blob {
         if have.chunks.count() < self.chunks.len() {
             self.wanted_at = Some(cx.now);
         }
-        if have.chunks.count() == 0 && neighbour.told.is_some_and(|(at, _)| cx.now - at >= RETELL / 2) {
-            // It may have forgotten us and begun again.
+        let asks = have.chunks.count() == 0 || have.chunks == before && self.have.exceeds(&before);
+        if asks && neighbour.told.is_some_and(|(at, _)| cx.now - at >= RETELL / 2) {
+            // It may have forgotten us and begun again, or it repeats itself because its picture of us is wrong.
             neighbour.told = None;
         }
         (neighbour.has, neighbour.uplink, neighbour.catching_up) = (Some(have.chunks), have.uplink, have.catching_up);
@@ -166,6 +169,16 @@ impl Blob {
             }
             if neighbour.has.is_none() && neighbour.tellings > MAX_RETELLS {
                 self.forget(peer);
+            }
+        }
+    }
+
+    /// Has the neighbours told anew, which they answer, if none seems to have what is missing. One that has everything
+    /// says so only once, so an older `Have` that came after that would stand for good.
+    pub fn ask_again(&mut self, cx: &Context) {
+        if cx.since(self.progress_at) > ASK_AGAIN && !self.has_source(|_| true) {
+            for neighbour in self.neighbours.values_mut() {
+                self.all_told &= neighbour.told.take_if(|(at, _)| cx.now - *at > ASK_AGAIN).is_none();
             }
         }
     }

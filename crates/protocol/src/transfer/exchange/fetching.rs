@@ -58,6 +58,7 @@ impl Exchange {
                 && blob.hunted_at.is_some_and(|at| blob.declined_at > Some(at + patience));
             if blob.whole.is_none() && self.kept.contains(root) && (fresh || is_short || waited > patience) {
                 blob.hunted_at = Some(cx.now);
+                blob.ask_again(cx);
                 for _ in 0..if fresh { first_donors } else { 2 } {
                     donor(cx).into_iter().for_each(|contact| blob.introduce(cx, contact));
                 }

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use crate::action::Action;
+use crate::bitmap::Bitmap;
 use crate::context::Context;
 use crate::fixtures::{CHUNKS, chunks, context, peer};
-use crate::message::{Label, Message, Request};
+use crate::message::{Have, Label, Message, Request};
 use crate::payload::Manifest;
 use crate::time::{Time, ms};
 use crate::transfer::blob::SHUN;
@@ -21,12 +22,14 @@ struct Party {
     dawdles: bool,
     /// How many of its next chunks will be wrong.
     garbles: u32,
+    /// Whether its next chunk is followed by a `Have` from when it had nothing.
+    replays: bool,
 }
 
 impl Party {
     fn new(index: u32) -> Self {
         let (exchange, uplink) = Default::default();
-        Self { cx: context(peer(index)), exchange, uplink, given: 0, dawdles: false, garbles: 0 }
+        Self { cx: context(peer(index)), exchange, uplink, given: 0, dawdles: false, garbles: 0, replays: false }
     }
 
     /// Takes in what `other` has sent to it.
@@ -50,6 +53,12 @@ impl Party {
                     exchange.on_piece(cx, uplink, from, root, index, &chunk);
                     other.uplink.acknowledged(&other.cx, cx.me.id, ticket);
                     other.given += 1;
+                    if std::mem::take(&mut other.replays) {
+                        let (chunks, others) = (Bitmap::new(CHUNKS as usize), Vec::new());
+                        let old =
+                            Have { root, chunks, address: None, uplink: Default::default(), catching_up: true, others };
+                        exchange.on_have(cx, uplink, from, old);
+                    }
                 }
                 message => panic!("{message:?}"),
             }
@@ -124,6 +133,12 @@ fn a_donor_of_wrong_bytes_is_shunned_only_if_there_is_another() {
     let mut shunned = garbling();
     catch_up(&mut [&mut shunned, &mut Party::new(1)]);
     assert!((1..=CHUNKS).contains(&shunned.given), "{}", shunned.given);
+}
+
+#[test]
+fn an_old_have_from_the_only_donor_holds_a_download_up_for_only_a_few_seconds() {
+    let took = catch_up(&mut [&mut Party { garbles: 1, replays: true, ..Party::new(0) }]);
+    assert!((ms(3000)..ms(8000)).contains(&took), "{took:?}");
 }
 
 #[test]
