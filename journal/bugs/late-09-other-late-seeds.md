@@ -17,14 +17,16 @@ Every change of the protocol shifts the seeds, so those named here and in [fuzzi
 - An address moves 0.2 s before its peer sleeps, and nobody is told (77005631).
 - At 400M a newcomer on DSL must fetch updates beside the state, and takes 19 minutes where the state alone needs 11.
 - Mended: peers that were in a round with a sole server waited 13 s for it though it had restarted under a new id (10247738).
+- A sole server is wiped while it alone has the newest state. Giving that up takes 15 to 25 s, and 28 downloads of the one before take over 30 s. The storm of 10247738 comes to this under other seeds:
+  6 of 40 were late before old `Have`s were mended.
 - Not traced: seeds 10201597, 10262202, 13004784 and 14000872.
 
 ## Fix
 
-With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A stalled download sends each neighbour a `Have` every 3 s. A peer that has just
+With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A peer that has just
 started now tries the first tip that it gave up again at once, on the word of a peer that has the state. That seed, in `crates/lab/tests/fuzz.rs`, failed without this.
 
-Tried at b89677d, and not kept: forgetting neighbours that have had nothing to offer for 3 s mended 11047811.A peer whose round has gone quiet, and that can reach none of its deciders, greets the roster's addresses. If a new id answers at a decider's, it leaves the round.
+A peer whose round has gone quiet, and that can reach none of its deciders, greets the roster's addresses. If a new id answers at a decider's, it leaves the round.
 A download for which no neighbour has had anything for 3 s tells them again what it has, and a peer answers a `Have` that repeats the last.
 
 A shorter handshake would narrow the first cause, and only a public place to look would close it.
@@ -36,7 +38,7 @@ A shorter handshake would narrow the first cause, and only a public place to loo
 ## Cost
 
 A member that claims a state which it lacks can hold a starting peer up for 10 s more, once.
-Up to four greetings every 0.7 s from a peer that has lost its deciders, for 10 s.
+Up to four greetings every 0.7 s from a peer that has lost its deciders, for 10 s. A stalled download sends each neighbour a `Have` every 3 s.
 
 Seed 20000347 ("waits for quorum without cause", at 72 s) fails now and at b89677d, and is not traced.
 

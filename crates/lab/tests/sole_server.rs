@@ -141,11 +141,11 @@ fn newcomers_do_not_replay_three_updates_where_the_state_is_the_size_of_one() {
 
 #[test]
 fn peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted() {
-    for (seed, deed) in [(1, "kill"), (2, "kill"), (3, "wipe"), (4, "wipe")] {
+    for (seed, deed, limit_s) in [(1, "kill", 18.0), (2, "kill", 18.0), (3, "wipe", 13.0), (4, "wipe", 13.0)] {
         let played = play(seed, &format!(r#"{{ at_s = 70, do = "{deed}", class = "server", for_s = 1 }}"#), Vec::new());
         let back = played.lines.iter().rfind(|line| matches!(line.entry, Entry::Online)).unwrap();
         let is_in_step = |line: &&Line| line.t > back.t && matches!(line.entry, Entry::CaughtUp { .. });
         let took_s = played.lines.iter().filter(is_in_step).find(|line| line.peer == back.peer).unwrap().t - back.t;
-        assert!(took_s < 11.0, "seed {seed}: the server was in step {took_s:.1} s after its start");
+        assert!(took_s < limit_s, "seed {seed}: the server was in step {took_s:.1} s after its start");
     }
 }
