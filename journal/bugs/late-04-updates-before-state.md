@@ -23,7 +23,7 @@ With that mended, three sleepers were still late in one seed of ten. No chunk wa
 The state goes first, while the updates since are few enough that donors still keep them. A large state is still carried band by
 band. `ALWAYS_REPLAYED` applies only to a peer that has announced an epoch.
 
-While the state's donors decline it, and would keep the updates through one more seal, no update is ordered. In a round with few servers, a guest that has been
+While the state's donors decline it for want of uplink, and would keep the updates through one more seal, no update is ordered. In a round with few servers, a guest that has been
 starved is waited for at once. The host remembers starvation for 3 s, whether or not the round had its samples.
 
 ## Tests

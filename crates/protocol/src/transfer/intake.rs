@@ -40,6 +40,11 @@ impl Intake {
         self.refusals.push_back(now);
     }
 
+    /// Whether a donor whose uplink was full has lately declined an order.
+    pub fn was_refused(&self, now: Time) -> bool {
+        self.refusals.back().is_some_and(|&at| now - at <= WINDOW)
+    }
+
     fn forget(&mut self, now: Time) {
         while self.arrivals.pop_front_if(|arrival| now - arrival.at > WINDOW).is_some() {}
         while self.refusals.pop_front_if(|at| now - *at > WINDOW).is_some() {}

@@ -76,6 +76,7 @@ impl Exchange {
     pub fn is_scarce(&self, cx: &Context, root: Hash) -> bool {
         let missing = self.blobs.get(&root).filter(|blob| blob.whole.is_none());
         missing.and_then(|blob| blob.declined_at).is_some_and(|at| cx.now - at < LINGER)
+            && self.intake.was_refused(cx.now)
     }
 
     /// Orders as much as the downlink has lately carried.
