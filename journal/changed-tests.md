@@ -353,6 +353,17 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Yes, as a reviewer found. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
 | The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Yes, as a reviewer found. No test now has the GPT's newcomer join under the default. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
 | `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Yes, as a reviewer found. The same machines, faults and assertions |
+| `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
+| Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Yes, as a reviewer found. The list of counted steps is still exact, and the check of each step's rows is the same |
+| The lab's checker counts `answered_too_soon` and `unbacked_below_saved` as violations (WRONG 6) | Yes, too lax. | Reviewer: not yet. Stricter, with one allowance: a peer that knows better counts once it has been in reach for 5 s, and only against a first answer. The rest is `epoch_forgotten`, as all of it passed before. Five of the checker's own tests expected those records to pass: they now expect the violation, and keep their other cases |
+| The lab's checker lets a started peer wait beside a running branch, and for a seat (WRONG 6) | Yes: it demanded the unbacked first answer that is the bug. | Reviewer: not yet. Looser in time, as the fix is. A wait for a quorum needs the record to show none, as before, but no longer that nobody runs; a wait for a newer state likewise. The new excuse `next_epoch` lasts from when a peer has caught up until 10 s after the second seal, and at most 60 s or three epochs. A swarm's minute after a wait now also begins at its anchor, as first answers may follow a skip. The checker's test of a wait beside a running branch now has both outcomes, and that of a full disk uses the wait for voters, which still needs that nobody runs |
+| `one_of_two_voters_that_finds_nobody…` becomes two tests, and the case `many-musters` gets `go_on_alone` (WRONG 6) | Yes: they relied on an unbacked first answer, which only `go_on_alone` now gives. | Reviewer: not yet. With that in the charter, each has its old steps and assertions. The second test is of the default: the peer waits, and answers once the other is back |
+| `a_newcomer_gets_the_charter_by_a_host_name…` starts the first peer again, on another port (WRONG 6) | Yes: one of three voters was gone, so Ben's answer was unbacked. | Reviewer: not yet. The invitation's addresses are still dead, and Ben is still on a new port and must dial an address that he remembers |
+| In `unanchored.rs` the newcomer at the limit waits and tells nothing (WRONG 6) | Yes: it demanded an answer with two of three voters away. | Reviewer: not yet. The newcomer must still catch up with the stopped round, which its wait for a seat shows, and then get a seat and wait for a quorum. It must still be backed, beyond the stop, a minute after the voters return |
+| In `exodus` six of the nine come back, where five did (WRONG 6) | Yes: six of ten voters are no quorum, so it demanded unbacked first answers. | Reviewer: not yet. The same steps, times and assertions, with the fewest who are a quorum. That fewer wait is tested in `first_answers.rs` |
+| The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Reviewer: not yet. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
+| The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Reviewer: not yet. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
+| `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Reviewer: not yet. The same machines, faults and assertions |
 
 ## Voters who resign
 
@@ -387,3 +398,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
 | `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
 | `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Reviewer: not yet. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was |
+| The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Yes, as a reviewer found. The offers and the limit are the same, and it fails without the allowance |
+| The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
+| The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Reviewer: not yet. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes |

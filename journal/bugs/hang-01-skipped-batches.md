@@ -36,3 +36,6 @@ can send 14 MB where it could send 10. A peer does not know the others' gaps, so
 Four trainers with a gap after every sample, at a target of 200,000, sealed 10 MB. In hex that is more than a checkpoint's header could hold, so such a state could not be saved,
 as in HOLE 8. One member with made-up gaps could do the same. The header may now have 100 MB (`the_header_has_room_for_the_largest_seal` in `crates/tensor/tests/checkpoint.rs`).
 Large check-ins on thin links were not tried, since the simulator's trainers leave no gaps.
+
+Two, four and seven trainers of one invitation closed an epoch with 262,144 gaps and no skip, within one allowance at their host. So did a trainer whose batches had 1 and 700 spans by turns.
+Papers took 3 bytes a gap. But a loan to a visitor has up to eight seals unpacked, and so can outgrow a message from about 50,000 gaps an epoch. That is read from the code, and was not tried.

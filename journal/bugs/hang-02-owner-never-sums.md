@@ -20,7 +20,8 @@ sum from an earlier round says that it may not own. That spares later epochs the
 A closing round's 25 s grow by twice the host's last sum and last step, less 10 s, and by ten minutes at most (`Context::slowness`).
 
 **An owner that reports nothing.** Senders say when all their parts were taken. An owner that has not reported them 6 s later is barred: in a group on the word of half of
-the senders' invitations, and in the second round on any group's (`Reducer::bar_silent`). The senders may be the liars, so this never bars the host, nor more than half of the invitations.
+the senders' invitations, and in the second round on any group's (`Reducer::bar_silent`). The senders may be the liars, so this never bars the host, nor more than half of the invitations,
+and an invitation's word alone bars at most half of its own keys.
 
 **The only dialable peer.** If its sums are overdue, it deals every chunk of both rounds to one member that cannot be dialled (`Tenure::stand_in`).
 
@@ -55,6 +56,13 @@ With the later fixes here and those of HOLE 2, 5 and 10, but not HANG 8's, villa
 Sums and steps of 15, 30 and 60 s, at all, one, all but one, or a random half of 1, 2, 4 and 8 peers, at both stalenesses. No state was wrong.
 But with sums of 30 s or steps of 60 s everywhere no epoch ever closed, since each round was given up first. The allowance for slowness was added for that.
 An owner that hides what it holds, and a sole dialable peer whose sums hang, each stopped the run.
+
+Against the later fixes: sums of 60 s, steps of 60 and 200 s, and both of 40 s, at one, two, three or all of four peers, of whom one, two or four could be dialled. All 48 swarms sealed, and no state was wrong.
+The first reproduction passes. Where all shared an invitation, one member that only said that it had sent had every owner barred but the host. Hence the limit on an invitation's own word:
+`one_member_that_only_says_it_has_sent_does_not_bar_all_the_owners_of_its_invitation` failed before. A member of another invitation can still have them all barred, for that round.
+
+Each rule was taken out in turn. The test of a silent owner in the second round passed without its rule, and now tries every peer. Not waiting for an overdue step saves 5 s in 16 epochs,
+and `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` passes without it. It changes only when a seal is proposed: a decider still votes only for a state that it has computed.
 
 ## What is left
 

@@ -41,6 +41,9 @@ An epoch in which every trainer has already cut three contributions can be up to
 Eight more swarms, of 1 to 4 trainers among 2 to 20 peers, each closed four epochs at either staleness and skipped none. Two trainers among 16 peers took two to
 three times as long as two among 6.
 
+With the larger top-ups, one to four trainers up to 450 times apart in speed, with batches of 1 to 500 rows, one of whom left out a hundred batches at a time, closed ten epochs with no skip:
+among 4 and 12 peers, at both stalenesses.
+
 ## What is left
 
 With bad luck too many of the random places overlap, and the epoch is skipped after 40 s. The next has new luck, and no row counts twice. Use more rows or a smaller

@@ -26,7 +26,7 @@ A round's host keeps, for each invitation (`crates/protocol/src/round/allowance.
 
 | | at most | beyond that |
 | --- | --- | --- |
-| spans of offers | 196,608, as one machine may have: 29 MB | the offer is refused |
+| spans of offers | 270,000, as one machine may have: 40 MB | the offer is refused |
 | inputs that owners report | 262,144: 8 MB | the report counts as missing |
 | lines of rolls | 32,768 | the roll is passed over |
 | spans of receipts | 262,144, or the newest receipt alone | the oldest go |
@@ -34,7 +34,7 @@ A round's host keeps, for each invitation (`crates/protocol/src/round/allowance.
 ## Tests
 
 `crates/node/src/net/tests/allowance.rs`, one for each row of the first table. All four failed before.
-For offers, `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`. The other three rows have no test of their own.
+For offers, `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`. The other three rows are in `crates/protocol/src/round/swarm_host/tests.rs`. Each fails without its limit.
 
 ## Cost
 

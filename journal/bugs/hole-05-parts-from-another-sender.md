@@ -32,6 +32,7 @@ An owner that has yet to sum waits for the parts of a replacement, even if it ha
 
 In the in-memory swarm, on eight seeds each: twins of first-round parts from each member in turn, twins of either round's parts from a stranger, twins with a count
 of none, 0, 1 or 2^64 - 1 in either round, and first-round parts labelled as the second's. Epochs closed, and every state was right.
+The second round's test gives wrong weights if an owner takes any sender's part again.
 
 ## What is left
 

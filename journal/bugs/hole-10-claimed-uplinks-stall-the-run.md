@@ -31,8 +31,17 @@ Each liar stalls the run once in 64 rosters, for 40 s to two minutes. Strong mac
 invite each strong machine by itself. Invitations that may not vote count as one. A round that fails through no fault of its host demotes that host too, and a weaker one may lead for a while.
 A demotion is kept in spare bits of a roster's line, so older seals are read as they were.
 
+## Attacks
+
+One to three liars among 7 and 12 peers. With an invitation each they cost up to two minutes. Where all peers shared one, three liars stopped the run for good: each new demotion was shared with the whole
+invitation, and so levelled the one before, and the liars took turns. A roster now also keeps what each key has earned itself (`Member::failed_for`).
+`hosts_that_fail_do_not_take_turns_with_each_other_where_all_share_an_invitation` failed before.
+
+The test of a group's host passed without demotions, since its liar owned every chunk and closed the rounds by itself. It no longer can. The other tests fail when their rules are taken out.
+
 ## What is left
 
 A host with changed code can say for ever that the close is far off, which nobody else has the totals to check. Among several groups, a group's host that hands on no receipt is not singled out.
 A liar who makes the roster, as a host or in a muster, can write any invitations and demotions into it, and four invitations together can be most of the deciders.
+A card may name no invitation, so a liar can also take the one place of those that may not vote, and shed a demotion once. That is read from the code.
 Nothing is lost. The organiser can revoke the member, but no warning names it. The expected failure is `a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over`.

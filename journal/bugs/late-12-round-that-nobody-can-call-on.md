@@ -17,7 +17,8 @@ Such a host begins the round again as soon as a member's card has an address (`v
 
 ## Tests
 
-That seed is in `the_same_holds_for_storms_in_which_peers_once_lost_each_other`, and failed before. No test aims at the cause, so later changes may take the seed past it.
+That seed is in `the_same_holds_for_storms_in_which_peers_once_lost_each_other`, and failed before. `a_round_whose_host_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_dialable`,
+in `crates/protocol/tests/hostile/roles.rs`, aims at the cause, and fails without the fix.
 
 ## Cost
 

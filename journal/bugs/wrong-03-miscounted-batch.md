@@ -49,4 +49,7 @@ accumulation under `GradScaler` and autocast, a compiled step, and models of fou
 - Behind a prefetcher, a second step for one batch named the last of the pass. That one no longer counts either, and a pass in which none would is refused.
 - A step that raised before it took its batch cleared the gradient, and `step(batches=2)` then counted that batch without it. The step after one that raised now hands nothing in, if any batch was left.
 
+Those mends made a sound loop lose steps in silence. With persistent workers, one that leaves the odd batches at the end of each pass loses the first step of the next, which in short passes is every step.
+The sampler cannot tell that from a look at the loader, so the third such pass in a row now brings a warning: `test_a_loop_that_loses_the_first_step_of_pass_after_pass_is_told`, which failed before.
+
 The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.

@@ -1,6 +1,7 @@
 """A DataLoader's batches of rows, and the account of which of them each step has used."""
 
 import inspect
+import warnings
 import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -9,6 +10,8 @@ from typing import Any
 
 from .errors import DataSetError
 from .records import Batch
+
+PASSES_BEFORE_WARNING = 3
 
 
 class Sampler:
@@ -33,6 +36,8 @@ class Sampler:
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
         # The iterators of earlier passes from which the loop may still have a batch, or get one.
         self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
+        # How many passes in a row have lost their first step to one of those.
+        self._rivalled = 0
         self._restart()
 
     def _restart(self) -> None:
@@ -104,6 +109,14 @@ class Sampler:
         if is_in_doubt and len(self._drawn) + count == self._count:
             self._is_miscounted = True
             raise DataSetError("behind a prefetcher no step of so short a pass would count: give it more batches")
+        if len(self._drawn) + count == self._count:
+            self._rivalled = self._rivalled + 1 if self._rivals else 0
+            if self._rivalled == PASSES_BEFORE_WARNING:
+                warnings.warn(
+                    "the first step of each of the last passes was dropped, as the loop may have kept a batch of the "
+                    "pass before: take a step() or skip() for every batch, and read each pass to its end",
+                    stacklevel=6,
+                )
         is_void = is_in_doubt or self._is_spoiled or bool(self._rivals)
         self._is_spoiled, self._count_at_step = is_in_doubt, self._count
         self._rivals.clear()

@@ -250,6 +250,26 @@ def test_passes_that_are_left_after_a_step_lose_no_batch(office, options):
         assert named[-1] == [rows.tolist()]
 
 
+@pytest.mark.parametrize("steps", [1, 2])
+def test_a_loop_that_loses_the_first_step_of_pass_after_pass_is_told(office, steps):
+    """It accumulates two batches, and leaves the odd one at the end of each pass."""
+    model, optimizer = begin(office)
+    sampler = optimizer.sampler(DATA, 1, batches=2 * steps + 1)
+    loader = DataLoader(range(len(DATA)), batch_sampler=sampler, num_workers=1, persistent_workers=True)
+    rows_named(optimizer)
+
+    def run_pass():
+        for number, rows in enumerate(loader):
+            model(DATA[rows]).sum().backward()
+            if number % 2:
+                optimizer.step(batches=2)
+
+    for _ in range(3):
+        run_pass()
+    with pytest.warns(UserWarning, match="first step of each"):
+        run_pass()
+
+
 def test_a_batch_whose_gradient_a_failed_step_cleared_is_not_counted_with_the_next(office):
     model, optimizer = begin(office)
     batches, named = iter(optimizer.sampler(DATA, 1)), rows_named(optimizer)

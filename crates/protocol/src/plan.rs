@@ -78,7 +78,7 @@ impl Plan {
         }
         // A lone group has no next key to go to, so all who can host stand in line.
         let hosts = if members.len() == 1 { everyone.len() } else { HOSTS_PER_KEY };
-        let demotion = |seat: &Seat| roster.0[seat.0 as usize].demoted_for;
+        let demotion = |seat: &Seat| roster.0[seat.0 as usize].demotion();
         let group = |(index, seats): (usize, Vec<Seat>)| {
             let key = Hash::of_value("group key", &(id, index as u32));
             let mut line = closest_strong(&roster, &seats, key, hosts);
@@ -202,7 +202,7 @@ impl Plan {
 fn deciders(roster: &Roster, line: &[Seat]) -> Vec<Seat> {
     let mut places = BTreeMap::<_, usize>::new();
     let mut ranked = Vec::with_capacity(line.len());
-    let demotion = |at: usize| roster.0[line[at].0 as usize].demoted_for;
+    let demotion = |at: usize| roster.0[line[at].0 as usize].demotion();
     for (at, seat) in line.iter().enumerate() {
         let taken = places.entry(roster.0[seat.0 as usize].card.invitation).or_default();
         ranked.push((*taken, at));

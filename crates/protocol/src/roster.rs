@@ -81,6 +81,15 @@ pub struct Member {
     /// It gives no invitation more deciders and no more chunks. So false demotions can only make a liar the host, and it
     /// then loses that role in the same way.
     pub demoted_for: u8,
+    /// The part of that which it has earned itself. Where all share an invitation, only this tells who has had a turn.
+    pub failed_for: u8,
+}
+
+impl Member {
+    /// The higher, the further back it stands.
+    pub(crate) fn demotion(&self) -> (u8, u8) {
+        (self.demoted_for, self.failed_for)
+    }
 }
 
 /// A member as it is encoded. A demotion is rare, so it goes in the spare bits of the group and otherwise takes no room.
@@ -91,18 +100,19 @@ struct Line<C> {
     since: Epoch,
 }
 
-const GROUP_BITS: u32 = 24;
+const GROUP_BITS: u32 = 16;
 
 impl Serialize for Member {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let group = self.group | u32::from(self.demoted_for) << GROUP_BITS;
+        let group = self.group | u32::from(u16::from_le_bytes([self.demoted_for, self.failed_for])) << GROUP_BITS;
         Line { card: &self.card, group, since: self.since }.serialize(serializer)
     }
 }
 
 impl From<Line<Card>> for Member {
     fn from(Line { card, group, since }: Line<Card>) -> Self {
-        Self { card, group: group % (1 << GROUP_BITS), since, demoted_for: (group >> GROUP_BITS) as u8 }
+        let [demoted_for, failed_for] = ((group >> GROUP_BITS) as u16).to_le_bytes();
+        Self { card, group: group % (1 << GROUP_BITS), since, demoted_for, failed_for }
     }
 }
 
@@ -117,11 +127,11 @@ impl Roster {
         // Whatever a liar has written, those who fail now come to stand behind everybody else, and so do their other keys.
         let most = if seats.is_empty() { DEMOTION } else { DEMOTION - 2 };
         let member = |(member, seat): (&Member, u32)| {
-            let demoted_for = match seats.contains(&Seat(seat)) {
-                true => DEMOTION + u8::from(seats.last() == Some(&Seat(seat))),
-                false => member.demoted_for.min(most),
+            let [demoted_for, failed_for] = match seats.contains(&Seat(seat)) {
+                true => [DEMOTION + u8::from(seats.last() == Some(&Seat(seat))); 2],
+                false => [member.demoted_for.min(most), member.failed_for.min(most)],
             };
-            Member { demoted_for, ..member.clone() }
+            Member { demoted_for, failed_for, ..member.clone() }
         };
         Self(self.0.iter().zip(0..).map(member).collect())
     }
@@ -158,7 +168,8 @@ impl Roster {
                 let old = before.get(&card.contact.id);
                 let (since, own) = old.map_or((epoch, 0), |old| (old.since, old.demoted_for));
                 let demoted_for = own.max(shared.get(&card.invitation).copied().unwrap_or(0)).saturating_sub(1);
-                let member = |group| Member { card: card.clone(), group, since, demoted_for };
+                let failed_for = old.map_or(0, |old| old.failed_for.saturating_sub(1));
+                let member = |group| Member { card: card.clone(), group, since, demoted_for, failed_for };
                 match old.map(|old| old.group).filter(|&group| (group as usize) < groups) {
                     Some(group) if sizes[group as usize] < level + usize::from(above_level > 0) => {
                         sizes[group as usize] += 1;

@@ -345,7 +345,7 @@ impl Peer {
             ready,
             behind_for,
             has_missed_straggler,
-            announced: self.replica.has_announced(),
+            announced,
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,

@@ -257,8 +257,8 @@ impl GroupHost {
                 }
             }
         }
-        for (owner, _) in accusers.into_iter().filter(|(_, accusers)| 2 * accusers.len() >= senders.len()) {
-            self.reducer.bar_silent(plan, owner);
+        for (owner, accusers) in accusers.into_iter().filter(|(_, accusers)| 2 * accusers.len() >= senders.len()) {
+            self.reducer.bar_silent(plan, owner, &accusers);
         }
     }
 

@@ -8,6 +8,7 @@ use swarmstep_tensor::{Format, Hash, Stage};
 
 use super::allowance::Allowance;
 use super::relief::Relief;
+use crate::anchor::InvitationId;
 use crate::context::{Context, SILENCE, work_patience};
 use crate::ids::{BytesPerSecond, PeerId, Seat};
 use crate::layout::{Layout, SliceId};
@@ -78,6 +79,11 @@ impl Reducer {
 
     pub fn is_owner(&self, seat: Seat) -> bool {
         self.slices.contains_key(&seat)
+    }
+
+    #[cfg(test)]
+    pub fn inputs_held(&self) -> usize {
+        self.holdings.values().map(|holding| holding.inputs.len()).sum()
     }
 
     pub fn dealt_at(&self) -> Time {
@@ -227,9 +233,17 @@ impl Reducer {
     }
 
     /// Bars an owner that is [`lacking`](Self::lacking) what others say it has taken. They may be the liars, so their
-    /// word never bars the proposer, nor the keys of more than half of the invitations.
-    pub fn bar_silent(&mut self, plan: &Plan, seat: Seat) {
+    /// word never bars the proposer, nor the keys of more than half of the invitations. Nor does the word of an invitation
+    /// alone bar more than half of its own keys, which may be all the owners that there are.
+    pub fn bar_silent(&mut self, plan: &Plan, seat: Seat, accusers: &BTreeSet<Option<InvitationId>>) {
         let invitation = |seat: Seat| plan.card(seat).invitation;
+        let is_kin = |other: &Seat| invitation(*other) == invitation(seat);
+        let kin = self.candidates.iter().map(|&(other, _)| other).filter(is_kin);
+        let left = kin.filter(|&other| other != seat && self.relief.failing_of(other).is_none()).count();
+        let gone = self.relief.barred_for(Failing::Silent).filter(is_kin).count();
+        if gone >= left.max(1) && accusers.iter().all(|&it| it == invitation(seat)) {
+            return;
+        }
         let barred: BTreeSet<_> = self.relief.barred_for(Failing::Silent).chain([seat]).map(invitation).collect();
         let others = self.candidates.iter().map(|&(seat, _)| invitation(seat)).filter(|it| !barred.contains(it));
         if seat != self.seat && barred.len() <= others.collect::<BTreeSet<_>>().len().max(1) {

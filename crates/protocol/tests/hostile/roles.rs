@@ -1,11 +1,13 @@
 //! A peer that is alive and does not deliver is passed over, whatever its role.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{BytesPerSecond, Charter, Message, Staleness, Work};
 
 use crate::forger::kind;
+use crate::histories::Paced;
 use crate::known_issues::{crowd, wait};
 use crate::swarm::{Letter, Mishap, Steady, Swarm, charter, id};
 use crate::{RECOVERY, edited, settled};
@@ -69,12 +71,75 @@ fn a_host_that_proposes_nothing_and_says_that_all_is_well_is_passed_over() {
 fn a_groups_host_that_claims_a_huge_uplink_and_hands_on_no_receipt_loses_its_turn() {
     const LIAR: usize = 6;
     let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
+    // Its claim gets it every chunk, and its own code would close the round by itself.
+    swarm.meddle = Box::new(|peer, work| {
+        (peer == LIAR && matches!(work, Work::Sum { .. })).then_some(Mishap::Takes(Duration::MAX))
+    });
     swarm.tamper = Box::new(|sent| match (sent.from == LIAR).then(|| kind(&sent.message)) {
         Some(kind) if kind == "Round.Notice" => edited(&sent, "/Round/1/Notice/orders/set", |it| *it = Value::Null),
         Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(LIAR)))),
         _ => Some(sent),
     });
     assert!(seals(&mut swarm, 30, RECOVERY));
+}
+
+/// So many peers of one invitation, who have closed a few epochs.
+fn household(seed: u64, peers: usize) -> Swarm {
+    let mut swarm = Swarm::of(seed, charter(), peers, |_| Box::new(Paced(ms(200)))).sharing_an_invitation(seed);
+    assert!(swarm.closes(3, RECOVERY));
+    swarm
+}
+
+#[test]
+fn hosts_that_fail_do_not_take_turns_with_each_other_where_all_share_an_invitation() {
+    for seed in 0..2 {
+        let mut swarm = household(seed, CROWD);
+        swarm.tamper = Box::new(|sent| match (sent.from >= CROWD - 3).then(|| kind(&sent.message)) {
+            Some(kind) if kind.starts_with("Round.Paxos") => None,
+            Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(sent.from)))),
+            _ => Some(sent),
+        });
+        assert!(seals(&mut swarm, 30, 5 * MINUTE), "seed {seed}");
+    }
+}
+
+#[test]
+fn one_member_that_only_says_it_has_sent_does_not_bar_all_the_owners_of_its_invitation() {
+    const LIAR: usize = 6;
+    let is_kept_back = |it: &Letter| it.from == LIAR && json!(it.message)["Chunk"][1]["Part"]["level"] == "Group";
+    let (mut swarm, mut fewest) = (household(0, LIAR + 1), usize::MAX);
+    (0..LIAR).for_each(|peer| swarm.set_trainer(peer, Paced(ms(9000))));
+    swarm.tamper = Box::new(move |sent| Some(sent).filter(|it| !is_kept_back(it)));
+    let tap = |swarm: &mut Swarm, sent: &Letter| {
+        if let Message::Chunk(ticket, _) = sent.message
+            && is_kept_back(sent)
+        {
+            swarm.post_later(Letter { from: sent.to, to: LIAR, message: Message::Ack(ticket, true), payload: None });
+        }
+        if let Some(Value::Array(owners)) = json!(sent.message).pointer("/Round/1/Notice/orders/layout") {
+            fewest = fewest.min(BTreeSet::from_iter(owners.iter().map(Value::as_u64)).len());
+        }
+    };
+    swarm.run(MINUTE, |_| false, tap);
+    assert!((3..=4).contains(&fewest), "the chunks came to have {fewest} owners");
+}
+
+/// Two peers begin a round before either knows that it can be dialled. Nobody trains, so no seal brings a new roster.
+#[test]
+fn a_round_whose_host_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_dialable() {
+    for seed in 0..4 {
+        let mut swarm = Swarm::of(seed, charter(), 2, |_| Box::new(Paced(1000 * MINUTE)));
+        (0..2).for_each(|peer| swarm.hide(peer));
+        wait(&mut swarm, MINUTE);
+        let hosts_within = |swarm: &mut Swarm, time| {
+            let mut hosts = BTreeSet::new();
+            swarm.run(time, |_| false, |_, it| hosts.extend((kind(&it.message) == "Round.Notice").then_some(it.from)));
+            hosts
+        };
+        assert_eq!(hosts_within(&mut swarm, ms(5000)), [0].into());
+        swarm.reveal(1);
+        assert!(hosts_within(&mut swarm, ms(10_000)).contains(&1), "seed {seed}: newcomers cannot call on the host");
+    }
 }
 
 /// Among five peers everybody owns in both rounds and decides, and soon hosts each key. Three hold the checkpoints.
@@ -114,12 +179,14 @@ fn epochs_close_whichever_kind_of_work_hangs_at_whichever_peer() {
 
 #[test]
 fn a_second_round_owner_that_takes_parts_and_never_reports_them_is_replaced() {
-    let mut swarm = settled(0);
-    swarm.tamper = Box::new(|sent| {
-        let silent = edited(&sent, "/Round/1/Tally/holding/inputs", |inputs| *inputs = json!([]));
-        Some(silent.filter(|_| sent.from == 0).unwrap_or(sent))
-    });
-    assert!(swarm.closes(10, RECOVERY));
+    for liar in 0..4 {
+        let mut swarm = settled(0);
+        swarm.tamper = Box::new(move |sent| {
+            let silent = edited(&sent, "/Round/1/Tally/holding/inputs", |inputs| *inputs = json!([]));
+            Some(silent.filter(|_| sent.from == liar).unwrap_or(sent))
+        });
+        assert!(swarm.closes(10, RECOVERY), "peer {liar}");
+    }
 }
 
 #[test]

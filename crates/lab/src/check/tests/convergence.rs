@@ -120,6 +120,25 @@ fn a_peer_that_cannot_be_dialled_has_three_seconds_to_notice_a_move() {
 }
 
 #[test]
+#[should_panic(expected = "known issue CHECK 5")]
+fn a_peer_that_dies_before_word_of_its_move_can_arrive_has_told_nobody() {
+    let mut script = clean();
+    let far = Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 100.0, reachable: true, bootstrap: false };
+    script.all(1.0, ALL, far);
+    script.add(21.0, "p", moved());
+    // Those who could have heard from p are gone too soon. Then r comes back, at an address that nobody knows.
+    script.all(21.044, &["p", "q", "r"], Entry::Offline { how: Exit::Kill });
+    script.add(21.5, "p", Entry::Online);
+    script.add(21.6, "p", caught_up("a3"));
+    script.add(25.0, "r", moved());
+    script.add(26.0, "r", Entry::Online);
+    script.add(27.0, "r", caught_up("a3"));
+    script.close_all('a', 4..=12, &["p"]);
+    let is_kept = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| assert_kept(&script))).is_ok();
+    assert!(is_kept, "known issue CHECK 5: r is blamed for not finding an address that it cannot have been told");
+}
+
+#[test]
 fn two_dialable_peers_that_move_a_second_apart_must_not_lose_each_other() {
     let mut script = leave_r_behind(12);
     unlist(&mut script, &["p", "r"]);

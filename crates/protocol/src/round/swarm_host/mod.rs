@@ -412,3 +412,6 @@ fn is_well_formed(group: &GroupTally) -> bool {
         && group.counts.stuck.len() <= MAX_ENTRIES
         && group.counts.unfit.len() <= MAX_ENTRIES
 }
+
+#[cfg(test)]
+mod tests;

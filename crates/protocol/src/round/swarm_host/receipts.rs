@@ -22,7 +22,7 @@ const SPANS_PER_INVITATION: usize = 1 << 18;
 pub(super) struct Receipts(Vec<Arc<Filed>>);
 
 pub(super) struct Filed {
-    proposer: PeerId,
+    pub proposer: PeerId,
     invitation: Option<InvitationId>,
     spans: usize,
     pub id: Hash,

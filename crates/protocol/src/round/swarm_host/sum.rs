@@ -1,6 +1,6 @@
 //! The second round's sum, from the groups' receipts to a draft of the update.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
@@ -63,9 +63,14 @@ impl Sum {
 
     /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
     pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
-        let inputs = delivered.filter_map(|stamp| self.receipts.get(stamp)).map(|filed| filed.id);
-        let silent: BTreeSet<Seat> = inputs.flat_map(|input| self.reducer.lacking(cx, input)).collect();
-        silent.into_iter().for_each(|seat| self.reducer.bar_silent(plan, seat));
+        let mut accusers = BTreeMap::<Seat, BTreeSet<_>>::new();
+        for filed in delivered.filter_map(|stamp| self.receipts.get(stamp)) {
+            let invitation = plan.card_of(&filed.proposer.key).and_then(|card| card.invitation);
+            for owner in self.reducer.lacking(cx, filed.id) {
+                accusers.entry(owner).or_default().insert(invitation);
+            }
+        }
+        accusers.into_iter().for_each(|(owner, accusers)| self.reducer.bar_silent(plan, owner, &accusers));
     }
 
     /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.

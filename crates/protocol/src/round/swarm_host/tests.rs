@@ -1,0 +1,78 @@
+//! What the host keeps for many machines of one invitation, each of whom sends as much as one may.
+
+use std::sync::Arc;
+
+use super::*;
+use crate::fixtures::{CHARTER, CHUNKS, VERIFIER, card, chunks, context, peer, roster};
+use crate::layout::SliceId;
+use crate::message::{Counts, Holding};
+use crate::progress::Curve;
+use crate::receipt::{Receipt, Set};
+use crate::*;
+
+const MACHINES: u32 = 20;
+
+/// It does not tell invitations apart, so all count as one.
+struct OneInvitation;
+
+impl Passes for OneInvitation {
+    fn own(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn invitation(&self, _: &PeerKey, _: &[u8]) -> Option<InvitationId> {
+        None
+    }
+}
+
+/// A host that has had a tally from each machine, as `fill` has made it of an empty one.
+fn host_after(passes: Arc<dyn Passes>, fill: impl Fn(u32, &mut Tally)) -> SwarmHost {
+    let (mut cx, parent) = (context(peer(0)), Seal::genesis(&CHARTER));
+    cx.passes = passes;
+    let plan = Plan::new(parent.hash(), 1, roster(MACHINES));
+    let mut host = SwarmHost::new(&cx, &plan, &parent, Seat(0), &Delegate::new(cx.now), Past::default());
+    let terms = Terms { epoch: Epoch(1), bases: &[Hash([1; 32])], chunks: CHUNKS, verifier: VERIFIER };
+    for index in 0..MACHINES {
+        let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
+        let group = GroupTally { counts, first, extra, is_delivered: false, roll: None, receipt: None };
+        let mut tally = Tally { card: card(index, true, 1000), may_own: true, holding: None, group: Some(group) };
+        fill(index, &mut tally);
+        host.on_tally(&mut cx, &plan, Seat(index), terms, peer(index), tally);
+    }
+    host
+}
+
+/// What `count` finds if each machine has an invitation, and if all have one.
+fn kept(fill: impl Fn(u32, &mut Tally), count: impl Fn(&SwarmHost) -> usize) -> [usize; 2] {
+    [Arc::new(FakePasses) as Arc<dyn Passes>, Arc::new(OneInvitation)].map(|it| count(&host_after(it, &fill)))
+}
+
+#[test]
+fn one_invitations_rolls_have_no_more_lines_than_a_roster() {
+    let fill = |index: u32, tally: &mut Tally| {
+        let roll = (0..MAX_ENTRIES as u32).map(|line| (card(index << 16 | line, false, 0), true));
+        tally.group.as_mut().unwrap().roll = Some(roll.collect());
+    };
+    assert_eq!(kept(fill, |host| host.register.present().count()), [MACHINES as usize * MAX_ENTRIES, MAX_ROSTER]);
+}
+
+#[test]
+fn one_invitations_owners_report_as_many_inputs_as_four_may() {
+    let fill = |_, tally: &mut Tally| {
+        tally.holding = Some(Holding { slice: SliceId::of(&[0]), inputs: vec![Hash([0; 32]); 1 << 16], voucher: None });
+    };
+    assert_eq!(kept(fill, |host| host.sum.reducer.inputs_held()), [(MACHINES as usize) << 16, 4 << 16]);
+}
+
+#[test]
+fn one_invitations_receipts_push_its_oldest_out() {
+    let fill = |index: u32, tally: &mut Tally| {
+        let key = peer(index).key;
+        let spans = (0..1 << 15).map(|at| Span { samples: 2 * at..2 * at + 1, state: Hash([1; 32]) }).collect();
+        let contributions = vec![Contribution { contributor: key, epoch: Epoch(1), spans, loss: None }];
+        let sums = Vec::from_iter((0..).zip(chunks(1.0).iter().map(|sum| sum.hash())));
+        let voucher = Voucher::sign(key, Set::of_group(&contributions).id(), sums.into(), &FakeSigner(key));
+        tally.group.as_mut().unwrap().receipt = Some(Receipt { contributions, vouchers: vec![voucher] });
+    };
+    assert_eq!(kept(fill, |host| host.sum.receipts.iter().count()), [MACHINES as usize, 8]);
+}
