@@ -386,8 +386,8 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Checked, and made stricter: at that instant the others may lack only that one seal. The marked peer must still be at its mark then, and the others within two hops of 10 ms. The seed and the other limits are the same |
 | `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Reviewer: not yet. The old sieges have none, and take the same steps |
 | The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
-| The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Reviewer: not yet. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
-| `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Reviewer: not yet. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |
+| The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Yes, checked. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
+| `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Yes, checked. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |
 | A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same. Reviewer: not yet |
 | The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Reviewer: not yet |
 | A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same | Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |

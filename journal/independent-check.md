@@ -253,3 +253,21 @@ The checker judged 133,136 answers and 832 saved checkpoints, and recomputed all
   Both of `export-behind-a-cut` said so too, and lacked only what was saved behind the cut.
 
 The other rows of the list stand as after the fixes. Those that are "not checked" there were not checked here, but for D33's equal gradients, which held in `fixed-seed`.
+
+## After the fixes of that day, at d118485
+
+On 2027-01-05, on an optimised development build, by somebody who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 6201: each once, five at a time. The scripts of `make bugs` were not run.
+Later commits were not checked, among them those that back an epoch only by a second anchor. The load average was 68 to 198 on 32 cores, with a median of 122.
+**Of 29 runs 23 held and 6 failed: five on known bugs, and one on LATE 15, which is new. None lost a saved checkpoint from the disks, lost a backed epoch beyond what a blackout or an order may, or applied a wrong update.**
+The checker judged 86,282 answers and 443 saved checkpoints, and recomputed all 4,092 updates.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| `sleeper-and-last-update` | [LATE 15](bugs/late-15-minute-with-nobody-away.md) | With every voter back, 15 of 16 peers first answer 81 s into the calm | B13, D7 |
+| `blinks`, `home-storm` | WRONG 9 | After pauses of 0.35 to 1.1 s, six answers are backed and one or two epochs below what is saved | B17, D11 |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | The peers reach 2 of 3 voters and 1 of 2, and say so. Nothing is saved again. Those who start meanwhile now give no answer at all, which is a cost of the fix of WRONG 6 | B2, B17, B18, D19 |
+| `one-bad-pair` | LATE 3 | A minute into a calm, one peer is 12 epochs behind, and is one of the pair. The others tell nothing backed for 5 to 10 s, five times in that calm | B13, D7 |
+
+- **Held, and had failed at cc74701:** `old-disk-behind-a-cut`, `half-leave`, `first-peer-wiped`, `named-peer-gone`, `storm` and `small-storm`. The storms drew other faults.
+- **Held again:** `exports-in-a-storm`, `first-peer-restored-late`, `recovered-too-soon`, `two-old-disks-of-four`, `most-disks-old`, `deciders-cut-off`, `export-behind-a-cut`, `fork-holds-up-the-quorum`,
+  `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.

@@ -34,6 +34,7 @@ If over 512 honest peers are in their handshakes at once, only the older half ar
 The fix first ended the *oldest* handshake, and an honest crowd then never got in. Of 3,000 callers from one address, with handshakes of 0.9 s and a new call half a second after each failure,
 none was served in 25 s. With the median, all were in 11.4 s. The test is `a_crowd_from_one_address_that_keeps_calling_ends_no_handshake_that_is_well_under_way`, which failed before.
 From reading, every pool is bounded and forgets a source with its last task.
+A second reading, of the rule of the median, found nothing: a full pool always has a task to end, and only a source that has most loses one.
 
 ## What is left
 

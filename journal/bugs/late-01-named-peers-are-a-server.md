@@ -37,6 +37,12 @@ One hostile member could do five things, and each has a test that failed before,
 - Once named, hold a newcomer's search up until its patience ended, by never finishing the charter. The other places are now asked again meanwhile.
 - Once named, end that search by claiming another version while the honest members missed one call. That now counts only if nobody else helps.
 
+Those mends were then attacked in turn, and three gaps are left. The first two have expected failures in `scouting.rs`, and the third is from reading.
+
+- A peer's directory has its 16 oldest connections, whoever's they are (`net/members.rs`). A volunteer who holds those at every named peer hides all the others from `invite`. Volunteers should take turns there too.
+- A host name that cannot be looked up does not count as silent (`join.rs`). If it is the only other place, one failed lookup and a member's refusal end the search at once. Start the peer again.
+- A peer that has announced no address gives another's first, and that is taken for its own. So a member's relay to such a peer can still be named.
+
 ## What is left
 
 An invitation that was made before the others joined, on a machine that has never been online, or long ago may name only peers that have gone, and that has

@@ -104,3 +104,35 @@ fn holders_whose_syncs_are_slow_hold_every_seal_back() {
     let unsynced = most_backed_on_no_disk();
     assert!(unsynced <= 5, "{unsynced} backed updates are on no disk");
 }
+
+#[test]
+#[should_panic(expected = "known issue LATE 15")]
+fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost() {
+    let mut swarm = settled(0);
+    swarm.freeze(SLEEPER, NAP);
+    swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+    let head = lose_the_heads_update(&mut swarm);
+    (0..SLEEPER).for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
+
+    (0..SLEEPER).for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(Some);
+    let back_at = swarm.now;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum), |_, _| {}));
+    let waited = swarm.now - back_at;
+    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+}
+
+/// Lets the others reach an anchored head, and takes its update off their disks.
+fn lose_the_heads_update(swarm: &mut Swarm) -> Seal {
+    let is_anchored = |peer: &Peer| peer.snapshot().held.is_some_and(|it| it.rank() == peer.anchors().newest().head);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().take(SLEEPER).all(is_anchored), |_, _| {}));
+    swarm.run(Duration::from_millis(50), |_| false, |_, _| {});
+    let head = swarm.history[&swarm.peer(0).anchors().newest().head.seal].clone();
+    for index in 0..SLEEPER {
+        swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed < head.closed);
+        swarm.disk(index).states.remove(&head.hash());
+    }
+    head
+}
