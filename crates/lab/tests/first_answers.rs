@@ -115,7 +115,8 @@ fn a_guest_that_makes_the_quorum_is_seated_at_once_if_the_only_dialable_peer_wai
         let is_seated = |line: &&Line| line.entry == Entry::Waiting { wait: Some(Wait::Votes) };
         let seated = played.lines.iter().filter(is_seated).find(|line| line.t > 68.0 && is_of(line, "back"));
         assert!(seated.is_some_and(|line| line.t < 71.0), "all three voters are there from 68 s: {seated:?}");
-        assert!(told(&played, "back").any(|told| told.0 > 68.0), "it answers again");
+        let (first_s, ..) = told(&played, "back").find(|told| told.0 > 68.0).expect("it answers again");
+        assert!(first_s < 74.0, "all three voters are there from 68 s, and it answers at {first_s} s");
     }
 }
 

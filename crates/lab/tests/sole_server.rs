@@ -141,7 +141,7 @@ fn newcomers_do_not_replay_three_updates_where_the_state_is_the_size_of_one() {
 
 #[test]
 fn peers_do_not_wait_for_their_round_to_stall_when_its_only_server_has_restarted() {
-    for (seed, deed, limit_s) in [(1, "kill", 18.0), (2, "kill", 18.0), (3, "wipe", 13.0), (4, "wipe", 13.0)] {
+    for (seed, deed, limit_s) in [(1, "kill", 14.0), (2, "kill", 14.0), (3, "wipe", 11.0), (4, "wipe", 11.0)] {
         let played = play(seed, &format!(r#"{{ at_s = 70, do = "{deed}", class = "server", for_s = 1 }}"#), Vec::new());
         let back = played.lines.iter().rfind(|line| matches!(line.entry, Entry::Online)).unwrap();
         let is_in_step = |line: &&Line| line.t > back.t && matches!(line.entry, Entry::CaughtUp { .. });
