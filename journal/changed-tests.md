@@ -343,7 +343,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | List the known issues, index the bugs, and keep lookups out of the test of an invitation's connections | Yes. The peer's own lookups could take one of the places that the test counts. | Yes. The limit, the number of machines and every assertion are the same. Only how the hosts are set up has changed, in a test that is new with its fix. |
 | The expected failures of WRONG 3, WRONG 12 and HANG 11 become wider tests | No | Yes, as a reviewer found. Each holds its old case among others: the batch left out first in a pass, `.data.add_(100)` on a trained weight, and the same 8,000 steps, which must now also leave the weights small |
 | `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Yes, checked. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
-| Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Reviewer: not yet. The list of counted steps is still exact, and the check of each step's rows is the same |
 | The lab's checker counts `answered_too_soon` and `unbacked_below_saved` as violations (WRONG 6) | Yes, too lax. | Yes, as a reviewer found. Stricter, with one allowance: a peer that knows better counts once it has been in reach for 5 s, and only against a first answer. The rest is `epoch_forgotten`, as all of it passed before. Five of the checker's own tests expected those records to pass: they now expect the violation, and keep their other cases |
 | The lab's checker lets a started peer wait beside a running branch, and for a seat (WRONG 6) | Yes: it demanded the unbacked first answer that is the bug. | No, a reviewer found: `next_epoch` went beyond the promise, and has been confined (see its row below). The rest stands. Looser in time, as the fix is. A wait for a quorum needs the record to show none, as before, but no longer that nobody runs; a wait for a newer state likewise. The new excuse `next_epoch` lasts from when a peer has caught up until 10 s after the second seal, and at most 60 s or three epochs. A swarm's minute after a wait now also begins at its anchor, as first answers may follow a skip. The checker's test of a wait beside a running branch now has both outcomes, and that of a full disk uses the wait for voters, which still needs that nobody runs |
 | `one_of_two_voters_that_finds_nobody…` becomes two tests, and the case `many-musters` gets `go_on_alone` (WRONG 6) | Yes: they relied on an unbacked first answer, which only `go_on_alone` now gives. | Yes, as a reviewer found. `many-musters` holds, with 222 updates. With that in the charter, each has its old steps and assertions. The second test is of the default: the peer waits, and answers once the other is back |
@@ -353,17 +352,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Yes, as a reviewer found. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
 | The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Yes, as a reviewer found. No test now has the GPT's newcomer join under the default. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
 | `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Yes, as a reviewer found. The same machines, faults and assertions |
-| `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` waits for the copy to be told (Ask a key's running life for a sign…) | Yes. It waited a minute for news that the fix never gives, and the rig's own patience would then have failed it | Reviewer: not yet. Any news at the third peer still fails it. The copy must now also be barred, and the original be heard again. The original starts a second earlier |
 | Behind a prefetcher a pass's last batch does not count (`test_behind_a_prefetcher_no_gradient…`) | Yes. It demanded that the last batch count, which a second step for the one before could then name | Yes, as a reviewer found. The list of counted steps is still exact, and the check of each step's rows is the same |
-| The lab's checker counts `answered_too_soon` and `unbacked_below_saved` as violations (WRONG 6) | Yes, too lax. | Reviewer: not yet. Stricter, with one allowance: a peer that knows better counts once it has been in reach for 5 s, and only against a first answer. The rest is `epoch_forgotten`, as all of it passed before. Five of the checker's own tests expected those records to pass: they now expect the violation, and keep their other cases |
-| The lab's checker lets a started peer wait beside a running branch, and for a seat (WRONG 6) | Yes: it demanded the unbacked first answer that is the bug. | Reviewer: not yet. Looser in time, as the fix is. A wait for a quorum needs the record to show none, as before, but no longer that nobody runs; a wait for a newer state likewise. The new excuse `next_epoch` lasts from when a peer has caught up until 10 s after the second seal, and at most 60 s or three epochs. A swarm's minute after a wait now also begins at its anchor, as first answers may follow a skip. The checker's test of a wait beside a running branch now has both outcomes, and that of a full disk uses the wait for voters, which still needs that nobody runs |
-| `one_of_two_voters_that_finds_nobody…` becomes two tests, and the case `many-musters` gets `go_on_alone` (WRONG 6) | Yes: they relied on an unbacked first answer, which only `go_on_alone` now gives. | Reviewer: not yet. With that in the charter, each has its old steps and assertions. The second test is of the default: the peer waits, and answers once the other is back |
-| `a_newcomer_gets_the_charter_by_a_host_name…` starts the first peer again, on another port (WRONG 6) | Yes: one of three voters was gone, so Ben's answer was unbacked. | Reviewer: not yet. The invitation's addresses are still dead, and Ben is still on a new port and must dial an address that he remembers |
-| In `unanchored.rs` the newcomer at the limit waits and tells nothing (WRONG 6) | Yes: it demanded an answer with two of three voters away. | Reviewer: not yet. The newcomer must still catch up with the stopped round, which its wait for a seat shows, and then get a seat and wait for a quorum. It must still be backed, beyond the stop, a minute after the voters return |
-| In `exodus` six of the nine come back, where five did (WRONG 6) | Yes: six of ten voters are no quorum, so it demanded unbacked first answers. | Reviewer: not yet. The same steps, times and assertions, with the fewest who are a quorum. That fewer wait is tested in `first_answers.rs` |
-| The partition tests let a peer tell of discarded epochs if it has caught up to a seal that was then lost | Yes. With four islands, seed 5 and staleness 1, a peer of the winning side went over to an equally long branch and back, and rightly told of both. One more byte in a notice brought that about. | Reviewer: not yet. A peer must still tell of all that it lost, and of nothing unless the record shows it on a seal outside the final history |
-| The test of the GPT gets `go_on_alone`, and the lone donor's newcomers have no vote (WRONG 6) | Yes: in both a newcomer had to answer after one of under four voters had gone. | Reviewer: not yet. Steps and assertions are the same. The lone donor's newcomers must now also become backed, in epochs of 10 ms |
-| `a_revocation_handed_to_one_peer…` waits for four voters before Eve's second machine starts (WRONG 6) | Yes: if Cleo left before she was a voter, revoking Eve left no quorum, and Cleo's later answer was unbacked. | Reviewer: not yet. The same machines, faults and assertions |
 
 ## Voters who resign
 
@@ -373,31 +362,32 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | checked: the old tests get the old choices, and the new rule and flag are off |
 | The hostile swarm's `leave` lets time pass until the peer has left its round | It took leaving to need no time, and a voter now waits for its leader | Yes. The one test that uses it asserts the same, and the wait must be under a second | checked: its one user has the same assertions, and the wait is short beside the 20 s between rereads of a copy |
 | LATE 10's expected failure has uplinks of 4 Mbit/s for 8, and longer plays | It came to pass by chance, since a voter now stays a moment as it leaves. That bug is not fixed | Yes. The assertions are the same, and it fails for its named reason | checked: the same assertions, aimed at the case that is still open |
-| The run of the tests behind NATs gets `go_on_alone` (WRONG 6) | Yes: peers restart there with one of three voters gone, and had to answer. | Reviewer: not yet. Steps and assertions are the same. They are about finding each other, which a restarted pair still must |
-| The checker no longer excuses a quorum lost to quits alone while three voters stayed. In its own tests, the record that earns `voters_not_replaced` has a quit and a kill, where it had two quits | Yes: it excused HANG 4 | Stricter. The record with two quits must now be a violation | not yet |
-| The models `handovers` and `ballots` take other handovers and one more rule, for new tests | No | Yes. The old tests explore the same states | not yet |
-| The hostile swarm's `leave` lets time pass until the peer has left its round | It took leaving to need no time, and a voter now waits for its leader | Yes. The one test that uses it asserts the same, and the wait must be under a second | not yet |
-| LATE 10's expected failure has uplinks of 4 Mbit/s for 8, and longer plays | It came to pass by chance, since a voter now stays a moment as it leaves. That bug is not fixed | Yes. The assertions are the same, and it fails for its named reason | not yet |
+
+## Later changes
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
 | The run of the tests behind NATs gets `go_on_alone` (WRONG 6) | Yes: peers restart there with one of three voters gone, and had to answer. | No, a reviewer found: it left no test behind a NAT with the default. Now only the two tests have it in which a voter may be gone when a peer starts. Steps and assertions are the same. They are about finding each other, which a restarted pair still must |
-| The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Reviewer: not yet. The offers and the limit are the same |
-| The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Reviewer: not yet. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The leader in `handovers.rs` waits 2.5 s for prevotes, not 0.3 s (HOLE 4) | Yes, too lax now: voters call the dropped for 1.5 s first, so the attack would have failed by its own haste | Checked: as strict, since 2.5 s outlasts the call. It gives the attacker more time, and the assertions are the same. A new test shows that the same leader does get votes for a true handover |
 | Two expected failures of HOLE 3 move to `sieges.rs` | No | Checked, line by line. Their bodies are the same. `usurped` is split in two so that the sieges can choose the term and the values |
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Checked, and made stricter: at that instant the others may lack only that one seal. The marked peer must still be at its mark then, and the others within two hops of 10 ms. The seed and the other limits are the same |
-| `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Reviewer: not yet. The old sieges have none, and take the same steps |
+| `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Yes, checked. The old sieges have none, and take the same steps |
+| The test of a guest that makes the quorum asks when it is seated, not when it answers (ade8f7c) | No | It was not, a reviewer found: the first answer had lost its limit of 74 s. That is back beside the new limit, and the answer comes at 69.7 s |
+| The test of a sole server's restart has 18 s after a kill and 13 s after a wipe, where it had 11 s (f02087d) | No reason was recorded. The test was new with its fix | **No, it is looser**, a reviewer found. A wipe takes 8.1 s, and has 11 s again. A kill takes 13.0 s and now has 14 s, which is still 3 s more than at first. Why it takes so long was not traced, and the test was not run again without its fix |
+| The copy in `a_second_copy_of_a_folder…` sends up to ten times until it is barred (653ccb5) | Yes. A proof that comes late does not show who is older | Checked. Looser about when the copy is told, which the expected failure never asked. Any news at the third peer still fails it, during every try |
+| The expected failures of WRONG 5, LOST 7, LATE 11, LATE 4, HANG 1, HANG 2, HANG 4, HANG 14 and HOLE 4 become tests | No | Yes, checked: only markers, names and messages changed. What is left of LATE 11 has a new one |
+| `resignations.rs` finds the last anchor from the end (8e6cb3c), and `of_one_invitation` is split (5bfba26) | No | Yes, checked. The same conditions and seeds |
 | The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
 | The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Yes, checked. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
 | `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Yes, checked. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |
-| A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same. Reviewer: not yet |
-| The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Reviewer: not yet |
-| A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same | Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |
-| The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case | Checked |
+| A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same. Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |
+| The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Checked |
 | HANG 8's test of many groups has five sleepers a second for three, a limit of 60 s for 64, and lasts 80 s for 90 (009d797) | No: it was minutes old, and was made harder | Yes, checked. It fails with churn turned off. The expected failures of HANG 21 and LATE 8 lost only their markers |
 | The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Reviewer: not yet. The times and assertions are the same |
 | LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | Reviewer: not yet. Same seeds, workload and assertions. While the bug lasts the verdict is not reached, so until then it is less strict |
-| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
-| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
-| `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Reviewer: not yet. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was |
+| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Yes, checked: it only takes moments out of the excuse. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail. It is still looser than cc74701, which had no such excuse, by the wait for an epoch boundary that a new peer is allowed, and 10 s |
+| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Checked: no assertion is gone, but the system no longer meets one that it met at cc74701. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
+| `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Yes in what it means, checked by reading: it accepts more records, each with a new holder. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was. As before, one copy can answer for two holders that left |
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Yes, as a reviewer found. The offers and the limit are the same, and it fails without the allowance |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
-| The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Reviewer: not yet. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes |
+| The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |

@@ -64,6 +64,8 @@ The first reproduction passes. Where all shared an invitation, one member that o
 Four simulations of 6 to 10 peers with 40 MB on links of 2 to 8 Mbit/s, and no faults, closed these epochs, against cc74701: 1.8 an hour for 3.1, 9.7 for 12.6, 17.5 for 17.2, and 7.6 for 7.3. Those are single runs
 of few epochs. Both builds split into several histories there, or saved late, and the checker failed them. Why is not known.
 
+Against that limit: one to four owners that hide what they hold, among two to seven peers, and one that also accuses the others. With one invitation, epochs closed at about the pace that they had with one each.
+
 Each rule was taken out in turn. The test of a silent owner in the second round passed without its rule, and now tries every peer. Not waiting for an overdue step saves 5 s in 16 epochs,
 and `epochs_close_whichever_kind_of_work_hangs_at_whichever_peer` passes without it. It changes only when a seal is proposed: a decider still votes only for a state that it has computed.
 

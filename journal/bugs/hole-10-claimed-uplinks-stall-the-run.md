@@ -39,9 +39,13 @@ invitation, and so levelled the one before, and the liars took turns. A roster n
 
 The test of a group's host passed without demotions, since its liar owned every chunk and closed the rounds by itself. It no longer can. The other tests fail when their rules are taken out.
 
+With that mend, two or three such liars of one invitation were passed over, also while they restarted in turn. Four among 9 or 12 peers stopped the run for the half hour that was played,
+whether all shared an invitation or each had its own.
+
 ## What is left
 
 A host with changed code can say for ever that the close is far off, which nobody else has the totals to check. Among several groups, a group's host that hands on no receipt is not singled out.
 A liar who makes the roster, as a host or in a muster, can write any invitations and demotions into it, and four invitations together can be most of the deciders.
+Where all share an invitation, four keys can, and so one member: `four_keys_that_claim_a_huge_uplink_and_never_vote_do_not_stop_a_run_where_all_share_an_invitation` is an expected failure. Invite each volunteer separately.
 A card may name no invitation, so a liar can also take the one place of those that may not vote, and shed a demotion once. That is read from the code.
-Nothing is lost. The organiser can revoke the member, but no warning names it. The expected failure is `a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over`.
+Nothing is lost. The organiser can revoke the member, but no warning names it. The other expected failure is `a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over`.

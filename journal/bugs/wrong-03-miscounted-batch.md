@@ -51,5 +51,6 @@ accumulation under `GradScaler` and autocast, a compiled step, and models of fou
 
 Those mends made a sound loop lose steps in silence. With persistent workers, one that leaves the odd batches at the end of each pass loses the first step of the next, which in short passes is every step.
 The sampler cannot tell that from a look at the loader, so the third such pass in a row now brings a warning: `test_a_loop_that_loses_the_first_step_of_pass_after_pass_is_told`, which failed before.
+Seven habits of a loop, under four kinds of loader, named no wrong rows, and each that lost steps was warned. With persistent workers and a pass so short that they have drawn all of it, a `break` loses the next step too.
 
 The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.

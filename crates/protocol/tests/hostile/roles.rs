@@ -104,6 +104,18 @@ fn hosts_that_fail_do_not_take_turns_with_each_other_where_all_share_an_invitati
 }
 
 #[test]
+#[should_panic(expected = "known issue HOLE 10")]
+fn four_keys_that_claim_a_huge_uplink_and_never_vote_do_not_stop_a_run_where_all_share_an_invitation() {
+    let mut swarm = household(2, 9);
+    swarm.tamper = Box::new(|sent| match (sent.from >= 5).then(|| kind(&sent.message)) {
+        Some(kind) if kind.starts_with("Round.Paxos") => None,
+        Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(sent.from)))),
+        _ => Some(sent),
+    });
+    assert!(seals(&mut swarm, 5, 5 * MINUTE), "known issue HOLE 10: they stay most of the deciders");
+}
+
+#[test]
 fn one_member_that_only_says_it_has_sent_does_not_bar_all_the_owners_of_its_invitation() {
     const LIAR: usize = 6;
     let is_kept_back = |it: &Letter| it.from == LIAR && json!(it.message)["Chunk"][1]["Part"]["level"] == "Group";
