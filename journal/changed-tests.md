@@ -373,7 +373,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Checked, and made stricter: at that instant the others may lack only that one seal. The marked peer must still be at its mark then, and the others within two hops of 10 ms. The seed and the other limits are the same |
 | `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Yes, checked. The old sieges have none, and take the same steps |
 | The test of a guest that makes the quorum asks when it is seated, not when it answers (ade8f7c) | No | It was not, a reviewer found: the first answer had lost its limit of 74 s. That is back beside the new limit, and the answer comes at 69.7 s |
-| The test of a sole server's restart has 18 s after a kill and 13 s after a wipe, where it had 11 s (f02087d) | No reason was recorded. The test was new with its fix | **No, it is looser**, a reviewer found. A wipe takes 8.1 s, and has 11 s again. A kill takes 13.0 s and now has 14 s, which is still 3 s more than at first. Why it takes so long was not traced, and the test was not run again without its fix |
+| The test of a sole server's restart has 18 s after a kill and 13 s after a wipe, where it had 11 s (f02087d) | No reason was recorded. The test was new with its fix | **No, it is looser**, a reviewer found. A wipe takes 8.1 s, and has 11 s again. A kill takes 13.0 s and now has 14 s, which is still 3 s more than at first. Why it takes so long was not traced. Without the fix they take 17.6 s and 21.0 s, so it still fails then |
 | The copy in `a_second_copy_of_a_folder…` sends up to ten times until it is barred (653ccb5) | Yes. A proof that comes late does not show who is older | Checked. Looser about when the copy is told, which the expected failure never asked. Any news at the third peer still fails it, during every try |
 | The expected failures of WRONG 5, LOST 7, LATE 11, LATE 4, HANG 1, HANG 2, HANG 4, HANG 14 and HOLE 4 become tests | No | Yes, checked: only markers, names and messages changed. What is left of LATE 11 has a new one |
 | `resignations.rs` finds the last anchor from the end (8e6cb3c), and `of_one_invitation` is split (5bfba26) | No | Yes, checked. The same conditions and seeds |
