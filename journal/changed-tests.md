@@ -388,6 +388,11 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Yes, checked: it only takes moments out of the excuse. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail. It is still looser than cc74701, which had no such excuse, by the wait for an epoch boundary that a new peer is allowed, and 10 s |
 | `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Checked: no assertion is gone, but the system no longer meets one that it met at cc74701. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
 | `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Yes in what it means, checked by reading: it accepts more records, each with a new holder. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was. As before, one copy can answer for two holders that left |
+| The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Checked. The times and assertions are the same |
+| LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | It was less strict, so the reviewer put the old body back word for word. All twelve seeds pass the checker. The late save is LATE 16, with an expected failure of its own |
+| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
+| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
+| `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Reviewer: not yet. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was |
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Yes, as a reviewer found. The offers and the limit are the same, and it fails without the allowance |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |

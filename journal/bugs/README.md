@@ -85,6 +85,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 19](hang-19-refusals-to-start.md) | a peer does not start on a full disk, or with an unreadable file that it could do without | fixed |
 | [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
 | [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | fixed |
+| [HANG 22](hang-22-fourth-invitation-ends-saving.md) | a fourth invitation can end the saving | **open** |
 
 ## Other broken promises
 
@@ -105,6 +106,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm whose only owners have thin downlinks keeps falling apart | **open** |
 | [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **open** |
 | [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | **open** |
+| [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **open** |
 
 ## The checks themselves
 

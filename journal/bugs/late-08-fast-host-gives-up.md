@@ -30,5 +30,5 @@ The test's case was played with other mixes of gigabit and DSL peers, on three s
 
 ## What is left
 
-Fast peers measure their uplinks against slow receivers, are barred as collapsed, and step down as hosts. Where two do so at once, the round may lose its host and be mustered again. Epochs go on closing, and nothing saved is lost. On some seeds of that mix a checkpoint is saved three minutes after its seal, which the checker counts against promise 5. Why was not traced.
+Fast peers measure their uplinks against slow receivers, are barred as collapsed, and step down as hosts. Where two do so at once, the round may lose its host and be mustered again. Epochs go on closing, and nothing saved is lost. That mix also saves some checkpoints late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md).
 The expected failure is `two_fast_peers_with_three_slow_ones_give_no_round_up`, in `crates/lab/tests/round_endings.rs`.

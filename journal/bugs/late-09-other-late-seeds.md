@@ -24,7 +24,7 @@ Every change of the protocol shifts the seeds, so those named here and in [fuzzi
 ## Fix
 
 With the fix of WRONG 5, seed 10247738 missed its minute: the server gave up the newest tip just before its holder found it, and would not try it again for 10 s. A peer that has just
-started now tries the first tip that it gave up again at once, on the word of a peer that has the state. That seed, in `crates/lab/tests/fuzz.rs`, failed without this.
+started now tries the first tip that it gave up again at once, on the word of a peer that has the state. That seed, in `crates/lab/tests/fuzz.rs`, failed without this. A unit test in `replica/tests.rs` holds the rule to one try, and to a tip that somebody has.
 
 A peer whose round has gone quiet, and that can reach none of its deciders, greets the roster's addresses. If a new id answers at a decider's, it leaves the round.
 A download for which no neighbour has had anything for 3 s tells them again what it has, and a peer answers a `Have` that repeats the last.

@@ -58,6 +58,7 @@ At worst such a loop loses two seconds in seven. An alert on the `backed` metric
 Python's wait: Ctrl-C ends it at once, `close()` from another thread ends it with `False`, and other threads run meanwhile.
 
 Resignations broke the fix. Eight of twelve voters backed two epochs, and quit. They handed over to four that were in touch but had neither, and those went on without them. The rule for handovers mends that.
+That rule refuses only a handover of whose voters a quorum has not prevoted. But a leader that kept proposing one made no other anchor: [HANG 22](hang-22-fourth-invitation-ends-saving.md).
 
 The series of cuts was played again, on 50 to 70 seeds each, with disks that fill, with old disks, with a blackout, with an order, and with voters who quit and come back. No backed epoch was lost.
 With quits, 4 of 52 seeds did not save again. In two, resignations outlived a restart, because the hostile swarm restarts a peer under its old id, as no real one does.

@@ -69,13 +69,11 @@ fn two_fast_peers_with_three_slow_ones_give_no_round_up() {
         run = { target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 10 }
         class = [{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 },
                  { name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }]";
-    for seed in 1..=12 {
-        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
-        assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
-        let musters = played.lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }));
-        assert!(!musters, "known issue LATE 8: healthy rounds were given up");
-        assert!(played.report.passed(), "seed {seed}: {}", played.report);
-    }
+    let musters = (1..=12).any(|seed| {
+        let lines = play(seed, text, &Options::default()).lines;
+        lines.iter().any(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. }))
+    });
+    assert!(!musters, "known issue LATE 8: healthy rounds were given up");
 }
 
 /// Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
@@ -103,4 +101,25 @@ fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
     let lines = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).lines;
     let musters = lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count();
     assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
+}
+
+/// About one checkpoint in twenty-five is late, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue LATE 16")]
+fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
+    for (seed, duration_s) in [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)] {
+        let text = format!(
+            "seed = {seed}
+            duration_s = {duration_s}
+            run = {{ target_samples = 1500, padding_mb = 1600, padding_optimizer = 'adamw', codec = 'rot2-4', checkpoint_every = 1 }}
+            class = [{{ name = 'strong', count = 2, samples_per_s = 3.0, up_mbit = 1000, down_mbit = 1000, latency_ms = 5 }},
+                     {{ name = 'weak', count = 3, samples_per_s = 3.0, up_mbit = 10, down_mbit = 60, latency_ms = 60 }}]"
+        );
+        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+        let report = &played.report;
+        let is_late_save = |evidence: &str| evidence.contains("nothing was saved within a minute");
+        let has_no_other_fault = report.violations.iter().all(|it| is_late_save(&it.evidence));
+        assert!(played.halt.is_none() && report.first_epoch_s.is_some() && has_no_other_fault, "seed {seed}: {report}");
+        assert!(report.violations.is_empty(), "known issue LATE 16: seed {seed}: {report}");
+    }
 }

@@ -38,6 +38,20 @@ fn a_tip_that_nobody_serves_stays_given_up_when_its_rival_is_given_up_too() {
 }
 
 #[test]
+fn a_peer_that_has_just_started_retries_one_tip_without_a_pause_and_only_if_somebody_has_it() {
+    let (mut cx, mut replica, genesis) = at_genesis();
+    replica.is_held_back = true;
+    let tip = sealed(closing(&genesis, 1, &chunks(1.0)));
+    let is_given_up = [(); 2].map(|()| {
+        replica.chain.extend(vec![tip.clone()], Staleness::Zero).unwrap();
+        replica.abandon(&cx);
+        cx.set_time(cx.now + ABANDON_AFTER / 100);
+        [false, true].map(|has_state| replica.has_given_up(cx.now, tip.rank(), has_state))
+    });
+    assert_eq!(is_given_up, [[true, false], [true, true]]);
+}
+
+#[test]
 fn a_straggler_replays_a_few_updates_but_takes_the_state_when_that_is_far_smaller() {
     for (has_announced, behind, downloads) in
         [(true, 3, false), (true, 7, true), (false, 1, false), (false, 3, true), (false, 7, true)]
