@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
+use futures::future::join_all;
 use swarmstep_trust::door::Rebuff;
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
 use tokio::task::JoinSet;
@@ -97,11 +98,14 @@ pub(crate) async fn fetch(
     let (began, mut has_warned) = (Instant::now(), false);
     let (mut errands, mut busy, mut other_version) = (JoinSet::new(), HashSet::new(), None);
     loop {
-        for address in places::resolve(places).await.into_iter().filter(|address| busy.insert(*address)) {
+        let lookups = join_all(places.chunks(1).map(places::resolve)).await;
+        // A name that cannot be looked up just now may yet lead to a member.
+        let mut silent = lookups.iter().any(Vec::is_empty);
+        for address in lookups.into_iter().flatten().filter(|address| busy.insert(*address)) {
             let (dialling, invitation) = (errand::dial(&mut transport, address), invitation.clone());
             errands.spawn(async move { (address, errand::fetch_charter(dialling, VERSION, &invitation).await) });
         }
-        let (mut refused, mut silent, again_at) = (false, false, Instant::now() + errand::ANSWER_LIMIT + RETRY_AFTER);
+        let (mut refused, again_at) = (false, Instant::now() + errand::ANSWER_LIMIT + RETRY_AFTER);
         // The last time round, every errand has its whole time.
         let is_last = again_at.duration_since(began) >= patience;
         while let Some(Ok((address, outcome))) = match is_last {

@@ -11,7 +11,8 @@ use swarmstep_trust::MAX_PLACES;
 pub(crate) struct Directory {
     /// For how long its maker has been running.
     pub up_seconds: u32,
-    /// Where its maker and the peers that it is connected with say that they can be dialled, oldest connection first.
+    /// Where its maker and the peers that it is connected with say that they can be dialled: volunteers in turn, and
+    /// the oldest connection first.
     pub addresses: Vec<SocketAddr>,
 }
 

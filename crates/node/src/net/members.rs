@@ -108,8 +108,16 @@ impl Network {
     }
 
     fn directory(&self) -> Directory {
-        let others = self.sessions.links.values().filter_map(|link| link.hello?.address);
-        let mut seen = HashSet::new();
+        // No volunteer has a second place before each has one, or one with many connections would hide all the others.
+        let mut machines = HashMap::<_, usize>::new();
+        let turn = |link: &Link| {
+            let address = link.hello?.address?;
+            let volunteer = self.admission.gate(|gate| gate.pass_of(&link.key).map(|pass| pass.volunteer.key));
+            Some((*machines.entry(volunteer).and_modify(|count| *count += 1).or_default(), address))
+        };
+        let mut turns: Vec<_> = self.sessions.links.values().filter_map(turn).collect();
+        turns.sort_by_key(|(turn, _)| *turn);
+        let (others, mut seen) = (turns.into_iter().map(|(_, address)| address), HashSet::new());
         let addresses = self.announced.into_iter().chain(others).filter(|address| seen.insert(*address));
         Directory { up_seconds: self.members.up_seconds, addresses: addresses.take(MAX_PLACES).collect() }
     }

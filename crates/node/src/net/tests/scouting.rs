@@ -96,7 +96,6 @@ async fn a_named_member_that_claims_another_version_keeps_no_newcomer_out() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue LATE 1:")]
 async fn a_volunteer_with_the_oldest_connections_to_the_named_peer_keeps_no_other_out_of_an_invitation() {
     let (mut named, mut crowd) = (host_of("ada", any_port()).await, Vec::new());
     for _ in 0..16 {
@@ -105,16 +104,15 @@ async fn a_volunteer_with_the_oldest_connections_to_the_named_peer_keeps_no_othe
     }
     let ben = host_of("ben", any_port()).await;
     connect(&ben, &mut named).await;
-    assert!(chosen(named.address, &[]).await.contains(&ben.address), "known issue LATE 1: Ben is hidden");
+    assert!(chosen(named.address, &[]).await.contains(&ben.address), "Ben is hidden");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue LATE 1:")]
 async fn a_named_member_does_not_end_the_search_while_a_host_name_cannot_be_looked_up() {
     let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
     // No label may be this long, so no server is asked.
     let places = [mal.address.into(), format!("{}.invalid:1", "a".repeat(64)).parse().unwrap()];
     let (began, patience) = (tokio::time::Instant::now(), Duration::from_secs(2));
     join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, patience).await.unwrap_err();
-    assert!(began.elapsed() >= patience, "known issue LATE 1: the name was not given its time");
+    assert!(began.elapsed() >= patience, "the name was not given its time");
 }
