@@ -25,7 +25,7 @@ In `crates/cli/tests/invitations.rs`: `an_invitation_names_the_members_that_answ
 ## Cost
 
 One more kind of knock, in version 17 of the wire. `invite` now uses the network, for up to two seconds if an address is silent. An invitation is longer, and shows members' addresses.
-A newcomer with the wrong version is told so only after its minute of patience if one of its places is silent.
+A newcomer with the wrong version or a wrong invitation is told so only after its minute of patience if one of its places is silent, or is a name that cannot be looked up.
 
 ## Attacks
 
@@ -37,10 +37,15 @@ One hostile member could do five things, and each has a test that failed before,
 - Once named, hold a newcomer's search up until its patience ended, by never finishing the charter. The other places are now asked again meanwhile.
 - Once named, end that search by claiming another version while the honest members missed one call. That now counts only if nobody else helps.
 
-Those mends were then attacked in turn, and three gaps are left. The first two have expected failures in `scouting.rs`, and the third is from reading.
+Those mends were then attacked in turn. Two more gaps are closed, with tests in `scouting.rs` that failed before.
 
-- A peer's directory has its 16 oldest connections, whoever's they are (`net/members.rs`). A volunteer who holds those at every named peer hides all the others from `invite`. Volunteers should take turns there too.
-- A host name that cannot be looked up does not count as silent (`join.rs`). If it is the only other place, one failed lookup and a member's refusal end the search at once. Start the peer again.
+- A peer's directory had its 16 oldest connections, so a volunteer who held those hid all the others from `invite`. Volunteers now take turns there too (`net/members.rs`).
+  The turns go by the pass that let each connection in, since a member can make a peer forget its list of passes by showing it 16,384 more.
+- A host name that could not be looked up did not count as silent, so one failed lookup and a member's refusal ended the search at once. It now does (`join.rs`).
+
+Two gaps are left. Both are from reading, and have no test.
+
+- A peer that already has the charter stops after 8 seconds if the only member that it has met claims another version, which is before it looks a name up again. Start it again.
 - A peer that has announced no address gives another's first, and that is taken for its own. So a member's relay to such a peer can still be named.
 
 ## What is left

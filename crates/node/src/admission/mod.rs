@@ -228,6 +228,11 @@ impl Admission {
         self.state().present.keys().find(|(present, _)| present == peer).map(|(_, volunteer)| *volunteer)
     }
 
+    /// The same for all that are connected.
+    pub(crate) fn all_present(&self) -> HashMap<PeerKey, VolunteerKey> {
+        self.state().present.keys().copied().collect()
+    }
+
     /// Whose peer that is. If it is unknown, other peers will be asked.
     pub(crate) fn volunteer_of(&self, peer: &PeerKey) -> Option<Volunteer> {
         let mut state = self.state();

@@ -109,10 +109,10 @@ impl Network {
 
     fn directory(&self) -> Directory {
         // No volunteer has a second place before each has one, or one with many connections would hide all the others.
-        let mut machines = HashMap::<_, usize>::new();
+        let (volunteers, mut machines) = (self.admission.all_present(), HashMap::<_, usize>::new());
         let turn = |link: &Link| {
             let address = link.hello?.address?;
-            let volunteer = self.admission.gate(|gate| gate.pass_of(&link.key).map(|pass| pass.volunteer.key));
+            let volunteer = volunteers.get(&link.key).copied();
             Some((*machines.entry(volunteer).and_modify(|count| *count += 1).or_default(), address))
         };
         let mut turns: Vec<_> = self.sessions.links.values().filter_map(turn).collect();

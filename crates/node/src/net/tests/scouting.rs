@@ -1,9 +1,11 @@
 //! Members who try to choose what an invitation names, or to keep its bearer out once it names them.
 
+use swarmstep_trust::MAX_ACQUAINTANCES;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::rig::invitation;
 use super::*;
+use crate::admission::errand;
 use crate::{JoinError, join, scout, transport};
 
 async fn host_of(name: &str, public_address: SocketAddr) -> Host {
@@ -105,6 +107,29 @@ async fn a_volunteer_with_the_oldest_connections_to_the_named_peer_keeps_no_othe
     let ben = host_of("ben", any_port()).await;
     connect(&ben, &mut named).await;
     assert!(chosen(named.address, &[]).await.contains(&ben.address), "Ben is hidden");
+}
+
+#[tokio::test]
+async fn a_volunteer_who_makes_the_named_peer_forget_its_passes_keeps_no_other_out_of_its_directory() {
+    let (mut named, mut crowd) = (host_of("ada", any_port()).await, Vec::new());
+    for name in ["mal"; 16].into_iter().chain(["ben"]) {
+        crowd.push(host_of(name, any_port()).await);
+        connect(crowd.last().unwrap(), &mut named).await;
+    }
+    let (admission, mal) = (named.ask(|network| network.admission.clone()).await, invitation("ours", "mal"));
+    let flood = move || {
+        for identity in std::iter::repeat_with(Identity::generate).take(MAX_ACQUAINTANCES) {
+            admission.volunteer_of(&identity.key());
+            admission.hear_of(mal.pass(identity.key(), &identity));
+        }
+    };
+    tokio::task::spawn_blocking(flood).await.unwrap();
+    named.ask(Network::review_members).await;
+    // The crowd's peers are honest, and would tell of Ben if they had met him by now.
+    let mut tcp = transport::tcp();
+    let (dialling, eve) = (errand::dial(&mut tcp, named.address), invitation("ours", "eve"));
+    let (_, directory) = errand::fetch_directory(dialling, VERSION, &eve).await.unwrap();
+    assert!(directory.addresses.contains(&crowd[16].address), "Ben is hidden");
 }
 
 #[tokio::test]
