@@ -49,6 +49,8 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 - **A swarm stood still with a quorum in touch** (seed 10003022, for 28 s). Its only dialable peer was seated, waited for a quorum and so summed nothing, while the voter that it lacked was a guest
   that waited for the next seal. Such a round now begins again at once (`verdict::guests_bring_quorum`). Its test is `a_guest_that_makes_the_quorum_is_seated_at_once…`.
 - **The checker's excuse `next_epoch` hid that, and LATE 14.** It is now only for a new peer, and ends with the first epoch boundary.
+- **A peer that restarted with a full disk answered up to an epoch after it had room** (seed 249). It had a quorum, could not write its mark, lost its seat for that, and so waited for a seat again.
+  That quorum now still counts, until the peer sleeps or is cut off. Its first answer then has the floor, and is not backed until it is seated. The test is `a_peer_that_only_its_full_disk_kept…`.
 - The README's helper waits for a quorum if it is started after the only trainer has ended, as does a second volunteer after the first has quit. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md#what-is-left), which
   now stops training as well as saving. The README says so.
 - These held in the simulator: epochs of 45 to 750 s (a first answer within 28 s), a peer that restarts every 12 s, and restarts of all, of most, and of the only dialable peer. On real processes: a sole voter,

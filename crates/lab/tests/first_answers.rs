@@ -120,6 +120,32 @@ fn a_guest_that_makes_the_quorum_is_seated_at_once_if_the_only_dialable_peer_wai
     }
 }
 
+/// A peer restarts with a full disk, and has room from 122 s. Its mark fails, so it loses its seat. An epoch takes 24 s.
+fn restarts_with_a_full_disk(events: &str) -> impl Iterator<Item = Played> + use<> {
+    let run = "target_samples = 960, padding_mb = 0.1, checkpoint_every = 2";
+    let events = format!(
+        "{{ at_s = 30, do = 'fill', class = 'full', for_s = 92 }},
+         {{ at_s = 35, do = 'kill', class = 'full', for_s = 5 }}, {events}"
+    );
+    plays(run, &[class("sound", 7, 0), class("full", 1, 0)], &events, 180).take(2)
+}
+
+#[test]
+fn a_peer_that_only_its_full_disk_kept_from_answering_answers_once_it_has_room() {
+    for played in restarts_with_a_full_disk("") {
+        let (first_s, ..) = told(&played, "full").find(|told| told.0 > 35.0).expect("it answers again");
+        assert!((122.0..125.0).contains(&first_s), "at {first_s} s");
+        assert!(played.report.passed(), "{}", played.report);
+    }
+}
+
+#[test]
+fn but_not_if_it_has_been_cut_off_meanwhile() {
+    for played in restarts_with_a_full_disk("{ at_s = 80, do = 'partition', class = 'full' }") {
+        assert_eq!(told(&played, "full").find(|told| told.0 > 35.0), None);
+    }
+}
+
 /// Two fast peers get far ahead of five slow ones behind a cut, from 60 s until 150 s. One of them loses its disk.
 fn ahead_behind_a_cut(events: &str) -> impl Iterator<Item = Played> + use<> {
     let fast = |name| class(name, 1, 0).replace("samples_per_s = 6", "samples_per_s = 40");

@@ -56,6 +56,8 @@ pub(super) struct Clearance {
     astray_since: Option<Time>,
     /// Whether it has seen a running round work, and has been in none since that waits for an anchor.
     has_joined: bool,
+    /// The waking in which it had a quorum and could not write its mark, and so lost its seat or soon will.
+    unmarked_in: Option<u32>,
 }
 
 /// The highest epoch that a peer has heard of between its start and its first quorum. It may have told that epoch itself,
@@ -111,7 +113,15 @@ impl Peer {
             // The tip has that seal, so an earlier one that leads to the tip leads to it.
             (Some(told), Some(kept)) => Some(told.rank()).filter(|&it| it.epoch < kept.epoch && tip.has_behind_it(it)),
         };
-        let waits = self.hold_first_answer(has_quorum, waits);
+        // A peer whose mark fails loses its seat. If only that kept it from answering, the quorum that it had still counts
+        // while that quorum stays on its branch, or it would wait an epoch more once its disk has room.
+        if has_quorum && replica.mark.is_failing(&self.cx) {
+            self.clearance.unmarked_in = Some(self.cx.wakes);
+        }
+        let had_quorum = self.clearance.unmarked_in == Some(self.cx.wakes)
+            && self.tier(true) == Tier::Vouched
+            && told.is_some_and(|it| it.has_behind_it(anchor.floor.rank));
+        let waits = self.hold_first_answer(has_quorum || had_quorum, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         let saved = self.anchoring.saved(&self.cx);
