@@ -14,6 +14,12 @@ where updates are large. A round is begun again for it only if the close is far 
 
 A *new* peer may be refused until the next epoch boundary. The wait for the update goes beyond that, and so does any wait of a peer that has been in the run with this disk.
 
+## What is mended
+
+A crowd no longer waits for that update. If guests who have just started would make the roster half as large again, and an update takes 10 s or more to reach everybody, the round is
+begun again in place of the seal (`verdict::keeps_crowd_waiting`). They then tell the state that they have. It costs that epoch a second close. The tests, which both failed without it, are
+`a_crowd_of_undialable_newcomers…` in `short_uplinks.rs` and `newcomers_do_not_replay_three_updates…` in `sole_server.rs`. Fewer guests still wait, or every arrival would cost a close.
+
 ## What was tried
 
 Guests that have caught up were sent the draft, as members are. That made the 77 s into 62, and did nothing on crowded links, where members too get an update some 40 s after its seal. It was not kept.

@@ -68,7 +68,9 @@ impl Round {
                 {
                     return Some(Outcome::Regroup(roster(false)));
                 }
-            } else if verdict::predates_rollback(cx, host, plan, parent) {
+            } else if verdict::predates_rollback(cx, host, plan, parent)
+                || update.is_some() && !decider.is_engaged() && verdict::keeps_crowd_waiting(cx, host, plan)
+            {
                 return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
                 let roster = roster(matches!(ending, Ending::Skip(_)));

@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use swarmstep_tensor::Stage;
+
 use super::swarm_host::SwarmHost;
 use crate::context::Context;
 use crate::ids::{Epoch, Samples, Seat};
@@ -24,6 +26,8 @@ const UPKEEP_GAP: Duration = ms(15_000);
 /// A round that has contributions is begun again for a member that has woken no oftener than this. It is over [`HOPELESS`],
 /// so that a member that keeps pausing cannot put off a skip.
 const WAKING_GAP: Duration = ms(60_000);
+/// An update that takes this long to reach everybody is too long a wait for a first answer.
+const SLOW_SPREAD: Duration = ms(10_000);
 /// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
 const QUORUM_PATIENCE: Duration = ms(7000);
 
@@ -105,6 +109,17 @@ pub(super) fn guests_bring_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -
         && host.register.present().any(|card| card.started.is_some() && is_seated(card))
         && count(&is_seated) < voters.quorum()
         && count(&|_| true) >= voters.quorum()
+}
+
+/// Whether the round should begin again and not seal, for a crowd of guests who have just started. Seated by the seal, they
+/// would tell no epoch until its update had reached them all. Seated by a new roster, they can tell the state that they
+/// have. It costs this close, so the roster must grow by half: guests who come and go cannot put the seal off for good.
+pub(super) fn keeps_crowd_waiting(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
+    let has_started = |card: &&Card| card.started.is_some() && plan.seat_of(card.contact.id).is_none();
+    let (crowd, heads) = (host.register.present().filter(has_started).count(), host.register.heads());
+    let bytes_per_s: u64 = plan.dialable().map(|card| u64::from(card.uplink.0)).sum();
+    let spreading_s = (heads as u64 * cx.charter.bytes(Stage::Update)).checked_div(bytes_per_s).unwrap_or(0);
+    3 * crowd >= heads && 2 * heads >= 3 * plan.roster.0.len() && Duration::from_secs(spreading_s) >= SLOW_SPREAD
 }
 
 /// Whether the round should begin again because nobody can call on its host, and a member has since become dialable.
