@@ -16,7 +16,7 @@ The leader proposes a handover whenever the voters should change, without asking
 ## What was tried
 
 In `Leader::next_voters`, where the voters are not short, a handover was made due only if a quorum of the next voters is new, or is able to vote by `Leader::voting`. Until then the present voters go on with
-ordinary anchors, and the shared invitation keeps its many votes. That made both cases pass, and the other hostile tests still did. It has not been through all of the lab's tests, and so is not in.
+ordinary anchors, and the shared invitation keeps its many votes. That made both cases pass, and broke none of the protocol's or the lab's tests. It has not been fuzzed, and so is not in.
 It does not cover a handover that resignations or a revocation force.
 
 ## Tests
