@@ -97,16 +97,19 @@ pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, uploa
 
 /// Whether the round should begin again because its guests bring the quorum that some of its members wait for. Those
 /// sum nothing meanwhile, so the seal that would seat the guests may never come, however near the forecast puts it.
+/// It does come while one that can be dialled is running. No other member's roll can hide that one, whatever guests it invents.
 pub(super) fn guests_bring_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
     let (voters, is_seated) = (cx.anchors.voters(), |card: &Card| plan.seat_of(card.contact.id).is_some());
     let count = |counts: &dyn Fn(&Card) -> bool| {
         let keys = host.register.present().filter(|card| counts(card)).map(|card| card.contact.id.key);
         keys.filter(|key| voters.get(key).is_some()).collect::<BTreeSet<_>>().len()
     };
+    let sums = |card: &Card| card.started.is_none() && card.contact.address.is_some() && is_seated(card);
     host.age(cx) > YOUNG
         && host.register.guests() > 0
         && is_gathered(cx, host, plan)
         && host.register.present().any(|card| card.started.is_some() && is_seated(card))
+        && !host.register.present().any(sums)
         && count(&is_seated) < voters.quorum()
         && count(&|_| true) >= voters.quorum()
 }
