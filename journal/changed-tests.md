@@ -377,6 +377,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The copy in `a_second_copy_of_a_folder…` sends up to ten times until it is barred (653ccb5) | Yes. A proof that comes late does not show who is older | Checked. Looser about when the copy is told, which the expected failure never asked. Any news at the third peer still fails it, during every try |
 | The expected failures of WRONG 5, LOST 7, LATE 11, LATE 4, HANG 1, HANG 2, HANG 4, HANG 14 and HOLE 4 become tests | No | Yes, checked: only markers, names and messages changed. What is left of LATE 11 has a new one |
 | `resignations.rs` finds the last anchor from the end (8e6cb3c), and `of_one_invitation` is split (5bfba26) | No | Yes, checked. The same conditions and seeds |
+| `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Yes, as a reviewer found. The old sieges have none, and take the same steps |
 | The expected failures of HANG 6, HOLE 9 and LATE 2 become tests | No | Yes, checked: their bodies are the same. HANG 6's had lost its limit to Linux, which it needs for 127.0.0.6, and that limit had fallen on `reads` instead. Both are put back |
 | The two tests of `Pool` expect the task of median age to go, and not the oldest | Yes. They fixed the rule by which an honest crowd finished no handshake (HOLE 9) | Yes, checked. The same callers, and still the exact set that is kept. Each source keeps as many places as before |
 | `test_ctrl_c_ends_the_wait_for_a_swarm_while_other_threads_run` listens only after `invite` | Yes. Since the fix of LATE 1 `invite` calls that address, and the test took this for the peer's call and interrupted Python's imports | Yes, checked. As at first, the interrupt comes once the peer has dialled a silent address. The assertions are the same |

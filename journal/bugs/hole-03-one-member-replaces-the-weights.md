@@ -65,6 +65,7 @@ with all voters in touch. Peers now also learn those addresses from the voters' 
 **Held.** Simulated swarms of 400M and 150M in place, fast epochs, thin links, restarts of all but one, and four minutes without a quorum, on two seeds each with the guard off and on:
 nobody was left behind, and saving went on, at the cost above. On real processes `partition`, `turnover`, `rollback` and `recover` held (seed 41).
 By reading: a testimony counts only from a voter's own connection, a peer keeps one for each voter, and a question draws one answer of the same size. So many keys gain nothing.
+The same holds for the address in a hail, so no member can forge or replay one for a voter.
 
 ## What is left
 

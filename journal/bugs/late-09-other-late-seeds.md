@@ -42,6 +42,11 @@ Up to four greetings every 0.7 s from a peer that has lost its deciders, for 10 
 
 Seed 20000347 ("waits for quorum without cause", at 72 s) fails now and at b89677d, and is not traced.
 
+## Attacks
+
+The test of the old `Have` fails without either half of its fix. Without the leaving of the round, a restarted server is in step after 21 s for 13, and a wiped one after 18 s for 8, so that test fails too.
+By reading: a repeated `Have` draws at most two answers a second, and a stranger at a decider's address moves only a peer whose round is quiet and has lost every decider.
+
 ## What is left
 
 In swarms with few dialable peers on thin uplinks, a peer may need more than a minute to be in step. It catches up by itself, and uses nothing unverified meanwhile.

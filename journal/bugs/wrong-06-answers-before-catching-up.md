@@ -48,6 +48,9 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 
 - **A swarm stood still with a quorum in touch** (seed 10003022, for 28 s). Its only dialable peer was seated, waited for a quorum and so summed nothing, while the voter that it lacked was a guest
   that waited for the next seal. Such a round now begins again at once (`verdict::guests_bring_quorum`). Its test is `a_guest_that_makes_the_quorum_is_seated_at_once…`.
+- **A false roll could set that rule off again and again.** In a swarm one voter short of a quorum, a member said that it had just started and that the voter was back, each time in a new life: 18 epochs closed for 49.
+  The rule now applies only if no seated peer that can be dialled is running (`hostile/regroups.rs`, which failed before). Where some are, the guest waits for the next seal, or for a new roster after 15 s if that is far off.
+  A member that hosts the only group writes the only roll, and can still do it.
 - **The checker's excuse `next_epoch` hid that, and LATE 14.** It is now only for a new peer, and ends with the first epoch boundary.
 - **A peer that restarted with a full disk answered up to an epoch after it had room** (seed 249). It had a quorum, could not write its mark, lost its seat for that, and so waited for a seat again.
   That quorum now still counts, until the peer sleeps or is cut off. Its first answer then has the floor, and is not backed until it is seated. The test is `a_peer_that_only_its_full_disk_kept…`.
