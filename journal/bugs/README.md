@@ -85,7 +85,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 19](hang-19-refusals-to-start.md) | a peer does not start on a full disk, or with an unreadable file that it could do without | fixed |
 | [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
 | [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | fixed |
-| [HANG 22](hang-22-fourth-invitation-ends-saving.md) | a fourth invitation can end the saving | **open** |
+| [HANG 22](hang-22-fourth-invitation-ends-saving.md) | a fourth invitation could end the saving | fixed |
 
 ## Other broken promises
 

@@ -1,6 +1,6 @@
-# HANG 22: a fourth invitation can end the saving
+# HANG 22: a fourth invitation could end the saving
 
-**Open.** A handover is proposed though no quorum of the next voters is able to vote. Nothing saved is lost.
+**Fixed.** Unless resignations or a revocation force it, a handover waits until a quorum of the next voters is able to vote.
 
 ## How it showed
 
@@ -11,14 +11,20 @@ Ten peers in memory voted under three invitations, eight of them under one. A pe
 
 ## Cause
 
-The leader proposes a handover whenever the voters should change, without asking whether the next ones can anchor.
+The leader proposed a handover whenever the voters should change, without asking whether the next ones could anchor.
 
-## What was tried
+## Fix
 
-In `Leader::next_voters`, where the voters are not short, a handover was made due only if a quorum of the next voters is new, or is able to vote by `Leader::voting`. Until then the present voters go on with
-ordinary anchors, and the shared invitation keeps its many votes. That made both cases pass, and broke none of the protocol's or the lab's tests. It has not been fuzzed, and so is not in.
-It does not cover a handover that resignations or a revocation force.
+`Leader::could_anchor`. Until it holds, the present voters go on with ordinary anchors. What voters accept is unchanged.
 
 ## Tests
 
-Both cases are expected failures in `crates/protocol/tests/hostile/fourth_invitation.rs`.
+Both cases are in `crates/protocol/tests/hostile/fourth_invitation.rs`, and failed without the fix.
+
+## Cost
+
+Until then the shared invitation keeps its many votes, and no other change of voters is made, unless resignations or a revocation force one.
+
+## Attacks
+
+None yet. A fourth invitation that comes together with a revocation, or with so many resignations that the rest are no quorum, was not tried, and is not covered.

@@ -175,6 +175,14 @@ impl Leader {
         peers.filter(|peer| has_reported(*peer) && !cx.resignations.has(peer)).count() >= next.quorum()
     }
 
+    /// Whether a quorum of these voters is new, or able to vote now. It may not be when a fourth invitation takes the
+    /// places of the other machines, and then the present voters had better go on anchoring.
+    fn could_anchor(&self, cx: &Context, next: &Voters) -> bool {
+        let old = cx.anchors.voters().list().iter().zip(self.voting(cx));
+        let unable = old.filter(|(voter, report)| report.is_none() && next.get(&voter.peer).is_some());
+        next.list().len() - unable.count() >= next.quorum()
+    }
+
     /// Who should vote next, if that is worth a handover.
     fn next_voters(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
         let (old, stays) = (cx.anchors.voters(), |voter: &Voter| self.stays(voter, position));
@@ -187,7 +195,7 @@ impl Leader {
         let next = without_those_older(Duration::ZERO);
         let is_due = match self.short_since {
             Some(since) => cx.since(since) > SWITCH_OFF && next != *old,
-            None => old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS)),
+            None => old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS)) && self.could_anchor(cx, &next),
         };
         (is_due || old.has_revoked(cx)).then_some(next)
     }

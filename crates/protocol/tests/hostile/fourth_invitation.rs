@@ -53,18 +53,16 @@ fn of_three_invitations() -> Swarm {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 22")]
 fn a_fourth_invitation_does_not_hand_the_votes_to_four_of_whom_two_are_away() {
     let mut swarm = of_three_invitations();
     (SHARED..FOURTH).for_each(|index| swarm.freeze(index, AWAY));
     wait(&mut swarm, Duration::from_secs(80));
-    assert!(saves(&mut swarm), "known issue HANG 22: nine of eleven are there, and {} vote", voters(&swarm));
+    assert!(saves(&mut swarm), "nine of eleven are there, and {} vote", voters(&swarm));
     assert!(swarm.run(AWAY + RECOVERY, |swarm| voters(swarm) == 4, |_, _| {}), "the handover is only put off");
     assert!(saves(&mut swarm));
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 22")]
 fn a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchors() {
     let mut swarm = of_three_invitations();
     let first = (0..SHARED).min_by_key(|&index| id(index).key).expect("there are some");
@@ -73,5 +71,5 @@ fn a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchor
     let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
     swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(behind.contains(&it.to) && is_bulk(it))));
     wait(&mut swarm, Duration::from_secs(80));
-    assert!(saves(&mut swarm), "known issue HANG 22: seven of ten voters are in step, and {} vote", voters(&swarm));
+    assert!(saves(&mut swarm), "seven of ten voters are in step, and {} vote", voters(&swarm));
 }
