@@ -371,7 +371,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The leader in `handovers.rs` waits 2.5 s for prevotes, not 0.3 s (HOLE 4) | Yes, too lax now: voters call the dropped for 1.5 s first, so the attack would have failed by its own haste | Checked: as strict, since 2.5 s outlasts the call. It gives the attacker more time, and the assertions are the same. A new test shows that the same leader does get votes for a true handover |
 | Two expected failures of HOLE 3 move to `sieges.rs` | No | Checked, line by line. Their bodies are the same. `usurped` is split in two so that the sieges can choose the term and the values |
 | `a_mark_does_not_bring_a_swarm_without_a_quorum…` lets the last skip travel for 20 ms | Yes. It demanded that everybody have the seal at the instant when the marked peer adopts it, which holds only if that peer is the last to hear. With the voters' new messages the hosts are others, and one peer had it 4 ms later | Checked, and made stricter: at that instant the others may lack only that one seal. The marked peer must still be at its mark then, and the others within two hops of 10 ms. The seed and the other limits are the same |
-| `Siege::new` in `sieges.rs` is split, so that a siege can have a prelude (HOLE 3) | No | Yes, checked. The old sieges have none, and take the same steps |
 | The test of a guest that makes the quorum asks when it is seated, not when it answers (ade8f7c) | No | It was not, a reviewer found: the first answer had lost its limit of 74 s. That is back beside the new limit, and the answer comes at 69.7 s |
 | The test of a sole server's restart has 18 s after a kill and 13 s after a wipe, where it had 11 s (f02087d) | No reason was recorded. The test was new with its fix | **No, it is looser**, a reviewer found. A wipe takes 8.1 s, and has 11 s again. A kill takes 13.0 s and now has 14 s, which is still 3 s more than at first. Why it takes so long was not traced. Without the fix they take 17.6 s and 21.0 s, so it still fails then |
 | The copy in `a_second_copy_of_a_folder…` sends up to ten times until it is barred (653ccb5) | Yes. A proof that comes late does not show who is older | Checked. Looser about when the copy is told, which the expected failure never asked. Any news at the third peer still fails it, during every try |
@@ -384,16 +383,11 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | A backed seal in each anchor: `handovers.rs` names it in the anchor that it forges, and `histories.rs` waits for either of the two tiers into which `LacksHead` was split | No. Anchors have a new field. Without it the forged handover would be refused for that alone | The attacks and assertions are the same. Checked. `the_same_leader_can_drop_voters_that_are_gone` shows that the forged anchor is still well formed |
 | The same: `versions.rs` expects format 3, and refuses 2 as well as 4 | No. The format has changed | One more case. Checked |
 | HANG 8's test of many groups has five sleepers a second for three, a limit of 60 s for 64, and lasts 80 s for 90 (009d797) | No: it was minutes old, and was made harder | Yes, checked. It fails with churn turned off. The expected failures of HANG 21 and LATE 8 lost only their markers |
-| The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Reviewer: not yet. The times and assertions are the same |
-| LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | Reviewer: not yet. Same seeds, workload and assertions. While the bug lasts the verdict is not reached, so until then it is less strict |
 | The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Yes, checked: it only takes moments out of the excuse. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail. It is still looser than cc74701, which had no such excuse, by the wait for an epoch boundary that a new peer is allowed, and 10 s |
 | `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Checked: no assertion is gone, but the system no longer meets one that it met at cc74701. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
 | `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Yes in what it means, checked by reading: it accepts more records, each with a new holder. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was. As before, one copy can answer for two holders that left |
 | The unit test of churn gives each dropout a different peer | Its function now asks who dropped out | Checked. The times and assertions are the same |
 | LATE 8's expected failure looks for musters before it asks for the checker's verdict | A change to churn moved seed 1 onto a checkpoint that is saved late, as seed 2's was before. The page records that | It was less strict, so the reviewer put the old body back word for word. All twelve seeds pass the checker. The late save is LATE 16, with an expected failure of its own |
-| The excuse `next_epoch` is only for a new peer, and ends 10 s after the first seal (LATE 14) | Yes, too lax: it covered any peer that had started, until after the second seal | Reviewer: not yet. Stricter. Its test keeps its three cases, for a wiped peer, and has two more that must fail |
-| `newcomers_catch_up_in_time_while_updates_fill…` becomes the expected failure of LATE 14 | It passed only by that excuse | Reviewer: not yet. The scenario is the same. Any other violation still fails it, and so does a newcomer that is over one epoch late |
-| `holders-leave` sees a replacement that comes within two epochs of the checkpoint | Yes. It looked only at later copies, so it failed when a holder left just after a checkpoint and was replaced at once, as on seed 2 at staleness 1 | Reviewer: not yet. Such a copy must be by a sixth peer, after the holder left. The count of copies at the end is as it was |
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Yes, as a reviewer found. The offers and the limit are the same, and it fails without the allowance |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |
