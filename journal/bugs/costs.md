@@ -13,7 +13,11 @@ No run broke a promise. They have not been repeated on real processes.
 
 With thin uplinks, cable-town went from 72.8 to 69.6 over the fixes to rounds alone.
 
-The wire version is 16. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d cannot be carried on**: its folders are
+The fixes of WRONG 5 and 6, HOLE 3, HANG 2 and HANG 8 came later. At 3b1b7d4, which has them, village makes 182.5 and death-mid-round 249.0, again in one run each.
+The fall in the second was not traced. With HANG 8's fix alone, open-lexicon made 175.7. The largest cost is not a rate: without a quorum,
+[no peer that starts can train](wrong-06-answers-before-catching-up.md).
+
+The wire version is 17. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
 refused untouched. Export its model with the old version, and begin a new run from that.
 
 ## Fuzzing
