@@ -1,6 +1,6 @@
 # LATE 15: after a blackout with a sleeper, voters wait a minute though nobody is away
 
-**Open.** It costs time only. The history was right, and lost the one epoch that a blackout may.
+**Fixed.** It cost time only. The history was right, and lost the one epoch that a blackout may.
 
 ## How it showed
 
@@ -10,12 +10,29 @@ The case held at cc74701, with another seed.
 
 ## Cause
 
-From reading, and from that timing. In `crates/protocol/src/peer/waiting.rs`, a peer in a running round whose branch lacks the head withholds its vote for a minute, so that holders can come back.
-Unlike a round at rest, it waits even if everybody is in the roster. And the minute begins anew whenever its tip has been the head, though nobody had that state.
+From reading, and from that timing. In `crates/protocol/src/peer/waiting.rs`, a peer in a running round whose branch lacks the head withheld its vote for a minute, so that holders can come back.
+Unlike a round at rest, it waited even if everybody was in the roster. And the minute begins anew whenever its tip has been the head, though nobody had that state.
 Since [the fix of WRONG 6](wrong-06-answers-before-catching-up.md) a peer that has restarted answers nothing meanwhile.
+
+## Fix
+
+A peer that has yet to answer after a start notes the members of every tip that it has had. It votes before its minute is over if all of those, and all voters, have been in its rosters
+with working disks for 20 s. A peer gets into a roster only once it has read its disk and holds a state on that branch, so it has nothing better to offer.
+A roster lists the dead until its round ends, and a skip keeps them. So the 20 s count only up to the start of a round, and that round must follow an update.
+
+## Tests
+
+In `crates/protocol/tests/hostile/blackouts.rs`, `all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost` waited 64 s before.
+The two tests `the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_…` guard [LOST 13](lost-13-sleeper-in-a-blackout.md): the holder is away for 50 s, or takes as long to read its state.
+
+## Cost
+
+No message or file changes. A peer keeps the keys of those members. One that is in none of those rosters and is no voter is not waited for, as in a round at rest.
+
+## Attacks
+
+Only those two tests, by the fix's author. No test has a roster that lists a dead holder for 20 s.
 
 ## What is left
 
-All of it: no fix has been tried. The wait could end once nobody is away, but not before every holder has offered what it has, or [LOST 13](lost-13-sleeper-in-a-blackout.md) is back.
-
-The expected failure is `all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost`, in `crates/protocol/tests/hostile/blackouts.rs`. Its four peers waited 64 s.
+The wait is as long as before if one of those members is away, if the quorum needs a sleeper's vote, or if epochs are so long that no round begins in time. The minute still begins anew after a try for the head.

@@ -5,12 +5,13 @@
 //! Meanwhile it follows any round that is running, and votes. If everybody in reach has just started, only an anchor can
 //! begin one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Peer;
 use crate::anchor::{AnchorBody, AnchorId, AnchorLog, Tier, Voter};
 use crate::branch::{Checkpoint, Rank};
-use crate::ids::{Epoch, RoundId};
+use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
 use crate::plan::Plan;
 use crate::seal::Seal;
@@ -18,6 +19,8 @@ use crate::time::{Time, ms};
 
 /// How long a swarm at rest waits for machines that it could do without.
 const GRACE: Duration = ms(60_000);
+/// How long everybody must have been in its rosters for it to wait no longer. A holder needs time to be heard.
+const SHORT_GRACE: Duration = ms(20_000);
 
 /// How far a user can rely on a peer's epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -54,6 +57,10 @@ pub(super) struct Clearance {
     was_quorate: bool,
     /// Since when it has been going on along a branch that lacks the anchored head.
     astray_since: Option<Time>,
+    /// Until its first answer, the members of every tip that it has had, and the round of the last such tip.
+    expected: (BTreeSet<PeerKey>, Option<RoundId>),
+    /// Since when it has been astray with all of those, and every voter, in its roster.
+    complete_since: Option<Time>,
     /// Whether it has seen a running round work, and has been in none since that waits for an anchor.
     has_joined: bool,
     /// The waking in which it had a quorum and could not write its mark, and so lost its seat or soon will.
@@ -89,6 +96,8 @@ impl Peer {
         let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
         let is_astray = goes_on && self.cx.anchors.newest().tier(self.replica.tip()) < Tier::HasHead;
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
+        let is_complete = self.is_everybody_back();
+        self.clearance.complete_since = is_complete.then(|| self.clearance.complete_since.unwrap_or(self.cx.now));
         let lists_this_waking =
             |plan: &Plan| plan.seat_of(self.cx.me.id).is_some_and(|seat| plan.card(seat).wakes == self.cx.wakes);
         let is_listed = self.anchoring.rounds.anchored(&self.cx).is_some_and(|round| lists_this_waking(&round.plan));
@@ -238,7 +247,24 @@ impl Peer {
     }
 
     fn is_newly_astray(&self) -> bool {
-        self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE)
+        // A roster lists the dead until an update closes its round, so only a later round shows that nobody is away.
+        let complete = self.clearance.complete_since.zip(self.round.as_ref().filter(|it| it.parent.update.is_some()));
+        let is_nobody_away = complete.is_some_and(|(at, round)| round.entered_at >= at + SHORT_GRACE);
+        !is_nobody_away && self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE)
+    }
+
+    /// Whether it is astray after a start, and all who might bring the head are on its branch with working disks.
+    fn is_everybody_back(&mut self) -> bool {
+        if self.replica.has_announced() {
+            return false;
+        }
+        let (last, (expected, noted)) = (self.replica.tip().plan(), &mut self.clearance.expected);
+        if noted.replace(last.id) != Some(last.id) {
+            expected.extend(last.elders().map(|card| card.contact.id.key));
+        }
+        let plan = self.round.as_ref().map_or(last, |round| &round.plan);
+        let mut all = expected.iter().chain(self.cx.anchors.voters().list().iter().map(|voter| &voter.peer));
+        self.clearance.astray_since.is_some() && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed))
     }
 
     pub(super) fn is_voter(&self) -> bool {

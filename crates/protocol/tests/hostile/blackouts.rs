@@ -12,13 +12,19 @@ use crate::histories::{Paced, descends};
 use crate::swarm::{Letter, Mishap, PEERS, Steady, Swarm, charter};
 
 const SLEEPER: usize = 3;
+const HOLDER: usize = 2;
+const LATE: Duration = Duration::from_secs(50);
 const NAP: Duration = Duration::from_secs(30);
 
 /// Everybody votes, and the run's start is the floor.
 fn settled(seed: u64) -> Swarm {
-    let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
+    settled_with(seed, PEERS)
+}
+
+fn settled_with(seed: u64, peers: usize) -> Swarm {
+    let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, peers, |_| Box::new(Steady));
     let is_settled =
-        |peer: &Peer| peer.anchors().voters().list().len() == PEERS && peer.snapshot().assurance.has_quorum;
+        |peer: &Peer| peer.anchors().voters().list().len() == peers && peer.snapshot().assurance.has_quorum;
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled) && swarm.closed() > 2, |_, _| {}));
     swarm
 }
@@ -106,12 +112,11 @@ fn holders_whose_syncs_are_slow_hold_every_seal_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 15")]
 fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost() {
     let mut swarm = settled(0);
     swarm.freeze(SLEEPER, NAP);
     swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
-    let head = lose_the_heads_update(&mut swarm);
+    let head = lose_the_heads_update(&mut swarm, &[0, 1, 2]);
     (0..SLEEPER).for_each(|index| swarm.reboot(index));
     swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
@@ -121,16 +126,53 @@ fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_thou
     let back_at = swarm.now;
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum), |_, _| {}));
     let waited = swarm.now - back_at;
-    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+    assert!(waited < Duration::from_secs(60), "nobody is away, and all waited {waited:?}");
 }
 
-/// Lets the others reach an anchored head, and takes its update off their disks.
-fn lose_the_heads_update(swarm: &mut Swarm) -> Seal {
+/// Restarts all but the sleeper, which has trained on. Only `HOLDER` has the head's update, and `delay` holds it up.
+fn keeps_the_head_of_a_late_holder(seed: u64, delay: impl FnOnce(&mut Swarm)) -> bool {
+    // Of five, those who lack the update are a quorum without the sleeper.
+    let mut swarm = settled_with(seed, 5);
+    swarm.freeze(SLEEPER, NAP);
+    swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+    let head = lose_the_heads_update(&mut swarm, &[0, 1, 4]);
+    [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
+
+    delay(&mut swarm);
+    [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    descends(&swarm, &swarm.peer(0).snapshot().tip, &head)
+}
+
+#[test]
+fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_it_is_away() {
+    for seed in 0..3 {
+        assert!(keeps_the_head_of_a_late_holder(seed, |swarm| swarm.freeze(HOLDER, LATE)), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_its_disk_is_slow_to_read() {
+    let slow_down = |swarm: &mut Swarm| {
+        let mut delay = Some(Mishap::Takes(LATE));
+        swarm.meddle = Box::new(move |at, work| delay.take_if(|_| at == HOLDER && matches!(work, Work::Load(_))));
+    };
+    for seed in 0..3 {
+        assert!(keeps_the_head_of_a_late_holder(seed, slow_down), "seed {seed}");
+    }
+}
+
+/// Lets the others reach an anchored head, and takes its update off these disks.
+fn lose_the_heads_update(swarm: &mut Swarm, disks: &[usize]) -> Seal {
     let is_anchored = |peer: &Peer| peer.snapshot().held.is_some_and(|it| it.rank() == peer.anchors().newest().head);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().take(SLEEPER).all(is_anchored), |_, _| {}));
     swarm.run(Duration::from_millis(50), |_| false, |_, _| {});
     let head = swarm.history[&swarm.peer(0).anchors().newest().head.seal].clone();
-    for index in 0..SLEEPER {
+    for &index in disks {
         swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed < head.closed);
         swarm.disk(index).states.remove(&head.hash());
     }
