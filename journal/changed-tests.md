@@ -391,4 +391,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The test of what a host keeps for seated machines (HOLE 2) gives them one invitation, by the new `Swarm::of_one_invitation` | Yes. Its three machines had an invitation each, so no allowance for one invitation could bound them | Yes, as a reviewer found. The offers and the limit are the same, and it fails without the allowance |
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |
-| `lose_the_heads_update` in `blackouts.rs` is told which disks lose the update, `settled` has a form for five peers, and LATE 15's expected failure is an ordinary test | No | Reviewer: not yet. That test takes it off the same three disks, and has the same limit |
+| `lose_the_heads_update` in `blackouts.rs` is told which disks lose the update, `settled` has a form for five peers, and LATE 15's expected failure is an ordinary test | No | Yes, checked. That test takes it off the same three disks, and has the same seed, four peers, timing and limit of 60 s. Only its marker and message changed. The form for five is used by new tests alone |
