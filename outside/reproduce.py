@@ -63,6 +63,8 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m outside.reproduce", description=__doc__)
     parser.add_argument("bugs", nargs="*", help="such as lost-04, or lost for all of that kind. By default, all")
     parser.add_argument("--jobs", type=int, default=4, help="how many are run at once")
+    # Saves the cases' time, which was not measured. Off because some bugs have only a case. Turn it on if you have just
+    # played the cases. It has no journal entry.
     parser.add_argument("--scripts", action="store_true", help="leave out the cases of `python -m outside`")
     parser.add_argument("--out", type=Path, default=Path("out/bugs"), help="for the logs, and failed cases' records")
     options = parser.parse_args()

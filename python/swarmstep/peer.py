@@ -32,6 +32,9 @@ class Peer(Member):
     fixed: Values
     """The frozen parameters and buffers, laid out as `run.fixed` says."""
 
+    # `keep_parameters` shows every epoch's parameters, which the check from outside needs to recompute each update. Off
+    # because each unread epoch keeps a copy in memory; neither gain nor cost was measured. Turn it on to audit a run,
+    # and read `seals()` often. See journal/independent-check.md.
     def __init__(
         self, invitation: Invitation = None, *, keep_parameters: bool = False, **settings: "Unpack[Settings]"
     ) -> None:

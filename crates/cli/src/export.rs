@@ -35,15 +35,24 @@ pub struct Command {
     #[arg(long, value_name = "SEAL", conflicts_with_all = ["epoch", "newest"])]
     seal: Option<SealName>,
     /// Take the newest verified state, although it may be unconfirmed
+    // Gains the epochs since the saved checkpoint, and a model where nothing is saved. That gain was not measured. Off
+    // because the swarm may yet discard this state. Turn it on with fewer than three peers, or when a quorum is long
+    // gone. See journal/orders.md and journal/bugs/wrong-08-export-calls-older-the-newest.md.
     #[arg(long)]
     newest: bool,
     /// Ask nobody, and take the best verified state that is stored whole in DIR
+    // Gives a model with no peer online. Off because one disk may be far behind the swarm; how far was not measured.
+    // Turn it on when the swarm is gone. See journal/bugs/wrong-08-export-calls-older-the-newest.md.
     #[arg(long, requires = "dir", conflicts_with_all = ["invitation", "peers", "newest"])]
     offline: bool,
     /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those
+    // Lets a new run go on with the moments. What that gains in loss was not measured. Off because the file is larger
+    // and fails a strict load. Turn it on to start a run from this one. See journal/first-weights-and-export.md.
     #[arg(long)]
     optimizer: bool,
     /// Replace FILE even if it is not an earlier export of this run
+    // Saves removing the file first; nothing was measured. Off because a mistyped path would destroy a file. Turn it on
+    // when you mean to replace it. See journal/bugs/lost-08-commands-destroy-files.md.
     #[arg(long)]
     force: bool,
 }

@@ -28,6 +28,9 @@ pub struct Command {
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<Place>,
     /// Their machines never become voters. For those whom you trust less, or who will seldom be online
+    // Keeps a volunteer from holding up the quorum, or from replacing the weights as a hostile voter can. That gain was
+    // not measured. Off because saving needs voters, four or more to bear a loss. Turn it on for strangers, once enough
+    // steady members vote. See journal/bugs/hole-03-one-member-replaces-the-weights.md.
     #[arg(long)]
     no_vote: bool,
     /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs

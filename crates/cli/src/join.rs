@@ -47,9 +47,15 @@ pub struct Command {
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<Place>,
     /// Do not ask the router to forward a port
+    // Leaves the router as it is. Off because a swarm needs peers that can be dialled; what UPnP gains in epochs was
+    // not measured. Turn it on if you forward the port yourself, or want none open. It has no journal entry: see
+    // docs/networks.md.
     #[arg(long)]
     no_upnp: bool,
     /// Go on trying even if the link is too slow to keep up
+    // Lets a peer catch up by itself once its link is better. That gain was not measured. Off because until then it
+    // only uses up donors' uplinks: one at 40 kB/s stayed at epoch 1 while the others went on to 28. Turn it on if the
+    // link is slow only for a while. See journal/slow-links-and-caps.md.
     #[arg(long)]
     keep_trying: bool,
     /// The port on localhost for the dashboard and Prometheus [default: any]

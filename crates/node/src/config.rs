@@ -26,6 +26,9 @@ pub struct Config {
     /// for itself whether it can be dialled.
     pub public_address: Option<SocketAddr>,
     /// Whether to ask the home router to forward a port. `SWARMSTEP_UPNP=0` in the environment overrules this.
+    // Gains: a peer behind a router that allows it can be dialled, and so can sum and serve for others. The gain in
+    // epochs was not measured. Off here so that tests and the lab never ask a real router; `swarmstep join` and the
+    // Python package turn it on, as any program for volunteers should. It has no journal entry: see docs/networks.md.
     pub upnp: bool,
     /// Where to look for the swarm, besides the invitation's peers and the remembered ones.
     pub bootstrap: Vec<SocketAddr>,
@@ -46,6 +49,9 @@ pub struct Config {
     pub keeps_status: bool,
     /// Whether it keeps only one state in memory even if that is small, as it does if it is
     /// [large](swarmstep_protocol::Charter::is_large). All peers of a run must say the same.
+    // Gains a state's worth of memory or more. At 400M, this and the shelf took a peer from 20 GB in all to under 7.7
+    // GB beside its trainer's 3.9; small models were not measured. Off because a decider then steps twice, and a state
+    // under 512 MB is cheap to keep. Turn it on to test large models' code on a small one. See journal/one-state.md.
     pub one_state: bool,
     /// Makes the transport beneath encryption. Called inside a tokio runtime.
     pub transport: Box<dyn Fn() -> RawTransport + Send>,

@@ -59,6 +59,7 @@ pub struct Charter {
     /// The peer that votes alone on the first anchor. It begins with [`VoteFile::founders`](crate::VoteFile::founders).
     pub founder: PeerKey,
     /// Whether a peer that starts and finds no quorum may train after a minute all the same, unconfirmed.
+    // Off by default. The field of this name in crates/organiser/src/recipe/mod.rs says why, and when to turn it on.
     pub go_on_alone: bool,
 }
 

@@ -31,13 +31,21 @@ pub struct Fuzz {
     #[arg(long, value_name = "1-6", value_parser = clap::value_parser!(u8).range(1..=6))]
     until_promise: Option<u8>,
     /// Have peers keep only one state in memory, as those of a large model do
+    // Tests large models' code at small sizes; seeds 604990, 10003022 and 10007116 showed bugs with it. Off because a
+    // small model's peers keep both states, and a seed should play what they do. Turn it on after changing the step or
+    // catching up. See journal/one-state.md, journal/fuzzing.md and journal/short-uplinks.md.
     #[arg(long)]
     one_state: bool,
     /// Have up to a quarter of the machines miscalculate their steps for a while, on top of the seed's faults
+    // Found that a sole decider's wrong step was sealed, in 7 of 400 seeds at e00b87c. Off so that each seed keeps its
+    // own faults. Turn it on after changing how steps are checked. See journal/fuzzing.md, "Wrong steps".
     #[arg(long)]
     wrong_steps: bool,
     /// Add these kinds of fault to the seed's own: empty-folders, old-disks, full-disks, hung-disks, failed-reads,
     /// broken-pairs
+    // Finds what the usual faults miss: `failed-reads` failed 31 of 80 seeds before LOST 6 was fixed. Off so that old
+    // seeds replay as they were. Turn them on after any change to disks or connections. See
+    // journal/bugs/check-01-kind-faults.md.
     #[arg(long, value_name = "KIND,..", value_delimiter = ',', value_parser = extra)]
     add: Vec<Extra>,
     /// Write the scenario, record and report of each failure, or of the one seed, to DIR/SEED

@@ -29,6 +29,8 @@ pub struct Sweep {
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// Play only the sizes that have no report in DIR yet
+    // Saves playing finished sizes again; the time was not measured. Off because their reports may be of other code.
+    // Turn it on after a sweep was interrupted. It has no journal entry.
     #[arg(long)]
     resume: bool,
 }

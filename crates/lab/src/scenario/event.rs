@@ -39,12 +39,17 @@ pub struct Event {
     /// For `partition`: into how many sets the victims are cut. 1 if not given.
     pub islands: Option<u32>,
     /// For `partition`: whether the victims still hear the rest.
+    // Tests a cut that only one side notices. Off because an ordinary cut goes both ways. Turn it on to test how peers
+    // detect failures. How many bugs it finds was not measured. It has no journal entry.
     pub one_way: Option<bool>,
     /// For `skew`: the jump of the wall clock.
     pub by_s: Option<f64>,
     /// For `restore`: how far back the disk goes.
     pub age_s: Option<f64>,
     /// For `restore`: whether the files are copied back, which a peer can notice. If not, it is a snapshot of the disk.
+    // Tests that a copied folder loses its vote. Off because a snapshot, which a peer cannot notice, is the harder
+    // fault. Turn it on to play a restore from a backup. How many bugs it finds was not measured. See
+    // journal/bugs/lost-07-old-disks-vote.md.
     pub by_copy: Option<bool>,
 }
 

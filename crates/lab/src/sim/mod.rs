@@ -48,14 +48,19 @@ pub struct Options {
     /// What the organiser does, in order, each with its time on the scenario's clock.
     pub interventions: Vec<(f64, Intervention)>,
     /// Whether messages are encoded and decoded, and so share nothing with their sender. It is much slower.
+    // Gains: a run also tests the wire format. Off because it is slower; neither the gain nor the cost was measured.
+    // Turn it on after changing a message. The fuzzer draws it for three in ten small swarms. It has no journal entry.
     pub encodes: bool,
     /// Whether peers keep only one state in memory even if it is small, as they do if it is large.
+    // Off by default. `--one-state` in crates/cli/src/lab/fuzz.rs says why, and when to turn it on.
     pub one_state: bool,
     /// How long the director takes to notice what a peer does, and so how far into a `during` its events strike.
     pub notice_lag: Duration,
     /// When the faults are over, for a run that is to end as soon as the swarm has recovered.
     pub calm: Option<Calm>,
     /// Whether to print a line for each seal, and the report of a panic.
+    // Off so that tests and the fuzzer are quiet. Turn it on to watch a single run. Nothing was measured. It has no
+    // journal entry.
     pub talks: bool,
     /// What else to print.
     pub trace: Option<Trace>,

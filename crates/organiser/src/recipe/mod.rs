@@ -44,6 +44,10 @@ struct File {
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
     codec: Option<Codec>,
+    // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. The epochs that this
+    // gains were not measured. Off because its first answer may then lack what is saved, and of the branches that peers
+    // make apart only one is kept. Turn it on for a few friends who are seldom online together. See
+    // journal/bugs/wrong-06-answers-before-catching-up.md.
     #[serde(default)]
     go_on_alone: bool,
     #[serde(default)]

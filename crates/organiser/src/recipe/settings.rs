@@ -23,8 +23,15 @@ pub(super) struct OptimizerTable {
     betas: Option<Spanned<Vec<f64>>>,
     eps: Option<Spanned<f64>>,
     momentum: Option<Spanned<f64>>,
+    // These two are on at staleness 1, and off at 0, so that a run there is PyTorch's AdamW step for step. At 0, plain
+    // AdamW needed 1.06 to 1.09 times the epochs of the best rule at 128 rows an epoch (lookahead 0.4), and 1.22 times
+    // at 1,024 (caution). That was one small GPT. Turn them on at 0 if you can tune them and need not match PyTorch.
+    // See journal/staleness.md.
     lookahead: Option<Spanned<f64>>,
     cautious: Option<Spanned<bool>>,
+    // Takes an export's weights without its optimizer's state, so a new run can use another optimizer or other betas.
+    // Off so that moments are never dropped unasked. Turn it on when `init` refuses the moments. Its effect on the loss
+    // was not measured. See journal/first-weights-and-export.md.
     #[serde(default)]
     pub reset: bool,
 }
