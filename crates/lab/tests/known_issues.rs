@@ -143,8 +143,8 @@ fn peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handsh
 
 #[test]
 #[should_panic(expected = "known issue LATE 10")]
-fn a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {
-    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 4");
+fn a_trainer_on_a_thin_link_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {
+    let thin = |name| class(name, 1, 0).replace("up_mbit = 50", "up_mbit = 2");
     let run = "target_samples = 120, padding_mb = 4, checkpoint_every = 100";
     let classes = [thin("one"), thin("other")];
     let is_left = plays(run, &classes, "", 200).enumerate().all(|(index, calm)| {

@@ -123,7 +123,8 @@ impl Follower {
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.
-        let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
+        // One that stays only to serve its last update must not be seated.
+        let may_join = listed.is_some() || !position.is_leaving && has_reached(position, cx.anchors.newest().head);
         let offered = file.voter(cx).filter(|_| may_join && !file.is_out_of_order(cx));
         let gist = (
             cx.anchors.id(),

@@ -29,13 +29,11 @@ impl Peer {
         match (message, payload) {
             (Message::Chunk(ticket, label), Some(payload)) => self.on_chunk(from, ticket, label, payload),
             (Message::Chunk(..), None) | (_, Some(_)) => cx.refuse(Some(from), Refusal::Malformed),
-            (Message::Ack(ticket, kept), None) => {
-                if let (Some(Label::Part(part)), Some(round)) =
-                    (self.uplink.acknowledged(cx, from, ticket), &mut self.round)
-                {
-                    round.on_ack(cx, from, part, kept);
-                }
-            }
+            (Message::Ack(ticket, kept), None) => match (self.uplink.acknowledged(cx, from, ticket), &mut self.round) {
+                (Some(Label::Part(part)), Some(round)) => round.on_ack(cx, from, part, kept),
+                (Some(Label::Piece { root, index, .. }), _) => self.exchange.on_delivered(root, index),
+                _ => {}
+            },
             (Message::Addresses(addresses), None) => self.lobby.on_told(cx, &addresses),
             (Message::Untested(list), None) => {
                 list.into_iter().for_each(|(peer, address)| self.lobby.on_untested(cx, peer, address));

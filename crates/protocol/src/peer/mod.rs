@@ -358,7 +358,7 @@ impl Peer {
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.
     fn settle(&mut self) {
         if let Life::Resigning { until } = self.life
-            && (self.cx.now >= until || !self.anchoring.is_needed(&self.cx))
+            && (self.cx.now >= until || !(self.anchoring.is_needed(&self.cx) || self.has_last_copy_of_update()))
         {
             (self.life, self.round) = (Life::Leaving, None);
             self.replica.conclude_carry(&mut self.cx, &mut self.exchange);
@@ -380,6 +380,13 @@ impl Peer {
                 self.cx.note(Note::Doing(activity, doing));
             }
         }
+    }
+
+    /// Whether the newest update would go with this peer, though others in its round still need it.
+    fn has_last_copy_of_update(&self) -> bool {
+        let tip = self.replica.tip();
+        tip.plan().roster.0.len() > 1
+            && tip.update_root().is_some_and(|root| self.exchange.is_sole_source(&self.cx, root))
     }
 
     /// Sends the most urgent chunk that there is. The running round goes first.

@@ -56,6 +56,8 @@ pub(super) struct Blob {
     pub whole: Option<Arc<[Payload]>>,
     /// How many neighbours have each chunk.
     copies: Vec<u32>,
+    /// The chunks that somebody has acknowledged. A neighbour that has nothing to offer does not say what it has gained.
+    delivered: Bitmap,
     neighbours: BTreeMap<PeerId, Neighbour>,
     /// Whether no neighbour is owed any news, now or later.
     all_told: bool,
@@ -92,6 +94,7 @@ impl Blob {
             ordered: 0,
             whole: None,
             copies: vec![0; len],
+            delivered: Bitmap::new(len),
             neighbours: BTreeMap::new(),
             all_told: false,
             catching_up: false,
@@ -164,6 +167,16 @@ impl Blob {
             cx.act(Action::Shelve(update.to_vec()));
             self.shelves = true;
         }
+    }
+
+    pub fn on_delivered(&mut self, index: u32) {
+        self.delivered.set(index, true);
+    }
+
+    /// Whether it is whole, and has a chunk that nobody else is known to have.
+    pub fn has_last_copy(&self) -> bool {
+        let is_last = |(index, &copies)| copies == 0 && !self.delivered.contains(index);
+        self.whole.is_some() && (0..).zip(&self.copies).any(is_last)
     }
 
     pub fn is_partial(&self) -> bool {

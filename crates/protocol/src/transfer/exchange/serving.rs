@@ -26,6 +26,8 @@ const CATCH_UP_TURN: u64 = 8;
 const CATCH_UP_WEIGHT: (i64, i64) = (7, 3);
 /// Neither side saves up more than this while the other asks for nothing.
 const MAX_OWED_BYTES: i64 = 6 << 20;
+/// Whoever is fetching something asks for more of it within this long.
+const ASKING_GAP: Duration = ms(2000);
 
 pub(super) struct Order {
     pub from: PeerId,
@@ -75,6 +77,18 @@ impl Exchange {
         if !request.chunks.is_empty() {
             decline(cx, uplink, from, request);
         }
+    }
+
+    /// The receiver of a chunk has acknowledged it.
+    pub fn on_delivered(&mut self, root: Hash, index: u32) {
+        self.blobs.get_mut(&root).into_iter().for_each(|blob| blob.on_delivered(index));
+    }
+
+    /// Whether a part of `root` may be nowhere else, while it is new or somebody is asking for it.
+    pub fn is_sole_source(&self, cx: &Context, root: Hash) -> bool {
+        self.blobs.get(&root).is_some_and(|blob| {
+            blob.has_last_copy() && cx.since(blob.progress_at.max(blob.wanted_at.unwrap_or_default())) < ASKING_GAP
+        })
     }
 
     /// Gives back the orders that have waited too long.
