@@ -18,6 +18,7 @@ use crate::message::{AnchorMessage, Message, RoundMessage};
 use crate::note::{Note, Refusal};
 use crate::payload::Payload;
 use crate::start::Start;
+use crate::stutter::Stutter;
 use crate::time::{Time, ms};
 
 /// A peer ticks at least this often.
@@ -81,6 +82,7 @@ pub(crate) struct Context {
     pub witnesses: Witnesses,
     /// How often this process has noticed that it was frozen, or cut off from the quorum. Checkpoints may have been saved meanwhile.
     pub wakes: u32,
+    pub stutter: Stutter,
     pub rng: ChaCha8Rng,
     pub now: Time,
     pub wake_at: Time,
@@ -110,6 +112,7 @@ impl Context {
             resignations: Resignations::default(),
             witnesses: Witnesses::default(),
             wakes: 0,
+            stutter: Stutter::default(),
             rng: ChaCha8Rng::seed_from_u64(start.seed),
             now,
             wake_at: now,
@@ -126,6 +129,7 @@ impl Context {
     }
 
     pub fn set_time(&mut self, now: Time) {
+        self.stutter.pass(now - self.now, now - self.wake_at.max(self.now));
         if now - self.now > FROZEN {
             (self.thawed_at, self.wakes) = (now, self.wakes + 1);
         }

@@ -37,6 +37,7 @@ mod rows;
 mod scope;
 mod seal;
 mod start;
+mod stutter;
 #[cfg(test)]
 mod tests;
 mod time;

@@ -97,9 +97,11 @@ impl Uplink {
         self.speed.advertised()
     }
 
-    /// The speed to put on this peer's card, by which it is given work. It falls as soon as the link seems to.
+    /// The speed to put on this peer's card, by which it is given work. It falls as soon as the link seems to, and
+    /// while this process barely runs.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
-        BytesPerSecond(self.advertised().0 / if self.is_choked(cx, |flight| flight.telling) { CHOKED } else { 1 })
+        let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
+        BytesPerSecond(self.advertised().0 / if is_impaired { CHOKED } else { 1 })
     }
 
     /// Whether nothing is getting through, going by the chunks that count as `evidence`.

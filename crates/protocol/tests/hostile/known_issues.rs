@@ -12,8 +12,6 @@ use crate::sieges::usurped;
 use crate::swarm::{Letter, PEERS, Swarm, charter, id};
 use crate::{RECOVERY, letter, settled};
 
-/// Enough peers that the deciders are a minority of the voters.
-const CROWD: usize = 12;
 /// A member that has no seat and no vote, and never checks in.
 const VISITOR: usize = 99;
 const MINUTE: Duration = Duration::from_secs(60);
@@ -134,27 +132,6 @@ fn a_peer_with_an_empty_disk_is_backed_before_it_has_fetched_every_handover() {
     };
     assert!(swarm.run(RECOVERY, |swarm| is_backed(swarm.peer(5)), count));
     assert!(fetched.len() < HANDOVERS, "known issue LATE 6: it first took {} anchors", fetched.len());
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 10")]
-fn two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five() {
-    let is_slowed = |pause_ms| {
-        let mut swarm = crowd(pause_ms, charter(), CROWD, ms(500));
-        let closed = |swarm: &Swarm| swarm.peer(0).snapshot().tip.closed;
-        let began = closed(&swarm);
-        wait(&mut swarm, MINUTE / 2);
-        let (before, end) = (closed(&swarm), swarm.now + MINUTE);
-        while swarm.now < end {
-            [10, 11].into_iter().for_each(|index| swarm.freeze(index, ms(pause_ms)));
-            wait(&mut swarm, ms(pause_ms + pause_ms / 100));
-        }
-        5 * (closed(&swarm) - before) < 2 * (before - began)
-    };
-    assert!(
-        ![1200, 1000, 900, 1100, 1300, 800].into_iter().any(is_slowed),
-        "known issue LATE 10: the swarm is slowed fivefold"
-    );
 }
 
 #[test]
