@@ -3,6 +3,8 @@
 //! Either shows as a new life under a key to which there is a link already. The new link is not read until the old life
 //! has been asked for a sign of life. If none comes, the old one is gone. If one does, it is passed on to the new life.
 //! It is signed with the key that the two share, so no other member can make a peer believe that it is a copy.
+//!
+//! If the new link's life has been running for longer, it takes the other's place, and that one is told when it dials again.
 
 use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::{PeerId, Signature, Signer, Traffic, Verifier};
@@ -83,6 +85,14 @@ impl Network {
     pub(super) fn on_alive(&mut self, from: PeerId, other: u64, up_ms: u64, signature: Signature) {
         self.sessions.links.values_mut().filter(|it| it.peer() == Some(from)).for_each(|it| it.probed_seconds = None);
         let is_copy = |link: &Link| link.doubt.as_ref().is_some_and(|doubt| doubt.hello.incarnation == other);
+        // The hello came before the answer, so a life that had run for longer even then is surely the older.
+        let is_older = |link: &Link| link.doubt.as_ref().is_some_and(|doubt| doubt.hello.up_ms > up_ms);
+        let original = self.sessions.links.values().find(|it| it.key == from.key && is_copy(it) && is_older(it));
+        if let Some(link) = original {
+            let _ = link.send((Frame::Signal(Signal::Alive { other, up_ms, signature }), Traffic::Control));
+            self.sessions.hang_up(from);
+            return self.review_doubts();
+        }
         let copies = self.sessions.links.extract_if(.., |_, link| link.key == from.key && is_copy(link));
         for (id, link) in copies.collect::<Vec<_>>() {
             let _ = link.send((Frame::Signal(Signal::Alive { other, up_ms, signature }), Traffic::Control));
@@ -102,7 +112,7 @@ impl Network {
         }
     }
 
-    fn up_ms(&self) -> u64 {
+    pub(super) fn up_ms(&self) -> u64 {
         self.clock.now().0.as_millis() as u64
     }
 }

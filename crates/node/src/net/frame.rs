@@ -98,6 +98,8 @@ pub(super) struct Hello {
     /// The summary of those that the sender knows.
     pub revocations: Hash,
     pub incarnation: u64,
+    /// For how long that life has been running.
+    pub up_ms: u64,
     /// Where the sender can be dialled, if it knows that it can.
     pub address: Option<SocketAddr>,
     /// The port at which the sender hopes to be dialled, until a call back has come or failed.

@@ -56,7 +56,14 @@ impl Network {
         debug!(link = %connection, peer = ?key, remote = %seen, dialled = opened.listener.is_none(), "connected");
         let (revocations, incarnation) = (self.admission.gate(Gate::summary), self.incarnation);
         let untested_port = self.reach.is_untested().then(|| self.outside_port());
-        let hello = Hello { revocations, incarnation, address: self.address_for(seen), untested_port, seen };
+        let hello = Hello {
+            revocations,
+            incarnation,
+            up_ms: self.up_ms(),
+            address: self.address_for(seen),
+            untested_port,
+            seen,
+        };
         match Link::start(opened, key, hello, &self.shared) {
             Some(link) => _ = self.sessions.links.insert(connection, link),
             None => {

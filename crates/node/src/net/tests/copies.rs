@@ -44,14 +44,24 @@ async fn a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running() {
 }
 
 #[tokio::test]
-async fn the_original_does_not_leave_for_a_copy_that_somebody_has_met_first() {
-    let ((mut original, copy), mut other) = (original_and_copy().await, Host::with(public()).await);
+async fn the_original_takes_the_place_of_a_copy_that_somebody_has_met_first() {
+    let ((mut original, mut copy), mut other) = (original_and_copy().await, Host::with(public()).await);
     copy.send(other.contact(), 0, None);
     other.expect(copy.id, 0).await;
     original.send(other.contact(), 1, None);
-    let ended = original.first(|event| matches!(event, Lost(_) | NetEvent::Barred(_)).then_some(event)).await;
-    assert_eq!(ended, Lost(other.id));
-    assert!(original.ask(|network| network.has_warned_of_copy).await);
+    tokio::select! {
+        biased;
+        ended = original.first(|event| matches!(event, Lost(_) | NetEvent::Barred(_)).then_some(event)) => {
+            panic!("the original is shut out: {ended:?}")
+        }
+        news = other.news() => assert_eq!(news, Lost(copy.id)),
+    }
+    other.expect(original.id, 1).await;
+    original.until(|network| network.has_warned_of_copy).await;
+    assert_eq!(send_until_barred(&mut copy, other.contact()).await, JoinError::Copy);
+    other.send(original.contact(), 2, None);
+    let next = original.first(|event| matches!(event, Received { .. } | NetEvent::Barred(_)).then_some(event)).await;
+    assert!(matches!(next, Received { .. }), "{next:?}");
 }
 
 #[tokio::test]
