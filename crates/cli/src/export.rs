@@ -81,7 +81,9 @@ fn remedy(error: &VisitError) -> &'static str {
             "try again later, name a holder with --peer HOST:PORT, or try --epoch or --newest"
         }
         VisitError::NoSuchSeal(_) => "name the peer that has it with --peer HOST:PORT, or its folder with --dir DIR",
-        VisitError::NoState => "try again later, or name another peer with --peer HOST:PORT",
+        VisitError::NoState | VisitError::LogOutOfReach => {
+            "try again later, or name another peer with --peer HOST:PORT"
+        }
     }
 }
 

@@ -303,6 +303,8 @@ pub enum Proof {
     Organiser(Signature),
     /// A quorum has precommitted it.
     Votes(Certificate),
+    /// The founder has signed that this handover is in its log. That is a *shortcut*, which only an empty log takes.
+    Founder(Signature),
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.
@@ -315,6 +317,11 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// See [`Proof::Founder`].
+    pub fn is_shortcut(&self) -> bool {
+        matches!(self.proof, Proof::Founder(_))
+    }
+
     /// Whether enough of its voters have signed that they hold its floor for that to be called saved (promise 5).
     pub fn saves(&self) -> bool {
         matches!(&self.proof, Proof::Votes(certificate) if certificate.holders().count() >= HOLDERS_TO_SAVE)

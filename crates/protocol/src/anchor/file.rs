@@ -103,6 +103,8 @@ pub(super) struct FileWriter {
     /// What the disk surely has.
     synced: Option<VoteFile>,
     writing: Option<(JobId, VoteFile)>,
+    /// How many of the log's unwritten anchors go with that write.
+    extras: usize,
     /// When the newest write began, and how long the last one to succeed took.
     began: Time,
     took: Duration,
@@ -113,7 +115,7 @@ pub(super) struct FileWriter {
 
 impl FileWriter {
     pub fn open(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
-        handovers.into_iter().for_each(|handover| _ = cx.anchors.restore(handover));
+        cx.anchors.restore_all(handovers);
         // Without its handovers the log is further back than the votes, and they could be cast again.
         let found = found.filter(|file| file.newest.clone().is_none_or(|newest| cx.anchors.restore(newest)));
         let synced = found.clone().filter(|file| !file.is_copy);
@@ -130,6 +132,7 @@ impl FileWriter {
             wanted,
             synced,
             writing: None,
+            extras: 0,
             began: cx.now,
             took: Duration::ZERO,
             failed_at: None,
@@ -213,7 +216,9 @@ impl FileWriter {
         let is_due = self.is_failing() || self.synced.as_ref() != Some(&self.wanted);
         if self.writing.is_none() && rested && is_due {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
-            let (file, handovers) = (Box::new(self.wanted.clone()), cx.anchors.handovers_after(written).to_vec());
+            let handovers = [&cx.anchors.unwritten, cx.anchors.handovers_after(written)].concat();
+            let file = Box::new(self.wanted.clone());
+            self.extras = cx.anchors.unwritten.len();
             self.trying_since.get_or_insert(cx.now);
             self.writing = Some((cx.run(Work::Votes { file, handovers }), self.wanted.clone()));
             self.began = cx.now;
@@ -228,6 +233,7 @@ impl FileWriter {
                 }
                 (self.synced, self.failed_at, self.took) = (Some(file), None, cx.now - self.began);
                 self.trying_since = None;
+                cx.anchors.unwritten.drain(..self.extras);
             }
             Some(_) => self.failed_at = Some(cx.now),
             None => {}

@@ -1,10 +1,13 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
+mod shortcut;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 use super::body::{Anchor, AnchorBody, AnchorId, Proof};
 use super::voters::Voters;
 use super::votes::Phase;
@@ -43,9 +46,18 @@ pub enum AnchorError {
 pub struct AnchorLog {
     run: Hash,
     organiser: PeerKey,
+    founder: PeerKey,
     /// Never empty. The last names the voters, and its hash is beside it.
     handovers: Vec<Anchor>,
     handover: Hash,
+    /// Whether those between the first two are missing, since it took a [`shortcut`]. The second's proof is then unchecked,
+    /// and is neither passed on as news nor written.
+    has_gap: bool,
+    shortcut: Option<Anchor>,
+    /// The latest genuine shortcut that it has been shown.
+    outrun_by: AnchorId,
+    /// The shortcuts, and the handovers from a gap, that are not yet on the disk.
+    pub(super) unwritten: Vec<Anchor>,
     newest: Anchor,
     /// When that was made, if this peer has been told.
     made_at: Option<Time>,
@@ -59,7 +71,21 @@ impl AnchorLog {
     pub fn new(charter: &Charter, organiser: PeerKey) -> Self {
         let newest = Anchor { body: Arc::new(AnchorBody::genesis(charter)), proof: Proof::Charter };
         let (handovers, handover) = (vec![newest.clone()], newest.body.hash());
-        Self { run: charter.id(), organiser, handovers, handover, newest, made_at: None, saved: None, overruled: None }
+        Self {
+            run: charter.id(),
+            organiser,
+            founder: charter.founder,
+            handovers,
+            handover,
+            has_gap: false,
+            shortcut: None,
+            outrun_by: AnchorId::default(),
+            unwritten: Vec::new(),
+            newest,
+            made_at: None,
+            saved: None,
+            overruled: None,
+        }
     }
 
     /// The newest anchor, with its proof.
@@ -104,6 +130,9 @@ impl AnchorLog {
 
     /// Adds an anchor that is later than the newest, if it is genuine. False if it is not later.
     pub fn accept(&mut self, anchor: Anchor, verifier: &dyn Verifier) -> Result<bool, AnchorError> {
+        if anchor.is_shortcut() {
+            return self.accept_shortcut(anchor, verifier);
+        }
         if anchor.body.id <= self.id() || !self.is_linked(&anchor.body) {
             return self.compare(&anchor, verifier).map(|()| false);
         }
@@ -127,6 +156,10 @@ impl AnchorLog {
         if body.id.era < self.id().era || body == &*self.handovers[0].body {
             return Ok(());
         }
+        // Who voted in a gap is not known, so nothing there can be shown to conflict.
+        if let Some(oldest) = self.gap_before().filter(|oldest| body.id <= oldest.id && body.id.number > 0) {
+            return oldest.may_follow(body).then_some(()).ok_or(AnchorError::Unlinked);
+        }
         let (voters, fits) = if body.id == self.handovers[0].body.id && body.handover == self.run {
             (self.voters(), false)
         } else {
@@ -143,13 +176,14 @@ impl AnchorLog {
     /// Where the handover with this hash is among the others.
     fn place_of(&self, handover: Hash) -> Option<usize> {
         let last = (handover == self.handover).then(|| self.handovers.len() - 1);
-        last.or_else(|| self.handovers[1..].iter().rposition(|next| next.body.handover == handover))
+        let place = last.or_else(|| self.handovers[1..].iter().rposition(|next| next.body.handover == handover));
+        place.filter(|&at| at > 0 || !self.has_gap)
     }
 
     /// What to ask for when a peer's anchors after `after` were [unlinked](AnchorError::Unlinked): its log may have left
     /// this one earlier. `None` if there is nothing earlier.
     pub(crate) fn further_back(&self, after: AnchorId) -> Option<AnchorId> {
-        let known = self.handovers.len() - self.handovers_after(after).len();
+        let known = self.handovers.partition_point(|known| known.body.id <= after);
         // The last that is asked for is the order with which its log begins, since two orders can have one era.
         let earlier = known.checked_sub(MAX_ANCHORS_SENT).map(|at| self.handovers[at + 1].body.id);
         Some(earlier.unwrap_or_default()).filter(|&id| id < after)
@@ -163,6 +197,10 @@ impl AnchorLog {
 
     /// Adds an anchor that this peer accepted in an earlier life. False if those that it follows from are missing.
     pub(super) fn restore(&mut self, anchor: Anchor) -> bool {
+        if anchor.is_shortcut() {
+            self.take_shortcut(anchor.clone());
+            return anchor.body.id <= self.id();
+        }
         let (known, linked) = (anchor.body.id <= self.id(), self.is_linked(&anchor.body));
         if linked && !known {
             self.push(anchor);
@@ -186,6 +224,7 @@ impl AnchorLog {
     fn push(&mut self, anchor: Anchor) {
         if anchor.body.is_order() {
             self.handovers.clear();
+            (self.has_gap, self.shortcut) = (false, None);
             self.overruled = Some(self.newest.body.clone());
             self.saved.take_if(|saved| *saved != anchor.body.floor);
         }
@@ -199,13 +238,19 @@ impl AnchorLog {
         (self.newest, self.made_at) = (anchor, None);
     }
 
-    /// The handovers that are later than `id`.
+    /// The handovers that are later than `id`, and than any gap.
     pub(super) fn handovers_after(&self, id: AnchorId) -> &[Anchor] {
+        let id = self.gap_before().map_or(id, |oldest| oldest.id.max(id));
         &self.handovers[self.handovers.partition_point(|known| known.body.id <= id)..]
     }
 
-    /// What a peer needs whose newest anchor is `theirs`, or as much of that as goes in one message.
+    /// What a peer needs whose newest anchor is `theirs`, or as much of that as goes in one message. If that is in a gap, only
+    /// a newcomer can be helped, and others are shown that there is more.
     pub fn news_for(&self, theirs: AnchorId) -> Vec<Anchor> {
+        if self.gap_before().is_some_and(|oldest| theirs < oldest.id) {
+            let is_new = theirs == AnchorId::default();
+            return if is_new { self.shortest_news_for(theirs) } else { Vec::from_iter(self.shortcut.clone()) };
+        }
         let newest = Some(&self.newest).filter(|newest| newest.body.id > theirs && newest.body.voters.is_none());
         self.handovers_after(theirs).iter().chain(newest).take(MAX_ANCHORS_SENT).cloned().collect()
     }

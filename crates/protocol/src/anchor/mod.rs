@@ -31,7 +31,7 @@ use self::file::FileWriter;
 pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
-pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT};
+pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
 pub use self::log::{AnchorError, AnchorLog};
 pub use self::resignations::Resignation;
 pub(crate) use self::resignations::Resignations;

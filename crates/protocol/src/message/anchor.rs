@@ -6,7 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::{
-    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_VOTERS, Resignation,
+    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS,
+    Resignation,
 };
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
@@ -31,6 +32,10 @@ pub enum AnchorMessage {
     Resigned(Resigned),
     /// A peer to a voter, or a voter's answer.
     Testimony(Testimony),
+    /// Asks for this handover and some before it, which the sender has passed over by a shortcut.
+    AskEarlier(AnchorId),
+    /// The answer, oldest first. It is empty if the sender lacks them too.
+    Earlier(#[serde(deserialize_with = "bounded::list::<MAX_EARLIER_SENT, _, _, _>")] Vec<Anchor>),
 }
 
 /// See [`AnchorMessage::Resigned`].

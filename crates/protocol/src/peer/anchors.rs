@@ -32,6 +32,10 @@ impl Peer {
             let news = News { anchors: vec![anchor], after: self.cx.anchors.id(), age: Some(Millis::default()) };
             self.on_news(self.cx.me.id, news);
         }
+        let (me, is_fresh) = (self.cx.me.id, self.cx.anchors.age(self.cx.now).is_some());
+        if works && is_fresh && self.cx.anchors.sign_shortcut(me.key, &*self.cx.signer) {
+            self.pass_on_shortcut(me);
+        }
     }
 
     fn note_made(&mut self, anchor: &Anchor) {
@@ -52,6 +56,11 @@ impl Peer {
         match message {
             AnchorMessage::Ask(theirs) => self.send_anchors(from, theirs),
             AnchorMessage::News(news) => self.on_news(from, news),
+            AnchorMessage::AskEarlier(id) => {
+                let earlier = self.cx.anchors.handovers_up_to(id);
+                self.cx.send_anchoring(from.into(), AnchorMessage::Earlier(earlier));
+            }
+            AnchorMessage::Earlier(earlier) => self.on_earlier(from, earlier),
             AnchorMessage::Report(report) => {
                 self.ask_for_anchors(from.into(), report.after);
                 self.anchoring.on_report(&mut self.cx, from, *report);
@@ -118,17 +127,27 @@ impl Peer {
     /// Sends a peer the anchors after `theirs`, if there are any.
     pub(super) fn send_anchors(&mut self, to: PeerId, theirs: AnchorId) {
         let log = &self.cx.anchors;
-        let anchors = log.news_for(theirs);
-        if let Some(last) = anchors.last() {
-            let age = log.age(self.cx.now).filter(|_| last.body.id == log.id()).map(Millis::from);
+        let anchors = log.shortest_news_for(theirs);
+        if let Some(last) = anchors.last().map(|last| last.body.id) {
+            let age = log.age(self.cx.now).filter(|_| last == log.id()).map(Millis::from);
+            let passes_shortcut = theirs < log.shortcut_id() && log.shortcut_id() <= last && !anchors[0].is_shortcut();
             self.cx.send_anchoring(to.into(), AnchorMessage::News(News { anchors, after: theirs, age }));
+            if passes_shortcut {
+                self.send_shortcut(to);
+            }
         }
+    }
+
+    /// Sends the shortcut to a peer that has its handover, since a newcomer may ask anybody.
+    fn send_shortcut(&mut self, to: PeerId) {
+        let (anchors, after) = (Vec::from_iter(self.cx.anchors.shortcut().cloned()), self.cx.anchors.shortcut_id());
+        self.cx.send_anchoring(to.into(), AnchorMessage::News(News { anchors, after, age: None }));
     }
 
     fn on_news(&mut self, from: PeerId, News { anchors, after, age }: News) {
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
-        let was_fresh = self.cx.anchors.age(self.cx.now).is_some();
+        let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
         let accept =
             |it: Anchor| self.cx.anchors.accept(it.clone(), &*self.cx.signer).map(drop).map_err(|why| (why, it));
         let outcome = anchors.into_iter().try_for_each(accept);
@@ -149,6 +168,8 @@ impl Peer {
             self.pass_on(from, before);
             self.leave_outdated_round();
             self.cx.wake_soon();
+        } else if self.cx.anchors.shortcut_id() > shortcut {
+            self.pass_on_shortcut(from);
         }
         match outcome {
             Ok(()) if is_full && self.cx.anchors.id() > before => {
@@ -183,10 +204,17 @@ impl Peer {
 
     /// Passes the anchors after `before` up and down the round's keys, and if this peer made the last, to its voters.
     fn pass_on(&mut self, informer: PeerId, before: AnchorId) {
+        self.next_to_hear(informer).into_iter().for_each(|receiver| self.send_anchors(receiver, before));
+    }
+
+    fn pass_on_shortcut(&mut self, informer: PeerId) {
+        self.next_to_hear(informer).into_iter().for_each(|receiver| self.send_shortcut(receiver));
+    }
+
+    fn next_to_hear(&self, informer: PeerId) -> Vec<PeerId> {
         let round = self.round.iter().flat_map(|round| round.followers().map(|it| it.id).chain(round.hosts()));
         let contacts = self.anchoring.followers().filter(|_| informer == self.cx.me.id);
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
-        let receivers: Vec<PeerId> = contacts.chain(round).filter(|&id| told.insert(id)).collect();
-        receivers.into_iter().for_each(|receiver| self.send_anchors(receiver, before));
+        contacts.chain(round).filter(|&id| told.insert(id)).collect()
     }
 }

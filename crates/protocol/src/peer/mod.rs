@@ -2,6 +2,7 @@
 
 mod anchors;
 mod branches;
+mod gap;
 mod hails;
 mod inbox;
 mod papers;
@@ -17,6 +18,7 @@ use rand::seq::IndexedRandom;
 
 use swarmstep_tensor::Stage;
 
+use self::gap::Filling;
 use self::papers::Desk;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 pub use self::waiting::Assurance;
@@ -65,6 +67,7 @@ pub struct Peer {
     has_conflict: bool,
     /// The peers whose anchors it has refused, and when.
     refused_logs: BTreeMap<PeerId, Time>,
+    filling: Filling,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
@@ -122,6 +125,7 @@ impl Peer {
             asked_anchors_at: None,
             has_conflict: false,
             refused_logs: BTreeMap::new(),
+            filling: Filling::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             desk: Desk::default(),
@@ -285,6 +289,7 @@ impl Peer {
         self.answer_strays();
         self.make_anchors();
         self.ask_witnesses();
+        self.ask_for_earlier();
         self.look_around();
 
         let cx = &mut self.cx;

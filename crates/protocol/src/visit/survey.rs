@@ -141,12 +141,17 @@ impl Survey {
         let answered = self.sources.values().filter(|source| source.has_answered && source.is_compared);
         let answered: BTreeSet<SocketAddr> = answered.filter_map(|source| source.address).collect();
         let is_all = || self.addresses.keys().all(|address| answered.contains(address));
-        let has_waited = |at| self.now - at >= SURVEY && !self.is_fetching_log();
+        let has_waited = |at| self.now - at >= SURVEY && !self.is_fetching_log() && !self.is_outrun();
         self.answered_at.is_some_and(|at| has_waited(at) || is_all() && !self.is_behind())
     }
 
     fn is_behind(&self) -> bool {
         self.holdings().any(|(_, holdings)| holdings.anchor > self.anchors.id())
+    }
+
+    /// Whether the peers that are ahead have shown a shortcut in place of what it needs next. Its anchor is then an old one.
+    pub fn is_outrun(&self) -> bool {
+        self.anchors.is_outrun() && self.is_behind()
     }
 
     /// Whether it is in the middle of a long log. Its newest anchor may then be months old.

@@ -82,6 +82,8 @@ pub struct StateCopy {
 pub enum VisitError {
     #[error("no peer has answered")]
     NoAnswer,
+    #[error("the peers in reach are new to the run, and do not have its older anchors yet: try again later")]
+    LogOutOfReach,
     #[error("no checkpoint is saved: that takes three peers, and the run has {peers} (it is at epoch {epoch})")]
     TooFewPeers { epoch: Epoch, peers: u32 },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]

@@ -1,13 +1,13 @@
 //! Bugs that are still open. Each test fails in its last assertion, and its file in `journal/bugs` says why.
 
-use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::time::Duration;
 
-use serde_json::{Value, json};
+use serde_json::json;
 use swarmstep_protocol::{Charter, Peer, Roster};
 
 use crate::histories::{Paced, papers};
+use crate::shortcuts::{HANDOVERS, age, anchors_until_backed};
 use crate::sieges::usurped;
 use crate::swarm::{Letter, PEERS, Swarm, charter, id};
 use crate::{RECOVERY, letter, settled};
@@ -117,21 +117,12 @@ fn one_pair_that_cannot_connect_leaves_everybody_backed() {
 
 #[test]
 #[should_panic(expected = "known issue LATE 6")]
-fn a_peer_with_an_empty_disk_is_backed_before_it_has_fetched_every_handover() {
-    const HANDOVERS: usize = 100;
-    let mut swarm = crowd(0, charter(), 6, ms(1000));
-    for voters in [5, 6].into_iter().cycle().take(HANDOVERS) {
-        swarm.tamper = Box::new(move |it| Some(it).filter(|it| it.from < voters && it.to < voters));
-        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().voters().list().len() == voters, |_, _| {}));
-    }
-    swarm.restart(5, None);
-    let mut fetched = BTreeSet::new();
-    let count = |_: &mut Swarm, sent: &Letter| {
-        let anchors = &json!(sent.message)["Anchoring"]["News"]["anchors"];
-        fetched.extend(anchors.as_array().filter(|_| sent.to == 5).into_iter().flatten().map(Value::to_string));
-    };
-    assert!(swarm.run(RECOVERY, |swarm| is_backed(swarm.peer(5)), count));
-    assert!(fetched.len() < HANDOVERS, "known issue LATE 6: it first took {} anchors", fetched.len());
+fn without_the_founder_a_peer_with_an_empty_disk_is_backed_before_it_has_fetched_every_handover() {
+    let mut swarm = crowd(0, charter(), 7, ms(1000));
+    swarm.freeze(0, 1000 * MINUTE);
+    age(&mut swarm, 1..7, HANDOVERS);
+    let fetched = anchors_until_backed(&mut swarm, 6);
+    assert!(fetched < HANDOVERS, "known issue LATE 6: it first took {fetched} anchors");
 }
 
 #[test]

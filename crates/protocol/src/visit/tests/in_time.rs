@@ -1,6 +1,7 @@
 //! Visits during which time matters: the links are thin, the log is long, or the swarm changes meanwhile.
 
 use super::*;
+use crate::anchor::AnchorLog;
 use crate::time::ms;
 
 /// What a handover of 32 voters takes of a 10 Mbit/s uplink.
@@ -149,6 +150,32 @@ fn a_long_log_is_fetched_to_its_end_when_its_sender_dies() {
     scene.pass(3);
     scene.peers[0].conduct = Conduct::Dead;
     assert_eq!(scene.until(Visitor::outcome).unwrap().seal.epoch, Epoch(3));
+}
+
+/// A peer of an [`aged`] run that has taken a shortcut to the last handover but one, and has none before it.
+fn newcomer(handovers: u64) -> Script {
+    let (aged, founder) = (aged(handovers), FakeSigner(CHARTER.founder));
+    let mut log = AnchorLog::new(&CHARTER, ORGANISER);
+    aged.anchors[..handovers as usize].iter().for_each(|it| _ = log.accept(it.clone(), &founder));
+    assert!(log.sign_shortcut(CHARTER.founder, &founder));
+    Script { anchors: log.shortcut().into_iter().chain(&aged.anchors[handovers as usize..]).cloned().collect(), ..aged }
+}
+
+#[test]
+fn a_run_is_exported_from_peers_that_have_only_a_shortcut() {
+    assert_eq!(Scene::new(vec![newcomer(2000); 3]).export().seal.epoch, Epoch(3));
+}
+
+#[test]
+fn a_visitor_that_is_left_halfway_through_the_log_with_such_peers_chooses_nothing() {
+    for wish in [Wish::Best, Wish::Saved, Wish::Epoch(Epoch(1))] {
+        let mut scene = Scene::new(vec![aged(2000), Script { conduct: Conduct::Dead, ..newcomer(2000) }]);
+        scene.visitor.verify(wish);
+        scene.pass(3);
+        (scene.peers[0].conduct, scene.peers[1].conduct) = (Conduct::Dead, Conduct::Honest);
+        let outcome = scene.until(Visitor::outcome).map(|copy| copy.seal.epoch);
+        assert_eq!(outcome, Err(VisitError::LogOutOfReach));
+    }
 }
 
 #[test]

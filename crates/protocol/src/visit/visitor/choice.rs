@@ -169,6 +169,7 @@ impl Visitor {
         };
         let no_lender = |epoch| VisitError::NoLender { epoch, in_reach: in_reach(epoch) };
         match self.wish? {
+            _ if self.survey.is_outrun() => is_up.then_some(VisitError::LogOutOfReach),
             Wish::Saved => match self.download.as_ref().map(|download| download.seal.rank()).or(target) {
                 Some(rank) => is_up.then(|| no_lender(rank.epoch)),
                 None => self.survey.has_settled().then(|| self.nothing_saved()),
