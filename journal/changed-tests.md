@@ -392,3 +392,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |
 | `lose_the_heads_update` in `blackouts.rs` is told which disks lose the update, `settled` has a form for five peers, and LATE 15's expected failure is an ordinary test | No | Yes, checked. That test takes it off the same three disks, and has the same seed, four peers, timing and limit of 60 s. Only its marker and message changed. The form for five is used by new tests alone |
+| `the_original_does_not_leave_for_a_copy_that_somebody_has_met_first` becomes `the_original_takes_the_place_of_a_copy…` (LATE 10) | Yes. It required the original to be hung up on, which was the bug | Not yet checked. The original must still warn and not leave. It must now get through too, and the copy must leave |
+| LATE 10's expected failure of a leaving trainer has uplinks of 2 Mbit/s for 4 | No: its old play passes now | Not yet checked. The old play is an ordinary test in `last_update.rs` |

@@ -96,11 +96,11 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 3](late-03-pairs-that-cannot-connect.md) | pairs that cannot connect stall rounds, start branches, and are never counted | **open** |
 | [LATE 4](late-04-updates-before-state.md) | stragglers fetched updates before the state that they needed first | fixed |
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
-| [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **open** |
+| [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **narrowed** |
 | [LATE 7](late-07-monthly-cap-forgotten.md) | the monthly cap is forgotten on a full disk, or after a jump of the clock | **narrowed** |
 | [LATE 8](late-08-fast-host-gives-up.md) | a host with a fast uplink gave healthy rounds up | **narrowed** |
 | [LATE 9](late-09-other-late-seeds.md) | other ways of being late | **open** |
-| [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **open** |
+| [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **narrowed** |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm whose only owners have thin downlinks keeps falling apart | **open** |

@@ -1,39 +1,48 @@
 # LATE 10: peers that barely run, copied folders, and trainers that stop together
 
-**Narrowed.** Three smaller faults cost time, or left two trainers with different last models. The second is fixed.
+**Narrowed.** Three smaller faults cost time, or left two trainers with different last models. The first two are fixed, and the third for an update that can be handed over in 4 s.
 
 ## How it showed
 
+The review of b89677d found all three.
+
 1. Two peers that ran for a moment in each second slowed the others' epochs thirtyfold (the outside check's `stutter`).
-2. Two running copies of one folder kept unseating each other. Nothing was saved for 50 s, and no warning named the cause.
+2. Two running copies of one folder kept unseating each other. Nothing was saved for 50 s, and no warning named the cause. After the first fix, a copy that had got
+   every connection while the original was paused kept the original out for good.
 3. Two trainers on a capped uplink both stopped at epoch 6. The faster left before the other had the update, and they ended with different models, one of them unbacked.
 
 ## Cause
 
-1. Not traced. Such a peer is never silent for the 3 s that would count it as gone, so it seems to keep its roles, and each exchange with it takes a second.
-   Pauses of about a second slow the test's swarm sevenfold or more, and pauses of 2.5 s did not.
-2. A new connection under a known key is taken for that peer's restart, and replaces the old one.
-3. A peer that leaves does not wait until somebody else has its last update.
+1. Such a peer is never silent for the 3 s that would count it as gone, and its card still showed a good uplink. So it went on hosting keys and owning chunks, and each of an epoch's exchanges with it took a second.
+2. A new connection under a known key was taken for that peer's restart, and replaced the old one. The first fix kept whichever life had come first, even the younger.
+3. A peer that leaves did not wait until somebody else had its last update.
 
 ## Fix
 
-1. Not tried. Judge hosts, owners and deciders by how long they take to answer, and let a peer that keeps noticing its own pauses decline those roles.
+1. A peer notices when its ticks are late (`stutter.rs`). Once its pauses exceed its running time by 3 s, its card shows a sixteenth of its uplink, as it does for a choked link, and the roles go to others.
+   One or two sleeps do not count, nor do delays under 250 ms.
 2. A link from a new life of a key is not read until the old life has been asked for a sign (`crates/node/src/net/copies.rs`). If none comes, it was a restart.
    If one does, it is passed on to the new life, which leaves and says why if it is the younger. The sign is signed with their own key, so no member can fake it.
-3. Tried, and not yet in the tree: a peer that is asked to leave stays for up to 4 s while its newest update has a chunk that no neighbour has announced or acknowledged,
-   and that update is under 2 s old or has been asked for since. The test then passed on all 20 seeds. It builds on the resignations of HANG 4, and has not been fuzzed.
-   On uplinks of 4 Mbit/s the other got the last state in 20 plays of 20 with it, and in 8 without; on 2 Mbit/s, in 19 with it. It must also keep such a leaver from consenting to be a voter, or a swarm that is being switched off could hand it the votes.
+   If the new link's hello shows the older life, it takes the other's place, and the copy gets the sign when it dials again.
+3. A peer that is asked to leave stays, within the 4 s that a voter has to resign, while its newest update has a chunk that no neighbour has announced or acknowledged,
+   and that update is under 2 s old or has been asked for since. It does not consent to become a voter meanwhile, or a swarm that is being switched off could hand it the votes.
 
 ## Tests
 
-1. `two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five`, in `crates/protocol/tests/hostile/known_issues.rs`.
-2. `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` and two more in `crates/node/src/net/tests/copies.rs`, and
+Each failed before its fix.
+
+1. `two_peers_that_barely_run_cost_ten_others_less_than_four_epochs_in_five`, in `crates/protocol/tests/hostile/stutter.rs`. That swarm closes 42 epochs a minute. With pauses of 0.6 to 2 s it closed 4 to 7, and now closes 21 to 41.
+   In the outside check's `stutter`, seeds 1 and 3, epochs keep their half second, but for two or three of 4 to 8 s.
+2. `a_second_copy_of_a_folder_does_not_unseat_the_one_that_is_running` and `the_original_takes_the_place_of_a_copy_that_somebody_has_met_first`, in `crates/node/src/net/tests/copies.rs`, and
    `a_copy_of_a_running_peers_folder_leaves_and_says_why`, in `crates/node/tests/node/joining.rs`.
-3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/known_issues.rs`.
+3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/last_update.rs`. On uplinks of 4 Mbit/s the other gets the last state in 20 plays of 20, and did in 8.
+   The expected failure, in `crates/lab/tests/known_issues.rs`, is the same play on 2 Mbit/s.
 
 ## Cost
 
-2. Two more signals, in version 17 of the wire. After a crash that closed no connection, a restarted peer waits up to 3 s for each peer that still has the old one.
+1. Where every dialable peer stutters, the waits that follow from the uplinks are up to sixteen times as long.
+2. Two more signals and a field in the hello, in version 17 of the wire. After a crash that closed no connection, a restarted peer waits up to 3 s for each peer that still has the old one.
+3. Such a peer takes up to 4 s longer to leave.
 
 ## Attacks
 
@@ -42,6 +51,6 @@ From reading: no wall clock is used, the two lives cannot each find itself the y
 
 ## What is left
 
-1. A machine that is swapping can slow everybody. Stop its peer.
-2. A peer that is silent for 2 to 3 s, because it is paused or its uplink is full, still loses that one connection to its copy. If it loses them all, neither leaves: the copy runs, and the original stays shut out, with a warning that names the cause. Two copies that share no peer do not notice each other.
-3. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.
+1. A seal waits for a stuttering peer as for any straggler, so epochs that are no longer than its pauses take up to twice as long. One whose link is over eight times as fast as the others' may keep its roles.
+2. Two copies that share no peer do not notice each other.
+3. An update that takes longer than 4 s to hand over still goes with its last holder, since leaving must be bounded. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.

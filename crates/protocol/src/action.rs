@@ -163,7 +163,7 @@ pub enum Work {
     Votes {
         /// The whole file.
         file: Box<VoteFile>,
-        /// Those since the last file that was written.
+        /// Those since the last file that was written, after any new shortcuts and handovers from a gap.
         handovers: Vec<Anchor>,
     },
     /// Brings chunks back into memory, after any earlier [`Shelve`](Action::Shelve) has ended. Gives nothing.

@@ -47,7 +47,8 @@ use crate::visit::Lender;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
 const CUT_MARGIN: Duration = ms(150);
-/// A voter that is asked to leave stays for no longer than this to vote its successors in.
+/// A voter that is asked to leave stays for no longer than this to vote its successors in, and any peer to
+/// hand over its last update.
 const RESIGNING_LIMIT: Duration = ms(4000);
 
 /// The whole protocol of one peer.
@@ -84,7 +85,7 @@ pub struct Peer {
 #[derive(PartialEq)]
 enum Life {
     Running,
-    /// It has been asked to leave, and stays in its round while the voters need it. It neither trains nor tells epochs.
+    /// It has been asked to leave, and stays in its round while others need it. It neither trains nor tells epochs.
     Resigning {
         until: Time,
     },
