@@ -394,3 +394,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `lose_the_heads_update` in `blackouts.rs` is told which disks lose the update, `settled` has a form for five peers, and LATE 15's expected failure is an ordinary test | No | Yes, checked. That test takes it off the same three disks, and has the same seed, four peers, timing and limit of 60 s. Only its marker and message changed. The form for five is used by new tests alone |
 | `the_original_does_not_leave_for_a_copy_that_somebody_has_met_first` becomes `the_original_takes_the_place_of_a_copy…` (LATE 10) | Yes. It required the original to be hung up on, which was the bug | Not yet checked. The original must still warn and not leave. It must now get through too, and the copy must leave |
 | LATE 10's expected failure of a leaving trainer has uplinks of 2 Mbit/s for 4 | No: its old play passes now | Not yet checked. The old play is an ordinary test in `last_update.rs` |
+| Word of a move takes its time of flight (CHECK 5) | Yes: it blamed a peer for not knowing an address that could not have reached it | Not yet checked. Only the mover's latency and the run's least are allowed, and the word arrives even if the mover stops. A new test holds that to 10 ms |

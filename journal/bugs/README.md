@@ -116,4 +116,4 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 2](check-02-silent-excuses.md) | runs passed that had lost saved checkpoints, shut newcomers out or never saved again | **narrowed** |
 | [CHECK 3](check-03-false-alarms.md) | the checker blamed peers for what they could not have done | fixed |
 | [CHECK 4](check-04-lure-test-passed-by-its-seed.md) | the test against luring a peer passed only by its seed | **narrowed** |
-| [CHECK 5](check-05-word-of-a-move-takes-no-time.md) | the checker takes word of a move to need no time | **open** |
+| [CHECK 5](check-05-word-of-a-move-takes-no-time.md) | the checker took word of a move to need no time | fixed |

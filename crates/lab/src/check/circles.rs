@@ -2,10 +2,10 @@
 //!
 //! This is what physics allows, whatever the protocol makes of it. A peer can dial the invitation's addresses and any
 //! that it was told. Peers that can reach each other tell each other all that they know, and only an empty or old disk
-//! makes them forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, a
-//! peer that cannot be dialled must first notice that another has moved, and nothing crosses a healed cut sooner than
-//! the run's shortest path allows. So peers are in different circles only if nobody could have told them the way to one
-//! another.
+//! makes them forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, word
+//! of a move must first arrive, a peer that cannot be dialled must first notice that another has moved, and nothing crosses
+//! a healed cut sooner than the run's shortest path allows. So peers are in different circles only if nobody could have told
+//! them the way to one another.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::rc::Rc;
@@ -46,6 +46,14 @@ impl<'a> Peer<'a> {
     }
 }
 
+/// Word of a move, on its way to those whose addresses the mover had. It arrives even if the mover then stops.
+struct Word<'a> {
+    arrives_at_s: f64,
+    address: Address<'a>,
+    to: Rc<BTreeSet<Address<'a>>>,
+    side: Vec<(u32, u32)>,
+}
+
 /// Awake peers that can find each other.
 pub(super) struct Circle<'a> {
     pub members: Vec<&'a Name>,
@@ -61,6 +69,7 @@ pub(super) struct Circles<'a> {
     circles: Vec<Circle<'a>>,
     /// Moves that are yet to be noticed, and when they will be.
     moves: VecDeque<(f64, &'a Name)>,
+    words: Vec<Word<'a>>,
     /// Cuts that have healed, and when the first word can have crossed.
     healings: VecDeque<(f64, &'a Name, u32)>,
     /// Newcomers that no answer could have reached yet, and when their first word could have arrived anywhere.
@@ -138,6 +147,11 @@ impl<'a> Circles<'a> {
             Entry::Disturbed { deed: Deed::Readdress, .. } => {
                 peer.moves += 1;
                 self.moves.push_back((line.t + NOTICE_MOVE_S, name));
+                if peer.is_online && !peer.is_undialable {
+                    let arrives_at_s = line.t + peer.latency_s + self.least_latency_s;
+                    let (to, side) = (peer.told.clone(), peer.side.clone());
+                    self.words.push(Word { arrives_at_s, address: (name, peer.moves), to, side });
+                }
             }
             _ => return,
         }
@@ -163,6 +177,14 @@ impl<'a> Circles<'a> {
         for at_s in self.arrivals_s.extract_if(.., |at_s| *at_s < t) {
             self.changed_at_s.get_or_insert(at_s);
         }
+        for word in self.words.extract_if(.., |word| word.arrives_at_s < t) {
+            for (name, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_online && peer.side == word.side) {
+                if !peer.is_undialable && word.to.contains(&(*name, peer.moves)) {
+                    Rc::make_mut(&mut peer.told).insert(word.address);
+                }
+            }
+            self.changed_at_s.get_or_insert(word.arrives_at_s);
+        }
         if self.changed_at_s.take_if(|at_s| *at_s < t).is_none() {
             return;
         }
@@ -179,6 +201,7 @@ impl<'a> Circles<'a> {
         self.circles = sides.into_values().flat_map(|side| self.split(side)).collect();
         for Circle { members, .. } in &self.circles {
             let mut told: BTreeSet<_> = members.iter().filter_map(|name| self.address(name)).collect();
+            self.words.iter().for_each(|word| _ = told.remove(&word.address));
             let (sets, mut added) = (members.iter().map(|name| &self.peers[name].told), HashSet::new());
             sets.filter(|set| added.insert(Rc::as_ptr(set))).for_each(|set| told.extend(set.iter()));
             let told = Rc::new(told);

@@ -120,7 +120,6 @@ fn a_peer_that_cannot_be_dialled_has_three_seconds_to_notice_a_move() {
 }
 
 #[test]
-#[should_panic(expected = "known issue CHECK 5")]
 fn a_peer_that_dies_before_word_of_its_move_can_arrive_has_told_nobody() {
     let mut script = clean();
     let far = Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 100.0, reachable: true, bootstrap: false };
@@ -134,8 +133,29 @@ fn a_peer_that_dies_before_word_of_its_move_can_arrive_has_told_nobody() {
     script.add(26.0, "r", Entry::Online);
     script.add(27.0, "r", caught_up("a3"));
     script.close_all('a', 4..=12, &["p"]);
-    let is_kept = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| assert_kept(&script))).is_ok();
-    assert!(is_kept, "known issue CHECK 5: r is blamed for not finding an address that it cannot have been told");
+    assert_kept(&script);
+}
+
+#[test]
+fn but_its_word_reaches_one_who_lives_until_it_arrives() {
+    for (r_dies_at_s, is_allowed) in [(21.19, true), (21.21, false)] {
+        let mut script = clean();
+        let far = Entry::Link { up_mbit: None, down_mbit: None, latency_ms: 100.0, reachable: true, bootstrap: false };
+        script.all(1.0, ALL, far);
+        script.add(21.0, "p", moved());
+        script.all(21.044, &["p", "q"], Entry::Offline { how: Exit::Kill });
+        script.add(r_dies_at_s, "r", Entry::Offline { how: Exit::Kill });
+        script.add(21.5, "p", Entry::Online);
+        script.add(21.6, "p", caught_up("a3"));
+        script.add(25.0, "r", moved());
+        script.add(26.0, "r", Entry::Online);
+        script.add(27.0, "r", caught_up("a3"));
+        script.close_all('a', 4..=12, &["p"]);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_broken(&script, CatchingUp, Some("r"), "is at epoch 3"),
+        }
+    }
 }
 
 #[test]
