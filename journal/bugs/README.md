@@ -59,6 +59,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | fixed |
 | [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **narrowed** |
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
+| [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | fixed |
 
 ## Hangs and crashes
 
@@ -104,7 +105,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
 | [LATE 13](late-13-swamped-downlinks.md) | a swarm whose only owners have thin downlinks keeps falling apart | **open** |
-| [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **open** |
+| [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **narrowed** |
 | [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | fixed |
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **open** |
 

@@ -43,7 +43,7 @@ Where few servers are too busy for a newcomer, the swarm pauses for its download
 | and no trickle | 100 | 47 s | 58 s | 0 |
 | and waiting at once | 200 | 39 s | 54 s | 0 |
 
-The seeds of the first report pass. At 3b1b7d4 the newcomers of `newcomers_do_not_replay_…` were late again, waiting for a seat. 785d68d mended that.
+The seeds of the first report pass. At 3b1b7d4 the newcomers of `newcomers_do_not_replay_…` were late again, waiting for a seat. The fix of LATE 14 mended that.
 Beside one server, newcomers that are slow, distant, or wiped every few seconds cost the swarm at most 8% more of its epochs than before, and none that used to catch up was left behind.
 The longest epoch grew from 24 s to 34 s where four join at once. Slow or distant newcomers gave their first answer after 43 to 54 s, where it was 18 to 31 s. That was not traced, and includes
 the wait for a seat ([LATE 14](late-14-first-answer-waits-for-a-seat.md)).

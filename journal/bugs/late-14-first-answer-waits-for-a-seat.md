@@ -1,6 +1,7 @@
 # LATE 14: with a large model, the first answer after a start can miss the minute
 
-**Open.** It is a cost of the fix for [WRONG 6](wrong-06-answers-before-catching-up.md). The peer has the verified state in time, and answers by itself up to two epochs later.
+**Narrowed.** A first answer no longer waits for a seat. It still waits for the newest update, so it is late where an update takes most of a minute to reach everybody.
+The bug was a cost of the fix for [WRONG 6](wrong-06-answers-before-catching-up.md), and was found by an attack on that fix.
 
 ## How it showed
 
@@ -9,24 +10,46 @@ With a 40 MB model on uplinks of 20 Mbit/s, a wiped peer answered after 77 s, wh
 
 ## Cause
 
-Only an anchor of a round that lists a peer's present life proves to it that a quorum is on its branch now. So it waits for the next seal, and then for that seal's update, which takes most of an epoch
-where updates are large. A round is begun again for it only if the close is far off, since that wastes the uploads that have begun.
+Only an anchor of a round that listed a peer's present life proved to it that a quorum had spoken since its start. So it waited for the next seal, and then for that seal's update, which takes most of an epoch
+where updates are large.
 
-A *new* peer may be refused until the next epoch boundary. The wait for the update goes beyond that, and so does any wait of a peer that has been in the run with this disk.
+## Fix
 
-## What is mended
+A guest that has yet to answer draws a *nonce*, and sends it to the first two in line to lead the anchors (`anchor/nonces.rs`). The next anchor that is due names it. The guest answers once it has that anchor's head,
+the newest floor, and a fresh anchor on its branch. That answer is not backed until it is seated.
 
-A crowd no longer waits for that update. If guests who have just started would make the roster half as large again, and an update takes 10 s or more to reach everybody, the round is
-begun again in place of the seal (`verdict::keeps_crowd_waiting`). They then tell the state that they have. It costs that epoch a second close. The tests, which both failed without it, are
-`a_crowd_of_undialable_newcomers…` in `short_uplinks.rs` and `newcomers_do_not_replay_three_updates…` in `sole_server.rs`. Fewer guests still wait, or every arrival would cost a close.
+It asks after 3 s where an update takes 10 s or more to reach everybody, also while it is still downloading. Elsewhere it first waits 16 s for a seat, since that brings a backed answer.
+A round whose close is far off is now begun again for any guest, because one that has answered no longer says on its card that it has just started.
 
-## What was tried
-
-Guests that have caught up were sent the draft, as members are. That made the 77 s into 62, and did nothing on crowded links, where members too get an update some 40 s after its seal. It was not kept.
-
-Two ideas were not tried. A guest could go by any fresh anchor, but one that was held up in a cut looks fresh, and the answer could then lack what is saved. Or a seated peer could tell the state
-before the seal that seats it. It would then have to tell marks that came from that seal from those of a rival branch, or it might tell a lower epoch than it once did.
+**Why WRONG 5 and WRONG 6 stay as they were.** The nonce did not exist before the start, so a quorum signed that anchor afterwards, and its floor has all that was saved before. A roster that lists the peer proves just the same, so
+the model in `anchor/models/backed.rs` stands for both. A sleep or a cut voids the nonce. The peer goes on noting the highest epoch that it hears of until it could answer, and tells none below that. What is backed has not changed.
 
 ## Tests
 
-`newcomers_catch_up_in_time_while_updates_fill_the_uplinks_and_nobody_else_falls_behind`, in `crates/lab/tests/big_model.rs`, is the expected failure. The checker reports the bug as "waits for seat without cause".
+In `crates/lab/tests/big_model.rs`, `newcomers_catch_up_in_time_while_updates_fill_the_uplinks…` was the expected failure. `a_peer_that_restarts_waits_neither_for_the_next_seal_nor_for_its_update` is new, and its scenario was late before too.
+`anchor/nonces.rs` has unit tests.
+
+| seconds to the first answer | plays | before | late | now | late |
+| --- | --- | --- | --- | --- | --- |
+| newcomers to a quarter of the 400M model, whose state alone takes 128 s | 6 | 203 to 211 | 6 | 160 to 164 | 0 |
+| a peer restarts there, and downloads the state | 8 | 151 to 199 | 4 | 141 to 158 | 0 |
+| a restart or a wipe with 40 MB on 20 Mbit/s, at nine moments of the epoch | 18 | 52 to 105 | 16 | 8 to 59 | 0 |
+
+## Cost
+
+An anchor has one more field, of one byte and about nine for each nonce, 256 at most. So messages and vote files have changed (wire 17, format 3). A handover names none. A nonce brings on no anchor,
+and each guest that asks dials two more peers. A first answer can again be unbacked, as at cc74701.
+
+## What was tried
+
+Guests that have caught up were sent the draft, as members are. That made the 77 s into 62, and did nothing on crowded links. It was not kept.
+
+785d68d began the round again in place of the seal if a crowd of guests waited. That did nothing for a few guests, and was [HOLE 12](hole-12-false-guests-put-off-the-seal.md). It is gone, and the two tests that needed it pass by nonces.
+
+## What is left
+
+A peer that starts while the newest update is spreading waits for it, though it may hold the state before. With an old disk it may have told that epoch already, and it cannot know. Nor is any anchor made until most voters have that update.
+If the next seal comes first, it waits for that one's too. With 40 MB on 10 Mbit/s an update takes 75 s, and five restarts of seven were late: four answered after 90 to 96 s, and one after 189 s. Before, all seven were, with 92 to 169 s.
+The expected failure is `nor_does_it_miss_the_minute_if_an_update_takes_longer_than_that_to_reach_everybody`.
+
+A leader that leaves nonces out, or a member that fills its 256 places, makes guests wait for a seat as before. So does a leader that is not among the first two. That is read from the code.

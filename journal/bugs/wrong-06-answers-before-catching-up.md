@@ -39,7 +39,7 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 | one of eight | 20 s | 0.4 | 20.4 |
 
 - A peer answers only once it is seated, which takes up to an epoch. It could not contribute sooner, and its first contribution is no later than it was. With a quarter of the 400M model on crowded links, catching up
-  took 202 s for 137. That can break promise 4's minute, which is [LATE 14](late-14-first-answer-waits-for-a-seat.md).
+  took 202 s for 137. That broke promise 4's minute, which is [LATE 14](late-14-first-answer-waits-for-a-seat.md). Since its fix, a guest that has waited for long answers without a seat.
 - **Where there is no quorum, nobody who starts trains or sums.** In a run of two or three voters that is so while any one of them is away, where a minute's wait used to do, and a newcomer waits too. Peers that were running go on,
   unless all who can be dialled have restarted. `go_on_alone = true` gives up this fix for a run that would rather train.
 - Notices and briefs have one more field (wire 17).

@@ -1,5 +1,7 @@
-//! A few simulated peers train a model of 400M parameters, whose state takes a newcomer many epochs to fetch.
+//! A few simulated peers train a model of 400M parameters, whose state takes a newcomer many epochs to fetch, or a smaller
+//! one on links that its updates fill.
 
+use swarmstep_lab::report::Report;
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{Options, play};
 
@@ -75,15 +77,47 @@ count = 2
 "#;
 
 #[test]
-#[should_panic(expected = "known issue LATE 14")]
 fn newcomers_catch_up_in_time_while_updates_fill_the_uplinks_and_nobody_else_falls_behind() {
-    let mut report = play(&Scenario::parse(CROWDED, &[]).unwrap(), &Options::default()).report;
+    let report = play(&Scenario::parse(CROWDED, &[]).unwrap(), &Options::default()).report;
+    assert!(report.passed(), "{report}");
     // The state alone takes 128 s, so neither has merely replayed.
     assert!(report.catch_up_s.count == 2 && report.catch_up_s.min > 128.0, "{report}");
-    // The bug costs a newcomer that has caught up in time one epoch at most, and nobody else anything.
     assert!(report.catch_up_s.max < 128.0 + 60.0 + report.epoch_s.p50, "{report}");
-    let late = report.violations.len();
-    report.violations.retain(|it| !it.evidence.starts_with("waits for seat"));
-    assert!(report.passed(), "{report}");
-    assert!(late == 0, "known issue LATE 14: {late} newcomers tell no epoch, though a seal has seated them");
+}
+
+/// A peer restarts among nine whose updates are 40 MB. An epoch takes 40 s on uplinks of 20 Mbit/s, and 75 s on half that.
+fn restart(up_mbit: u32, at_s: u32, deed: &str) -> Report {
+    let link = format!("samples_per_s = 3, up_mbit = {up_mbit}, down_mbit = 100, latency_ms = 20");
+    let text = format!(
+        "seed = 1
+        duration_s = {}
+        run = {{ target_samples = 800, padding_mb = 40, checkpoint_every = 2 }}
+        class = [{{ name = 'open', count = 4, {link} }},
+                 {{ name = 'back', count = 1, reachable = false, {link} }},
+                 {{ name = 'nat', count = 4, reachable = false, {link} }}]
+        event = [{{ at_s = {at_s}, do = '{deed}', class = 'back', for_s = 3 }}]",
+        at_s + 200
+    );
+    play(&Scenario::parse(&text, &[]).unwrap(), &Options::default()).report
+}
+
+#[test]
+fn a_peer_that_restarts_waits_neither_for_the_next_seal_nor_for_its_update() {
+    for (at_s, deed) in [(158, "kill"), (182, "wipe"), (198, "kill")] {
+        let report = restart(20, at_s, deed);
+        assert!(report.passed() && report.catch_up_s.count == 1, "{deed} at {at_s} s: {report}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 14")]
+fn nor_does_it_miss_the_minute_if_an_update_takes_longer_than_that_to_reach_everybody() {
+    let is_late = |at_s| {
+        let report = restart(10, at_s, "kill");
+        let is_its_own = |peer: &str, evidence: &str| peer.starts_with("back") && evidence.contains("after any churn");
+        let only_it = report.violations.iter().all(|it| is_its_own(it.peer.as_deref().unwrap_or(""), &it.evidence));
+        assert!(only_it && report.catch_up_s.count == 1, "{report}");
+        !report.passed()
+    };
+    assert!(![300, 360].into_iter().any(is_late), "known issue LATE 14: it tells no epoch until it has the newest");
 }

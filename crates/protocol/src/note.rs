@@ -130,7 +130,7 @@ pub enum Wait {
         away: u32,
     },
     /// It has just started, and is a guest of a running round, or has yet to apply the seal that seats it. Only an anchor
-    /// of a round that lists it proves anything.
+    /// that names its nonce, or a round that lists it, proves anything.
     Seat,
     /// It has just started, and its running round lists a quorum, which has yet to anchor it.
     Votes,

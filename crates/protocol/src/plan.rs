@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -184,6 +185,13 @@ impl Plan {
     /// Everyone in the roster who can be dialled.
     pub fn dialable(&self) -> impl Iterator<Item = &Card> {
         self.servers.iter().map(|&seat| self.card(seat))
+    }
+
+    /// The time in which the dialable uplinks could give everybody so many bytes.
+    pub(crate) fn spreading_time(&self, bytes: u64) -> Duration {
+        let bytes_per_s: u64 = self.dialable().map(|card| u64::from(card.uplink.0)).sum();
+        // No uplink is measured at the start of a run.
+        Duration::from_secs((self.roster.0.len() as u64 * bytes).checked_div(bytes_per_s).unwrap_or(0))
     }
 
     /// Those of them who are not in `next`.

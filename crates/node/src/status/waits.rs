@@ -59,7 +59,7 @@ pub enum Wait {
         /// How many.
         away: u32,
     },
-    /// It has caught up with a running round, and tells no epoch until the next roster lists it.
+    /// It has caught up with a running round, and tells no epoch until the next roster lists it or an anchor names its nonce.
     Seat,
     /// Enough voters are in reach, but have yet to say where the run goes on from.
     Votes,

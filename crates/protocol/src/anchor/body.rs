@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use super::nonces::{MAX_NONCES, Nonce};
 use super::trail::Trail;
 use super::voters::{FileId, InvitationId, Voter, Voters};
 use super::votes::Certificate;
@@ -74,6 +75,9 @@ pub struct AnchorBody {
     pub rollback: u64,
     /// The highest epoch that any head has had.
     pub reached: Epoch,
+    /// Guests have drawn these, and so know that it was made since. A handover is kept for good, and has none.
+    #[serde(deserialize_with = "bounded::list::<MAX_NONCES, _, _, _>")]
+    pub nonces: Vec<Nonce>,
     /// Who votes from now on, if that changes. Such an anchor is a *handover*.
     pub voters: Option<Voters>,
 }
@@ -130,6 +134,7 @@ impl AnchorBody {
             trail: Trail::default(),
             rollback: 0,
             reached: Epoch(0),
+            nonces: Vec::new(),
             voters: Some(Voters::new([founder])),
         }
     }
@@ -155,6 +160,7 @@ impl AnchorBody {
             trail,
             rollback: if head.is_some() { self.rollback } else { era },
             reached: self.reached.max(reached).max(floor.rank.epoch),
+            nonces: Vec::new(),
             voters: Some(voters),
         }
     }
@@ -193,8 +199,14 @@ impl AnchorBody {
             trail,
             rollback: self.rollback,
             reached,
+            nonces: Vec::new(),
             voters,
         }
+    }
+
+    /// The same with these nonces, unless it is a handover.
+    pub(super) fn naming(self, nonces: Vec<Nonce>) -> Self {
+        if self.voters.is_some() { self } else { Self { nonces, ..self } }
     }
 
     /// True if its floor descends from `seal`. False if that was never a floor of its history. `None` if it has forgotten.

@@ -180,7 +180,7 @@ impl Duties {
 
 /// How many leaders have had their chance, by the epochs since the last anchor and since the floor last moved. However
 /// slow the epochs, the next in line has its chance before the last anchor is stale.
-fn turn(cx: &Context, head: &Seal) -> u64 {
+pub(super) fn turn(cx: &Context, head: &Seal) -> u64 {
     let anchor = cx.anchors.newest();
     let unanchored = head.closed.saturating_sub(anchor.head.closed);
     let unsaved = head.closed.saturating_sub(anchor.floor.rank.closed).saturating_sub(cx.charter.checkpoint_every);
@@ -234,7 +234,7 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
     };
-    *body == log.next(&round.head, body.round, body.floor, body.voters.clone())
+    *body == log.next(&round.head, body.round, body.floor, body.voters.clone()).naming(body.nonces.clone())
         && position.replica.has_passed(body.head.seal)
         && position.replica.tip().has_behind_it(body.head)
         && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksBacked)

@@ -11,6 +11,7 @@ use super::Position;
 use super::body::{Anchor, AnchorBody, Proof};
 use super::follower::is_genuine;
 use super::log::ANCHOR_EVERY;
+use super::nonces::Nonces;
 use super::resignations;
 use super::rounds::Rounds;
 use super::voters::{Consent, MAX_VOTERS, Voter, Voters};
@@ -50,6 +51,8 @@ struct Reporter {
 #[derive(Default)]
 pub(super) struct Leader {
     reporters: BTreeMap<PeerKey, Reporter>,
+    /// They go with the next anchor that is due, and bring on none.
+    pub nonces: Nonces,
     /// The latest that it has made or been told of.
     lock: Option<Lock>,
     /// Its proposal, and when that last came further.
@@ -259,7 +262,7 @@ impl Leader {
             let newest = log.newest();
             let is_due = newest.backed != newest.head && !log.voters().has_revoked(cx);
             let round = rounds.get(newest.round).filter(|_| is_due && position.head.has_behind_it(newest.head))?;
-            let body = Arc::new(log.next(&round.head, newest.round, floor, None));
+            let body = Arc::new(log.next(&round.head, newest.round, floor, None).naming(self.nonces.list()));
             return Some(AnchorProposal { ballot, body, consents: Vec::new() });
         }
         if !is_settled(cx, position, rounds) {
@@ -273,7 +276,8 @@ impl Leader {
             || log.newest().backed != position.head.rank();
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
             let consents = if voters.is_some() { consents } else { Vec::new() };
-            AnchorProposal { ballot, body: Arc::new(log.next(position.head, plan.id, floor, voters)), consents }
+            let body = Arc::new(log.next(position.head, plan.id, floor, voters).naming(self.nonces.list()));
+            AnchorProposal { ballot, body, consents }
         })
     }
 

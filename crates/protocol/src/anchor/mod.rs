@@ -6,7 +6,7 @@
 //!
 //! [`body`] is what an anchor says, [`votes`] the rules that keep two from conflicting, and [`log`] what a peer knows.
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes in a [`file`].
-//! Those who cannot go on voting hand in [`resignations`].
+//! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named.
 
 mod body;
 mod file;
@@ -15,6 +15,7 @@ mod leader;
 mod log;
 #[cfg(test)]
 mod models;
+mod nonces;
 mod resignations;
 mod rounds;
 #[cfg(test)]
@@ -33,6 +34,8 @@ use self::follower::Follower;
 use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
 pub use self::log::{AnchorError, AnchorLog};
+pub(crate) use self::nonces::Challenge;
+pub use self::nonces::Nonce;
 pub use self::resignations::Resignation;
 pub(crate) use self::resignations::Resignations;
 pub(crate) use self::rounds::Rounds;
@@ -70,6 +73,7 @@ pub(crate) struct Position<'a> {
 /// One peer's part in making anchors.
 pub(crate) struct Anchoring {
     pub rounds: Rounds,
+    pub challenge: Challenge,
     file: FileWriter,
     follower: Follower,
     leader: Leader,
@@ -80,7 +84,8 @@ impl Anchoring {
     pub fn new(cx: &mut Context, found: Option<VoteFile>, handovers: Vec<Anchor>) -> Self {
         let file = FileWriter::open(cx, found, handovers);
         cx.resignations.keep_since(cx.anchors.handover());
-        Self { rounds: Rounds::default(), follower: Follower::new(cx, &file), leader: Leader::default(), file }
+        let (rounds, challenge) = (Rounds::default(), Challenge::default());
+        Self { rounds, challenge, follower: Follower::new(cx, &file), leader: Leader::default(), file }
     }
 
     /// The id of this peer's vote file, unless that cannot be written.
@@ -134,6 +139,8 @@ impl Anchoring {
         self.file.on_new_anchor(cx);
         self.follower.on_new_anchor(cx);
         self.leader.on_new_anchor();
+        self.leader.nonces.on_new_anchor(cx);
+        self.challenge.on_new_anchor(cx.anchors.newest());
     }
 
     /// Gives the next anchor, if this peer has just gathered its votes. `position` is `None` outside a working round.
@@ -152,6 +159,10 @@ impl Anchoring {
 
     pub fn on_report(&mut self, cx: &mut Context, from: PeerId, report: Report) {
         self.leader.on_report(cx, from, report);
+    }
+
+    pub fn on_nonce(&mut self, cx: &Context, from: PeerId, nonce: Nonce) {
+        self.leader.nonces.enter(cx.now, from.key, nonce);
     }
 
     pub fn on_call(&mut self, cx: &mut Context, from: PeerId, call: Call) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::{
-    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS,
+    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS, Nonce,
     Resignation,
 };
 use crate::bounded;
@@ -36,6 +36,8 @@ pub enum AnchorMessage {
     AskEarlier(AnchorId),
     /// The answer, oldest first. It is empty if the sender lacks them too.
     Earlier(#[serde(deserialize_with = "bounded::list::<MAX_EARLIER_SENT, _, _, _>")] Vec<Anchor>),
+    /// A guest that has just started, to those who may lead: it would like the next anchor to name this.
+    Nonce(Nonce),
 }
 
 /// See [`AnchorMessage::Resigned`].

@@ -9,15 +9,20 @@ use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SEN
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
+use crate::round::Round;
 use crate::time::{Millis, ms};
 
 /// For this long after a peer's anchors were refused, it is asked for nothing and draws nobody.
 const REFUSED_FOR: Duration = ms(30_000);
 
 impl Peer {
-    /// Votes and leads, while it is in a round that works.
+    /// Votes and leads, while it is in a round that works. As a guest that has yet to answer, it asks to be named.
     pub(super) fn make_anchors(&mut self) {
         let (may_vote, works) = (self.is_ready() && !self.withholds_vote(), self.turnout().is_some());
+        let is_guest = |round: &&Round| round.seat.is_none() && works && round.has_worked();
+        if let Some(round) = self.round.as_ref().filter(is_guest).filter(|_| !self.replica.has_announced()) {
+            self.anchoring.challenge.advance(&mut self.cx, &round.plan, &round.parent);
+        }
         let position = self.round.as_ref().filter(|_| works).map(|round| Position {
             plan: &round.plan,
             head: &round.parent,
@@ -66,6 +71,7 @@ impl Peer {
                 self.anchoring.on_report(&mut self.cx, from, *report);
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
+            AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);

@@ -1,9 +1,9 @@
 //! What a peer tells its user besides the epoch: whether a quorum backs it, and what it waits for after a start.
 //!
 //! A peer that has just started cannot know how far the run has got, nor whether its disk is the one that it had. Only a
-//! quorum is sure to know of the last saved checkpoint. So it tells no epoch until an anchor names a round that lists it.
-//! Meanwhile it follows any round that is running, and votes. If everybody in reach has just started, only an anchor can
-//! begin one.
+//! quorum is sure to know of the last saved checkpoint. So it tells no epoch until an anchor names a round that lists it,
+//! or a nonce that it has drawn. Meanwhile it follows any round that is running, and votes. If everybody in reach has just
+//! started, only an anchor can begin one.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -130,7 +130,12 @@ impl Peer {
         let had_quorum = self.clearance.unmarked_in == Some(self.cx.wakes)
             && self.tier(true) == Tier::Vouched
             && told.is_some_and(|it| it.has_behind_it(anchor.floor.rank));
-        let waits = self.hold_first_answer(has_quorum || had_quorum, waits);
+        // A seat may be an epoch and an update away. A guest that answers without one is not backed until it has it.
+        let is_named = self.anchoring.challenge.head(&self.cx).is_some_and(|head| {
+            let has_all = |it: &Seal| it.has_behind_it(head) && it.has_behind_it(anchor.floor.rank);
+            is_quorate && self.tier(true) == Tier::Vouched && self.is_ready() && told.is_some_and(has_all)
+        });
+        let waits = self.hold_first_answer(has_quorum || had_quorum || is_named, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         let saved = self.anchoring.saved(&self.cx);

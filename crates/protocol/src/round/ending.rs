@@ -68,9 +68,7 @@ impl Round {
                 {
                     return Some(Outcome::Regroup(roster(false)));
                 }
-            } else if verdict::predates_rollback(cx, host, plan, parent)
-                || update.is_some() && !decider.is_engaged() && verdict::keeps_crowd_waiting(cx, host, plan)
-            {
+            } else if verdict::predates_rollback(cx, host, plan, parent) {
                 return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
                 let roster = roster(matches!(ending, Ending::Skip(_)));
@@ -80,6 +78,7 @@ impl Round {
                     Err(error) => cx.refuse(None, error),
                 }
             } else if !decider.is_engaged()
+                && verdict::may_restart(cx, host, self.past.restarts)
                 && (verdict::should_regroup(cx, host, plan, upload)
                     || verdict::is_shut(cx, host, plan)
                     || verdict::guests_bring_quorum(cx, host, plan)

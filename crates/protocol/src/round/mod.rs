@@ -43,7 +43,7 @@ use self::member::Member;
 pub(crate) use self::member::Status;
 use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
 use crate::context::Context;
-use crate::ids::{Contact, Epoch, Seat};
+use crate::ids::{Contact, Epoch, Samples, Seat};
 use crate::message::{Lag, Turnout};
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
@@ -79,6 +79,8 @@ struct Past {
     dropouts: Dropouts,
     /// How many rounds for this same epoch stalled after long enough to have met their deadline.
     long_rounds: u32,
+    /// How many rounds for this same epoch were begun again while they worked, and had uploads to lose.
+    restarts: u32,
 }
 
 pub(crate) struct Round {
@@ -163,7 +165,11 @@ impl Round {
         let was_long = cx.now - left.vouched_at > LONG_ROUND && cx.now - left.alive_at() >= LIVELY_FOR;
         let is_same_epoch = left.parent.hash() == self.parent.hash();
         let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
-        self.past = Past { long_rounds, ..left.past };
+        let had_uploads = left.member.contributions.has_started()
+            || left.swarm_host.as_ref().is_some_and(|host| host.offered() > Samples(0));
+        let was_restarted = had_uploads && cx.now - left.alive_at() < LIVELY_FOR;
+        let restarts = if is_same_epoch { left.past.restarts + u32::from(was_restarted) } else { 0 };
+        self.past = Past { long_rounds, restarts, ..left.past };
     }
 
     /// How many are present, unless the round has stalled.

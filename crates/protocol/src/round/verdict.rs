@@ -3,8 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use swarmstep_tensor::Stage;
-
 use super::swarm_host::SwarmHost;
 use crate::context::Context;
 use crate::ids::{Epoch, Samples, Seat};
@@ -26,8 +24,6 @@ const UPKEEP_GAP: Duration = ms(15_000);
 /// A round that has contributions is begun again for a member that has woken no oftener than this. It is over [`HOPELESS`],
 /// so that a member that keeps pausing cannot put off a skip.
 const WAKING_GAP: Duration = ms(60_000);
-/// An update that takes this long to reach everybody is too long a wait for a first answer.
-const SLOW_SPREAD: Duration = ms(10_000);
 /// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
 const QUORUM_PATIENCE: Duration = ms(7000);
 
@@ -47,6 +43,13 @@ pub(super) fn skip_to(cx: &Context, host: &SwarmHost, parent: &Seal) -> Option<E
         None if spent => Some(parent.epoch.next()),
         _ => None,
     }
+}
+
+/// Whether a round that works may be begun again at all, after so many `restarts` of this epoch that have cost uploads. Every
+/// reason for that rests on rolls, which any member can invent. So each such round is left for twice as long as the last,
+/// and one soon lasts until its seal or its skip.
+pub(super) fn may_restart(cx: &Context, host: &SwarmHost, restarts: u32) -> bool {
+    host.offered() == Samples(0) || host.age(cx) > YOUNG.saturating_mul(2u32.saturating_pow(restarts))
 }
 
 /// Whether so many guests are waiting that the round should begin again with them in it, as at the start of a run.
@@ -80,7 +83,7 @@ pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: 
     voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
 }
 
-/// Whether the round should begin again for a peer that has started or woken since its roster was made, and so is not
+/// Whether the round should begin again for a guest, or a peer that has woken since its roster was made. Neither is
 /// backed until there is another. That is so only if no seal will soon bring one. For one that has woken there must also
 /// be a quorum to anchor it.
 pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
@@ -88,10 +91,11 @@ pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, uploa
     let has_woken = |card: &Card| {
         plan.card_of(&card.contact.id.key).is_some_and(|it| it.contact.id == card.contact.id && it.wakes < card.wakes)
     };
-    let has_started = |card: &Card| card.started.is_some() && plan.seat_of(card.contact.id).is_none();
+    // One that has started may have given its first answer already, and then its card no longer says so.
+    let is_guest = |card: &Card| plan.seat_of(card.contact.id).is_none();
     host.age(cx) >= gap
         && is_time_for_upkeep(cx, host, plan, upload)
-        && (host.register.present().any(has_started)
+        && (host.register.present().any(is_guest)
             || host.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
 }
 
@@ -112,17 +116,6 @@ pub(super) fn guests_bring_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -
         && !host.register.present().any(sums)
         && count(&is_seated) < voters.quorum()
         && count(&|_| true) >= voters.quorum()
-}
-
-/// Whether the round should begin again and not seal, for a crowd of guests who have just started. Seated by the seal, they
-/// would tell no epoch until its update had reached them all. Seated by a new roster, they can tell the state that they
-/// have. It costs this close, so the roster must grow by half: guests who come and go cannot put the seal off for good.
-pub(super) fn keeps_crowd_waiting(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
-    let has_started = |card: &&Card| card.started.is_some() && plan.seat_of(card.contact.id).is_none();
-    let (crowd, heads) = (host.register.present().filter(has_started).count(), host.register.heads());
-    let bytes_per_s: u64 = plan.dialable().map(|card| u64::from(card.uplink.0)).sum();
-    let spreading_s = (heads as u64 * cx.charter.bytes(Stage::Update)).checked_div(bytes_per_s).unwrap_or(0);
-    3 * crowd >= heads && 2 * heads >= 3 * plan.roster.0.len() && Duration::from_secs(spreading_s) >= SLOW_SPREAD
 }
 
 /// Whether the round should begin again because nobody can call on its host, and a member has since become dialable.

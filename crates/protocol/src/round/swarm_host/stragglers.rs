@@ -125,10 +125,7 @@ impl Stragglers {
 /// The longest wait, which bounds what a broken peer can cost. It is [`CATCH_UP_TIME`], and four times the time in which the
 /// dialable uplinks could give everybody an update.
 pub(super) fn patience(plan: &Plan, update_bytes: u64) -> Duration {
-    let bytes_per_s: u64 = plan.dialable().map(|card| u64::from(card.uplink.0)).sum();
-    // No uplink is measured at the start of a run.
-    let spreading_s = (plan.roster.0.len() as u64 * update_bytes).checked_div(bytes_per_s).unwrap_or(0);
-    CATCH_UP_TIME + 4 * Duration::from_secs(spreading_s)
+    CATCH_UP_TIME + 4 * plan.spreading_time(update_bytes)
 }
 
 /// The members of the roster who have checked in nowhere.
