@@ -62,6 +62,11 @@ pub struct AnchorBody {
     /// The newest earlier head that the next anchor's head descended from. Those who voted for that next anchor both had
     /// this seal and knew it as a head, so they leave it for no branch, and vote for none, that lacks it.
     pub backed: Rank,
+    /// The newest seal of the head's history that a voter has said it could go on from after a blackout.
+    pub synced: Rank,
+    /// The backed seal, or an earlier one if the disks lag: it is at most one update beyond what the anchor before called
+    /// synced. Users are told no more than this as backed.
+    pub lasting: Rank,
     /// The round on that seal in which they were. Its id fixes its roster.
     pub round: RoundId,
     /// Every later history descends from this state, unless the organiser orders otherwise.
@@ -89,10 +94,14 @@ pub enum Tier {
     BelowFloor,
     /// It descends from the floor, but lacks the backed seal, and more than the head's last update.
     LacksBacked,
+    /// The same, but it has the synced seal, which is beyond the floor. A blackout leaves slow disks with no more.
+    SyncedBeforeBacked,
     /// It lacks the backed seal, but has all of the head's updates before the last.
     NearBacked,
     /// It descends from the floor and the backed seal, but lacks more than the head's last update.
     LacksHead,
+    /// The same, but it has the synced seal, which is beyond the backed one.
+    SyncedAfterBacked,
     /// It does not descend from the head, but has the backed seal and all of the head's updates before the last.
     NearHead,
     /// It descends from the head.
@@ -128,6 +137,8 @@ impl AnchorBody {
             head: seal.rank(),
             stem: RoundId::default(),
             backed: seal.rank(),
+            synced: seal.rank(),
+            lasting: seal.rank(),
             round: RoundId::default(),
             floor: seal.checkpoint(),
             past: Vec::new(),
@@ -154,6 +165,8 @@ impl AnchorBody {
             head: head.unwrap_or(floor.rank),
             stem: RoundId::default(),
             backed: floor.rank,
+            synced: floor.rank,
+            lasting: floor.rank,
             round: RoundId::default(),
             floor,
             past,
@@ -193,6 +206,8 @@ impl AnchorBody {
             head,
             stem: head.branch,
             backed: self.backed,
+            synced: self.floor.rank,
+            lasting: self.lasting,
             round,
             floor,
             past,
@@ -207,6 +222,24 @@ impl AnchorBody {
     /// The same with these nonces, unless it is a handover.
     pub(super) fn naming(self, nonces: Vec<Nonce>) -> Self {
         if self.voters.is_some() { self } else { Self { nonces, ..self } }
+    }
+
+    /// The same, with the newest of `seals` as synced that is later than its own, and in the history of its `head`.
+    pub(super) fn with_synced(mut self, head: &Seal, seals: impl IntoIterator<Item = Rank>) -> Self {
+        for seal in seals {
+            let seal = if seal.branch == self.head.branch && seal.epoch >= head.epoch { self.head } else { seal };
+            if seal.epoch > self.synced.epoch && head.has_behind_it(seal) {
+                self.synced = seal;
+            }
+        }
+        self
+    }
+
+    /// What the next anchor calls lasting, if its `head` descends from this one's.
+    pub(super) fn next_lasting(&self, head: &Seal) -> Rank {
+        let is_near = self.head.closed <= self.synced.closed.saturating_add(1);
+        let reached = if is_near { self.head } else { self.synced };
+        if self.lasting.epoch > reached.epoch && head.has_behind_it(self.lasting) { self.lasting } else { reached }
     }
 
     /// True if its floor descends from `seal`. False if that was never a floor of its history. `None` if it has forgotten.
@@ -284,10 +317,13 @@ impl AnchorBody {
         } else {
             let has_backed = self.backed.epoch <= self.floor.rank.epoch || seal.has_behind_it(self.backed);
             let is_near = seal.lineage.includes_update(seal.rank(), self.stem, self.head.closed.saturating_sub(1));
+            let has_synced = self.synced.epoch > self.floor.rank.epoch && seal.has_behind_it(self.synced);
             match (has_backed, is_near) {
                 (true, true) => Tier::NearHead,
+                (true, false) if has_synced && self.synced.epoch > self.backed.epoch => Tier::SyncedAfterBacked,
                 (true, false) => Tier::LacksHead,
                 (false, true) => Tier::NearBacked,
+                (false, false) if has_synced => Tier::SyncedBeforeBacked,
                 (false, false) => Tier::LacksBacked,
             }
         }

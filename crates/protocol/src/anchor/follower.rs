@@ -26,7 +26,7 @@ const PASSED_OVER_FOR: Duration = SILENCE.saturating_mul(5);
 const EPOCHS_PER_LEADER: u64 = 16;
 
 /// The part of a report whose change is news.
-type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, bool, Vec<Resignation>);
+type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, Option<Rank>, bool, Vec<Resignation>);
 
 struct Following {
     leader: Contact,
@@ -122,6 +122,7 @@ impl Follower {
                 .prevote(proposal.ballot, &proposal.body, || is_valid(cx, position, rounds, proposal))
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
+        let synced = position.checkpoints.synced(position.replica.tip()).map(|synced| synced.end);
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.
         // One that stays only to serve its last update must not be seated.
         let may_join = listed.is_some() || !position.is_leaving && has_reached(position, cx.anchors.newest().head);
@@ -131,6 +132,7 @@ impl Follower {
             file.synced_votes().cloned(),
             able,
             holds.clone(),
+            synced,
             offered.is_some(),
             cx.resignations.list(),
         );
@@ -147,6 +149,7 @@ impl Follower {
                 able,
                 forgot,
                 holds,
+                synced,
                 consent: offered.filter(|own| listed != Some(*own)).map(|own| Consent::sign(cx, own)),
                 ballot: file.votes().ballot(),
                 lock: file.votes().lock().filter(|lock| Some(lock.certificate.ballot) > following.has_lock).cloned(),
@@ -178,14 +181,15 @@ impl Duties {
     }
 }
 
-/// How many leaders have had their chance, by the epochs since the last anchor and since the floor last moved. However
-/// slow the epochs, the next in line has its chance before the last anchor is stale.
+/// How many leaders have had their chance, by the epochs since the last anchor, since the floor last moved, and by which
+/// the disks are said to lag. However slow the epochs, the next in line has its chance before the last anchor is stale.
 pub(super) fn turn(cx: &Context, head: &Seal) -> u64 {
     let anchor = cx.anchors.newest();
     let unanchored = head.closed.saturating_sub(anchor.head.closed);
     let unsaved = head.closed.saturating_sub(anchor.floor.rank.closed).saturating_sub(cx.charter.checkpoint_every);
     let is_overdue = cx.anchors.age(cx.now).is_some_and(|age| age > ANCHOR_EVERY + ANCHOR_DELAY);
-    unanchored.max(unsaved) / EPOCHS_PER_LEADER + u64::from(is_overdue)
+    let unsynced = anchor.backed.closed.saturating_sub(anchor.lasting.closed);
+    unanchored.max(unsaved).max(unsynced) / EPOCHS_PER_LEADER + u64::from(is_overdue)
 }
 
 /// The first in line, from this `turn` on, that has not failed lately.
@@ -234,7 +238,8 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
     };
-    *body == log.next(&round.head, body.round, body.floor, body.voters.clone()).naming(body.nonces.clone())
+    let next = log.next(&round.head, body.round, body.floor, body.voters.clone());
+    *body == next.with_synced(&round.head, [body.synced]).naming(body.nonces.clone())
         && position.replica.has_passed(body.head.seal)
         && position.replica.tip().has_behind_it(body.head)
         && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksBacked)

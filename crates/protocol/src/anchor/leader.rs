@@ -16,7 +16,7 @@ use super::resignations;
 use super::rounds::Rounds;
 use super::voters::{Consent, MAX_VOTERS, Voter, Voters};
 use super::votes::{Cast, Certificate, Lock, Phase};
-use crate::branch::{Checkpoint, HOLDERS_TO_SAVE};
+use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::context::{Context, HEARTBEAT, SILENCE};
 use crate::ids::{PeerId, PeerKey};
 use crate::lobby::PATROL;
@@ -93,7 +93,7 @@ impl Leader {
             }
             self.lock = lock.or(self.lock.take());
         } else {
-            report = Report { after: report.after, ..Report::default() };
+            report = Report { after: report.after, synced: report.synced, ..Report::default() };
         }
         let same = known.as_ref().is_some_and(|known| known.report.after == report.after);
         if known.as_ref().is_none_or(|known| known.report != report) {
@@ -260,9 +260,11 @@ impl Leader {
         if may_wait && age.is_some_and(|age| age < HEARTBEAT) {
             // A head is backed only by the anchor after its own, so that follows at once, and names the same round.
             let newest = log.newest();
-            let is_due = newest.backed != newest.head && !log.voters().has_revoked(cx);
+            let is_behind = newest.backed != newest.head || newest.lasting != newest.next_lasting(position.head);
+            let is_due = is_behind && !log.voters().has_revoked(cx);
             let round = rounds.get(newest.round).filter(|_| is_due && position.head.has_behind_it(newest.head))?;
-            let body = Arc::new(log.next(&round.head, newest.round, floor, None).naming(self.nonces.list()));
+            let body = log.next(&round.head, newest.round, floor, None).with_synced(&round.head, self.synced(cx));
+            let body = Arc::new(body.naming(self.nonces.list()));
             return Some(AnchorProposal { ballot, body, consents: Vec::new() });
         }
         if !is_settled(cx, position, rounds) {
@@ -270,15 +272,23 @@ impl Leader {
         }
         let consents = self.consents(cx, position);
         let voters = self.next_voters(cx, position, &consenting(&consents));
+        let (newest, head) = (log.newest(), position.head);
+        let body = log.next(head, plan.id, floor, voters).with_synced(head, self.synced(cx));
         let is_news = is_prompt
-            || voters.is_some()
-            || log.newest().round != plan.id
-            || log.newest().backed != position.head.rank();
+            || body.voters.is_some()
+            || newest.round != plan.id
+            || newest.backed != head.rank()
+            || newest.lasting != head.rank() && (body.synced, body.lasting) != (newest.synced, newest.lasting);
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
-            let consents = if voters.is_some() { consents } else { Vec::new() };
-            let body = Arc::new(log.next(position.head, plan.id, floor, voters).naming(self.nonces.list()));
-            AnchorProposal { ballot, body, consents }
+            let consents = if body.voters.is_some() { consents } else { Vec::new() };
+            AnchorProposal { ballot, body: Arc::new(body.naming(self.nonces.list())), consents }
         })
+    }
+
+    /// How far the voters' disks have got. No vote waits for that, so a disk that hangs holds up no anchor.
+    fn synced(&self, cx: &Context) -> impl Iterator<Item = Rank> {
+        let voters = cx.anchors.voters().list().iter().filter(|voter| !cx.passes.knows_revoked(voter.invitation));
+        voters.filter_map(|voter| self.reporters.get(&voter.peer)?.report.synced)
     }
 
     /// The newest checkpoint on this branch that three voters hold, or else the floor as it is.

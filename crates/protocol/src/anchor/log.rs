@@ -259,8 +259,14 @@ impl AnchorLog {
     pub(crate) fn next(&self, head: &Seal, round: RoundId, floor: Checkpoint, voters: Option<Voters>) -> AnchorBody {
         let stem = head.lineage.branch_of(head.closed.saturating_sub(1)).unwrap_or_default();
         let last = self.newest();
-        let backed = if head.has_behind_it(last.head) { last.head } else { last.backed };
-        AnchorBody { stem, backed, ..last.next(self.handover, (head.rank(), round), floor, voters) }
+        let (backed, lasting) = match head.has_behind_it(last.head) {
+            true => (last.head, last.next_lasting(head)),
+            false => (last.backed, last.lasting),
+        };
+        // A head that has left the synced seal still has what was lasting on the way there.
+        let synced = [last.synced].into_iter().chain(Some(last.lasting).filter(|it| it.epoch <= last.synced.epoch));
+        let body = last.next(self.handover, (head.rank(), round), floor, voters);
+        AnchorBody { stem, backed, lasting, ..body }.with_synced(head, synced)
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.

@@ -29,6 +29,12 @@ struct Entry {
     was_found: bool,
 }
 
+/// A synced state, and the last of the synced updates that follow from it.
+pub(crate) struct Synced {
+    pub base: Rank,
+    pub end: Rank,
+}
+
 #[derive(Default)]
 pub(super) struct Journal {
     updates: BTreeMap<Rank, Entry>,
@@ -64,6 +70,11 @@ impl Journal {
         std::iter::successors(Some(base), child).skip(1)
     }
 
+    /// The same, as far as they were written in this life.
+    fn sound_after<'a>(&'a self, base: &'a Seal) -> impl Iterator<Item = &'a Seal> {
+        self.after(base).take_while(|seal| !self.updates[&seal.rank()].was_found)
+    }
+
     /// A stored state turns out not to be there.
     pub fn on_lost(&mut self, state: Rank) {
         if self.base == Some(state) {
@@ -91,6 +102,14 @@ impl Checkpoints {
     pub fn syncing_for(&self, cx: &Context) -> Option<Duration> {
         let limit = work_patience(cx.charter.bytes(Stage::Update)).max(2 * self.journal.took);
         self.journal.backlog().min().map(|since| cx.since(since)).filter(|&time| time <= limit)
+    }
+
+    /// How much of `tip`'s history the disk could bring back after a blackout.
+    pub fn synced(&self, tip: &Seal) -> Option<Synced> {
+        let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
+        let base = &self.stored.values().rfind(|it| it.condition == Condition::Verified && is_ours(&it.seal))?.seal;
+        let end = self.journal.sound_after(base).take_while(|seal| is_ours(seal)).last().unwrap_or(base);
+        Some(Synced { base: base.rank(), end: end.rank() })
     }
 
     /// Syncs a holder's new state: as an update if it has the one before, and whole if not or if it `is_stored` anyway.
@@ -161,8 +180,7 @@ impl Checkpoints {
     }
 
     fn note_journaled(&self, cx: &mut Context, base: &Seal) {
-        let is_sound = |seal: &&Seal| !self.journal.updates[&seal.rank()].was_found;
-        let end = self.journal.after(base).take_while(is_sound).last().unwrap_or(base);
+        let end = self.journal.sound_after(base).last().unwrap_or(base);
         cx.note(Note::Journaled { epoch: end.epoch, seal: end.hash() });
     }
 }

@@ -74,6 +74,8 @@ pub struct Report {
     /// The checkpoints that it has on its disk, synced and verified.
     #[serde(deserialize_with = "bounded::list::<{ Report::MAX_HOLDS }, _, _, _>")]
     pub holds: Vec<Checkpoint>,
+    /// The newest seal of its branch that its disk could bring back after a blackout.
+    pub synced: Option<Rank>,
     /// If the list of voters does not have it as it is.
     pub consent: Option<Consent>,
     /// It prevotes only above this.

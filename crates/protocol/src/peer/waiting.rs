@@ -31,6 +31,7 @@ pub struct Assurance {
     /// Checkpoints go by this. The newest epochs on that branch may be known to a minority only.
     pub has_quorum: bool,
     /// The newest seal that is *backed*: the peer has a quorum, has got that far itself, and so have two anchors in a row.
+    /// A disk has all of its updates but the last.
     pub backed: Option<Rank>,
     /// Why it tells no epoch, if it is not just catching up.
     pub waits: Option<Wait>,
@@ -114,7 +115,7 @@ impl Peer {
             head.is_some_and(|head| replica.assurance.has_quorum || told.is_some_and(|it| it.has_behind_it(head)));
         // The deciders may be cut off with a seal that the quorum never hears of, and so may the leader with an anchor.
         let (anchor, tip) = (self.cx.anchors.newest(), replica.tip());
-        let kept = [anchor.backed, anchor.floor.rank].into_iter().filter(|&it| tip.has_behind_it(it));
+        let kept = [anchor.lasting, anchor.floor.rank].into_iter().filter(|&it| tip.has_behind_it(it));
         let backed = match (told, kept.max_by_key(|it| it.epoch).filter(|_| has_quorum)) {
             (_, None) => None,
             (None, _) => replica.assurance.backed,

@@ -41,9 +41,14 @@ fn lost_in_a_blackout(mut swarm: Swarm, told: &Seal) -> usize {
     swarm.tamper = Box::new(Some);
     let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
     assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    lost_of(&swarm, told)
+}
+
+/// How many of the updates that lead to `told` the swarm has gone on without.
+fn lost_of(swarm: &Swarm, told: &Seal) -> usize {
     let tip = swarm.peer(0).snapshot().tip;
     let before = std::iter::successors(Some(told), |seal| swarm.history.get(&seal.parent));
-    before.take_while(|seal| !descends(&swarm, &tip, seal)).filter(|seal| seal.update.is_some()).count()
+    before.take_while(|seal| !descends(swarm, &tip, seal)).filter(|seal| seal.update.is_some()).count()
 }
 
 #[test]
@@ -81,9 +86,9 @@ fn no_backed_epochs_are_lost_to_a_sleepers_branch_though_anchors_were_held_up() 
     assert!(lost <= 1, "{lost} backed epochs are lost");
 }
 
-/// The most backed updates that are on no disk at one time, once every state and update takes 15 s to sync, while marks and
-/// votes are quick. A blackout would lose them. Undisturbed, an epoch takes a second and a half.
-pub fn most_backed_on_no_disk() -> u64 {
+/// The most updates that `count` and are on no disk at one time, once every state and update takes 15 s to sync, while marks
+/// and votes are quick. A blackout would lose them. Undisturbed, an epoch takes a second and a half.
+fn most_on_no_disk(counts: impl Fn(&Peer) -> bool) -> u64 {
     const SYNC: Duration = Duration::from_secs(15);
     let mut swarm = Swarm::of(0, charter(), 5, |_| Box::new(Steady));
     assert!(swarm.closes(8, RECOVERY));
@@ -97,7 +102,7 @@ pub fn most_backed_on_no_disk() -> u64 {
     });
     let second = |_| {
         swarm.run(Duration::from_secs(1), |_| false, |swarm, _| clock.set(swarm.now));
-        let backed = swarm.peers().map(Peer::snapshot).filter(|it| it.is_backed()).filter_map(|it| it.held);
+        let backed = swarm.peers().filter(|peer| counts(peer)).filter_map(|peer| peer.snapshot().held);
         let synced = writes.borrow().iter().filter(|(at, _)| *at <= swarm.now).map(|(_, closed)| *closed).max();
         backed.map(|held| held.closed).max().unwrap_or(0).saturating_sub(synced.unwrap_or(0))
     };
@@ -107,8 +112,86 @@ pub fn most_backed_on_no_disk() -> u64 {
 
 #[test]
 fn holders_whose_syncs_are_slow_hold_every_seal_back() {
-    let unsynced = most_backed_on_no_disk();
-    assert!(unsynced <= 5, "{unsynced} backed updates are on no disk");
+    let is_anchored_twice = |peer: &Peer| {
+        let (snapshot, anchor) = (peer.snapshot(), peer.anchors().newest());
+        let reached = anchor.backed.epoch.max(anchor.floor.rank.epoch);
+        snapshot.assurance.has_quorum && snapshot.held.is_some_and(|held| held.epoch <= reached)
+    };
+    let unsynced = most_on_no_disk(is_anchored_twice);
+    assert!(unsynced <= 5, "{unsynced} anchored updates are on no disk");
+}
+
+#[test]
+fn at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow() {
+    let unsynced = most_on_no_disk(|peer| peer.snapshot().is_backed());
+    assert!(unsynced <= 1, "{unsynced} backed updates are on no disk");
+}
+
+/// From now on the states and updates of these peers take so long to sync. Their marks and votes stay quick.
+fn slow_down(swarm: &mut Swarm, disks: std::ops::Range<usize>, sync_s: u64) {
+    swarm.meddle = Box::new(move |at, work| {
+        let is_slow = disks.contains(&at) && matches!(work, Work::Store { .. } | Work::StoreUpdate { .. });
+        is_slow.then_some(Mishap::Takes(Duration::from_secs(sync_s)))
+    });
+}
+
+/// Runs for so long, and gives the newest seal that any peer has called backed meanwhile.
+fn newest_backed(swarm: &mut Swarm, seconds: u64) -> Seal {
+    let look = |_| {
+        swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
+        swarm.peers().filter_map(|peer| peer.snapshot().assurance.backed).max()
+    };
+    let newest = (0..10 * seconds).filter_map(look).max().expect("an epoch is backed");
+    swarm.history[&newest.seal].clone()
+}
+
+#[test]
+fn a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow() {
+    let cases = [(2, 5, 8, 31), (2, 5, 15, 44), (2, 2, 40, 97), (1000, 5, 15, 83), (1000, 2, 15, 58), (6, 5, 40, 130)];
+    let lost = cases.map(|(checkpoint_every, dialable, sync_s, seconds)| {
+        let mut swarm = Swarm::of(seconds, Charter { checkpoint_every, ..charter() }, 5, |_| Box::new(Steady));
+        (dialable..5).for_each(|index| swarm.hide(index));
+        assert!(swarm.closes(8, RECOVERY));
+        let before = swarm.closed();
+        slow_down(&mut swarm, 0..5, sync_s);
+        let told = newest_backed(&mut swarm, seconds);
+        assert!(told.closed > before, "slow disks back nothing");
+
+        slow_down(&mut swarm, 0..0, 0);
+        (0..5).for_each(|index| swarm.cut_power(index));
+        let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().is_backed());
+        assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+        lost_of(&swarm, &told)
+    });
+    assert!(lost.iter().all(|&lost| lost <= 1), "{lost:?} backed epochs are lost");
+}
+
+#[test]
+fn a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_head() {
+    for seed in 0..3 {
+        let mut swarm = settled(seed);
+        let asleep_at = swarm.closed();
+        swarm.freeze(SLEEPER, 2 * NAP);
+        swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+        slow_down(&mut swarm, 0..PEERS, 40);
+        let told = newest_backed(&mut swarm, NAP.as_secs());
+        assert!(told.closed > asleep_at + 3);
+        slow_down(&mut swarm, 0..0, 0);
+        (0..SLEEPER).for_each(|index| swarm.cut_power(index));
+        let lost = lost_in_a_blackout(swarm, &told);
+        assert!(lost <= 1, "seed {seed}: {lost} backed epochs are lost");
+    }
+}
+
+#[test]
+fn epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang() {
+    for hung in [0..1, 0..4, 1..5] {
+        let mut swarm = settled_with(0, 5);
+        slow_down(&mut swarm, hung.clone(), 10_000);
+        assert!(swarm.closes(20, RECOVERY), "{hung:?}");
+        let closed = swarm.closed();
+        assert!(newest_backed(&mut swarm, 2).closed >= closed, "{hung:?}");
+    }
 }
 
 #[test]

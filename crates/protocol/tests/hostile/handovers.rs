@@ -96,6 +96,7 @@ impl Attack {
             head: tip.rank(),
             stem: tip.lineage.branch(),
             backed: newest.head,
+            lasting: newest.head,
             round,
             reached: newest.reached.max(tip.epoch),
             voters: Some(Voters::new(next.copied())),

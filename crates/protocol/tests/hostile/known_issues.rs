@@ -124,10 +124,3 @@ fn without_the_founder_a_peer_with_an_empty_disk_is_backed_before_it_has_fetched
     let fetched = anchors_until_backed(&mut swarm, 6);
     assert!(fetched < HANDOVERS, "known issue LATE 6: it first took {fetched} anchors");
 }
-
-#[test]
-#[should_panic(expected = "known issue LOST 15")]
-fn at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow() {
-    let unsynced = crate::blackouts::most_backed_on_no_disk();
-    assert!(unsynced <= 1, "known issue LOST 15: {unsynced} backed updates are on no disk");
-}

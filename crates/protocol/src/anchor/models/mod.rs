@@ -7,6 +7,7 @@ mod ballots;
 mod cuts;
 mod handovers;
 mod keeping;
+mod lasting;
 mod receipts;
 mod succession;
 
