@@ -395,3 +395,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `the_original_does_not_leave_for_a_copy_that_somebody_has_met_first` becomes `the_original_takes_the_place_of_a_copy…` (LATE 10) | Yes. It required the original to be hung up on, which was the bug | Not yet checked. The original must still warn and not leave. It must now get through too, and the copy must leave |
 | LATE 10's expected failure of a leaving trainer has uplinks of 2 Mbit/s for 4 | No: its old play passes now | Not yet checked. The old play is an ordinary test in `last_update.rs` |
 | Word of a move takes its time of flight (CHECK 5) | Yes: it blamed a peer for not knowing an address that could not have reached it | Not yet checked. Only the mover's latency and the run's least are allowed, and the word arrives even if the mover stops. A new test holds that to 10 ms |
+| `holders_whose_syncs_are_slow_hold_every_seal_back` counts the updates that two anchors have reached, and not those called backed | No, but since the fix of LOST 15 what is called backed waits for a disk, so it would pass with no seal held back | Not yet checked. That is what backed meant before. The swarm, the timing and the limit are the same |
+| The forged handovers in `handovers.rs` name a lasting seal | No: the anchor has a new field | Not yet checked. The control, in which the same leader's handover is accepted, still passes |
+| The model in `keeping.rs` lets a holder copy after an order, and overruled voters save after it has heard of that. LOST 2's third expected failure is part of it now | It left those steps out | Not yet checked. It has more steps and one more seal, and the same property |

@@ -72,6 +72,7 @@ The rules of anchors were modelled before their code was finished, and the model
 | Resignations leave a quorum that can go on, and never a sole voter | `Voters::succeed_without`, `AnchorLog` | the same machines, any of which resign; 5 voters who become 3 or 2, with one old disk or liar | |
 | A backed peer has every head that was anchored before it woke | none | 4 voters, 3 anchors that arrive however late, 2 wakings | 946,179 |
 | No series of cuts loses a backed epoch | `AnchorLog::next`, `AnchorBody::tier` | 3 voters and 3 anchors, or one more of either †; 6 seals; no restart or handover | 1,995,752 with 4 voters |
+| A blackout loses one backed update at most, however the disks lag | `AnchorLog::next`, `AnchorBody::tier` | 3 anchors, or 4 †; 9 seals; any report of what is synced; one blackout | |
 
 ### What the voters bear
 
@@ -97,7 +98,8 @@ newcomer that meets it first, do not.
 
 Each of these weakened rules is a test that must find a trace: ignoring locks; precommitting after a later prevote; not
 marking the votes of a lost file; any number of marked votes; deleting on an anchor that lacks three receipts; not keeping a
-lock's floor; a roster that lists an earlier waking; being backed without the head; a head that goes back; being backed by one anchor; and tiers that go by the head alone.
+lock's floor; a roster that lists an earlier waking; being backed without the head; a head that goes back; being backed by one anchor; tiers that go by the head alone;
+being backed with no disk; tiers that ignore the disks; and seals or receipts that go by no era.
 
 Three breaks were also made in the product's code, and each failed its model: `Votes::precommitted` without its test of the
 ballot, a log that does not compare handovers, and deletion without `Anchor::saves`.

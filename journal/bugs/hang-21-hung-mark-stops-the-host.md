@@ -35,4 +35,4 @@ The replica's model never let a mark hang. Its two peers that fork, restart and 
 with restarts, and marks of 300 s at any number of four peers, made no epoch fall.
 
 At first a holder stopped holding seals back once its sync had taken 10 s, whatever its disk. On disks that were only slow, that left up to four times as many backed epochs on no disk, and made a third as many saves.
-Now the limit follows the disk (`holders_whose_syncs_are_slow_hold_every_seal_back`). The rest is [LOST 15](lost-15-backed-epochs-on-slow-disks.md).
+Now the limit follows the disk (`holders_whose_syncs_are_slow_hold_every_seal_back`). The rest was [LOST 15](lost-15-backed-epochs-on-slow-disks.md).

@@ -17,6 +17,8 @@ the warning of a conflict needed no signature, while an `export` that had the lo
 - A holder keeps a record of each checkpoint in its vote file (`checkpoints/records.rs`). One that an anchor or a lock has named,
   that was on the disk when an order came, or that has no record, is deleted only once a newer saved one is proved to descend from it,
   or a rollback is proved to have undone it. So is one whose seal names a floor that the holder's log lacks. That holds for `delete_superseded`, `make_room` and `on_state_stored`. The table is in docs/history.md.
+- A seal names the era of the last order that its proposer knew, and no voter in an earlier era reports its state or signs a receipt for it. So a checkpoint that overruled voters may have saved
+  shows that in its seal, and counts as one that was on the disk when the order came, however late it is copied. The model finds a loss without either half.
 - When the run goes on without such a checkpoint it is set aside, outside `--history`. The status, the terminal and Python say so
   until its file is deleted. `export --seal` and `rollback --seal` take it.
 - The model showed that a backed holder could delete a checkpoint of a rival branch just as the voters turned to that. It now
@@ -35,6 +37,8 @@ the warning of a conflict needed no signature, while an `export` that had the lo
 
 - The anchor and the vote file have new formats. An anchor is up to 0.5 kB larger, and a holder writes its vote file once or twice more for each checkpoint.
 - After a recovery, a holder of the losing branch keeps its last saved checkpoint and all later ones, nine at most, since any may have been saved.
+- After an order a seal is a few bytes larger. A checkpoint that is sealed by peers who have yet to hear of the order, and then loses, is set aside with a warning though it may never have been saved.
+  A hostile proposer can bring that about too, or name a later era so that its checkpoint is not saved.
 - A holder that missed more than 48 branches with a floor, and 16 musters, sets one state aside though nothing was lost.
 - A checkpoint that had a quorum in its round and then lost is kept without a warning. In 200 storms of the fuzzer that happened
   once, on one disk. Nothing was set aside in any storm that had no order.
@@ -48,7 +52,8 @@ Three attacks broke the fix. Each is mended, and has a test that failed first.
   their seals forget the rollback's target. All of them would have deleted their copies, unwarned. Now the seal or the anchors from before the order
   must prove the descent (`a_rollback_to_long_ago…`). A holder that can prove neither sets its checkpoint aside, though it may be undone.
 - A copy that was made after an order was deleted, although its seal named a floor that the overruled voters had saved
-  (`a_checkpoint_whose_seal_names_a_floor_of_another_log…`).
+  (`a_checkpoint_whose_seal_names_a_floor_of_another_log…`). That left the first to be saved since two histories parted, which names no such floor. The era in the seal mends it
+  (`a_checkpoint_that_is_copied_after_an_order…`, and the model, in which a holder now copies whenever it pleases).
 - Two copies of the organiser's folder can give two orders of one era. No peer or `export` warned of those two logs, since none asked
   for the order itself (`two_logs_are_found_that_begin_with_two_orders…`, and `peers_warn_of_two_logs…` in `tests/hostile/forks.rs`).
 
@@ -78,16 +83,13 @@ who signed keep theirs, so the checkpoint is lost only if their disks are lost t
 | --- | --- |
 | that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_stored_with_no_quorum…` in the model |
 | that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_is_saved_under_an_order…` in the model |
-| that it copied after an order, and that was the first to be saved since the two histories parted | `a_holder_keeps_a_saved_checkpoint_that_it_copied_after…` in the model |
 | that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `checkpoints/tests.rs` |
 
-In the first three, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
+In the first two, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
 checkpoint of every cut for good. In the last, holders that filled up at different times and only declined new checkpoints would never again have one in common.
 
 Other rules were thought through, and none was built:
 
 - For the first two, no rule can tell the holder's history from an ordinary cut's. Old disks can fork the log, and an order can take up a branch, at any later time, so no wait is long enough either.
-- For the third, a holder could keep each checkpoint of a lost branch whose seal names no floor later than the last order's. That would narrow it, at the price of a false warning for each cut soon after a recovery.
-  To end it, a seal would have to name the era that its deciders knew. Both are left to try.
 - For the last, the leader could be forbidden to name a checkpoint more than eight behind the anchored head, so that a holder knows which are safe to delete. But a slow disk has only older ones, and then nothing
   would be saved. While any checkpoint beyond the floor may be named, a disk of bounded size must give up one that may be.

@@ -1,11 +1,11 @@
-# LOST 15: where every holder's sync is slower than an epoch, backed epochs are on no disk
+# LOST 15: where every holder's sync is slower than an epoch, backed epochs were on no disk
 
-**Open.** A blackout then loses more than one backed epoch. Nothing saved is lost.
+**Fixed.** An epoch is called backed only once a voter's disk has the one before. Epochs and anchors do not wait for that.
 
 ## How it showed
 
-Five simulated peers close an epoch in a second and a half. Their marks and votes are quick, and each state and update is made to take long to sync.
-The table has the most backed updates that were on no disk at one time. It counts writes: no blackout was played.
+An attack on the fix of HANG 21 found it. Five simulated peers close an epoch in a second and a half. Their marks and votes are quick, and each state and update is made to take long to sync.
+The table has the most backed updates that were on no disk at one time. It counts writes.
 
 | a sync takes | dialable peers | if every sync holds seals back | if only its first 10 s do ([HANG 21](hang-21-hung-mark-stops-the-host.md)) |
 | --- | --- | --- | --- |
@@ -15,14 +15,38 @@ The table has the most backed updates that were on no disk at one time. It count
 | 15 s | 2 | 5 | 15 |
 | 40 s | 2 | 17 | 58 |
 
-Now a sync holds them back for twice as long as the last took, or 10 s. At 15 s and five dialable peers that leaves 10 as the disks slow down, and at most 5 after the first minute.
-With marks and votes as slow as the rest, at 15 s, it was none.
+Since then a sync holds them back for twice as long as the last took, or 10 s. At 15 s and five dialable peers that leaves 10 as the disks slow down, and at most 5 after the first minute.
+With marks and votes as slow as the rest, at 15 s, it was none. Six blackouts, with syncs of 8 to 40 s, then lost 1, 3, 2, 3, 1 and 9 backed epochs.
 
 ## Cause
 
-An anchor's head is backed without waiting for any disk to have its update. Only the hold for stragglers keeps holders in step, and one that is merely syncing gets just seconds of that.
+An anchor's head was backed without waiting for any disk to have its update. Only the hold for stragglers kept holders in step, and one that is merely syncing gets just seconds of that.
 
-## What is left
+## Fix
 
-Voters could refuse a head until a holder has synced the update before it. That changes the anchors' rules, and was not tried. Go by `saved` for what must last.
-The expected failure is `at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow`, in `crates/protocol/tests/hostile/known_issues.rs`.
+- Each voter reports the newest seal that its disk could bring back: a synced state, and the synced updates after it with no gap (`Checkpoints::synced`). An anchor names the newest of those as *synced*.
+- The next anchor names as *lasting* its backed seal if that is at most one update further, and else the synced one. Users are told that as backed. It takes the next anchor because after a blackout the voters may lack the newest.
+- A branch that has the synced seal is of a higher tier than one that lacks it. Otherwise a sleeper's longer branch would win against all that the slow disks have.
+- A holder keeps that state and those updates until the floor has passed them, even if it is replaced or is writing a newer state.
+- A leader under which the lasting seal lags by 16 epochs is passed over, as one that saves nothing is.
+
+The other fix that was thought of, that voters refuse a head until it is synced, would let the anchors go stale on slow disks. Peers would lose their quorum, and holders could delete nothing.
+
+## Tests
+
+In `crates/protocol/tests/hostile/blackouts.rs`, where a blackout drops every write that has not ended:
+
+- `a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow` plays those six blackouts, and `at_most_one_backed_update_is_on_no_disk_though_every_sync_is_slow` counts writes. Both failed before.
+- `a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_head` fails without the new tiers.
+- `epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang` is the control.
+
+The model in `anchor/models/lasting.rs` has the real anchors and tiers. It finds a loss if no disk is waited for, and if the tiers ignore the disks.
+`a_former_holder_keeps_its_journal_until_the_floor_has_passed_it` is in `checkpoints/tests.rs`.
+
+## Cost
+
+While every holder that votes lags, `backed` is false and `backed_epoch` lags as they do. A holder that is no voter does not count. A blackout still loses those epochs, but none was called backed.
+
+An anchor is about 150 bytes larger and a report about 75, so messages and vote files have a new format. A holder sends one more report for each epoch. It may keep one more state until the next is saved.
+
+A report is the voter's own word, and its leader's. Either can lie that a disk has an epoch, and all is then as before this fix.

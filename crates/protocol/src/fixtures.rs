@@ -123,7 +123,7 @@ pub fn skipping(parent: &Seal, term: u32, epoch: Epoch) -> Body {
         state: parent.state.clone(),
         roster: plan.roster,
         floor: Rank::default(),
-        rollback: 0,
+        eras: Eras::default(),
     }
 }
 
@@ -155,4 +155,9 @@ where
         }
     }
     checker.assert_properties();
+}
+
+/// The eras of a seal whose proposer's last order was a rollback in this one.
+pub fn after_rollback(era: u64) -> Eras {
+    Eras { order: era, rollback: era }
 }

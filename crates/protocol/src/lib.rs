@@ -66,8 +66,8 @@ pub use roster::{Card, Member, Roster, Started};
 pub use rows::{Rows, RowsError, Seating};
 pub use scope::Scope;
 pub use seal::{
-    Ancestry, Ballot, Body, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal,
-    Update,
+    Ancestry, Ballot, Body, Eras, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal,
+    UncheckedSeal, Update,
 };
 pub use start::{Start, StoredState};
 pub use time::Time;

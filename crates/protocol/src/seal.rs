@@ -90,8 +90,31 @@ pub struct Body {
     pub roster: Roster,
     /// The floor of the newest anchor that its proposer knew. It descends from that, even if its lineage has forgotten.
     pub floor: Rank,
-    /// The era of that anchor's last rollback.
+    /// The orders that had come before that anchor.
+    pub eras: Eras,
+}
+
+/// Which of the organiser's orders a seal's proposer knew of. Most runs have none, and then this takes one byte.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Option<[u64; 2]>", into = "Option<[u64; 2]>")]
+pub struct Eras {
+    /// The era of the last order, or 0. No voter in an earlier one signs a receipt for the seal's state.
+    pub order: u64,
+    /// The era of the last rollback, or 0.
     pub rollback: u64,
+}
+
+impl From<Option<[u64; 2]>> for Eras {
+    fn from(encoded: Option<[u64; 2]>) -> Self {
+        let [order, rollback] = encoded.unwrap_or_default();
+        Self { order, rollback }
+    }
+}
+
+impl From<Eras> for Option<[u64; 2]> {
+    fn from(eras: Eras) -> Self {
+        (eras != Eras::default()).then_some([eras.order, eras.rollback])
+    }
 }
 
 /// Why a seal is not believed.
@@ -208,7 +231,7 @@ impl Proposal {
 
     /// Where it stands.
     pub fn rank(&self) -> Rank {
-        let Body { rollback, closed, epoch, .. } = **self;
+        let Body { eras: Eras { rollback, .. }, closed, epoch, .. } = **self;
         Rank { rollback, closed, epoch, branch: self.lineage.branch(), seal: self.hash() }
     }
 
@@ -289,7 +312,7 @@ impl Proposal {
         let inherited = parent.plan();
         let decided = match self.round == inherited.id {
             true => {
-                (&self.lineage, self.rollback) == (&parent.lineage, parent.rollback)
+                (&self.lineage, self.eras.rollback) == (&parent.lineage, parent.eras.rollback)
                     && self.deciders == inherited.decider_ids()
             }
             false => self.lineage.is_trimmed_from(&parent.lineage.fork(self.round, parent.rank())),
@@ -390,7 +413,7 @@ impl Seal {
             state: charter.initial_state.clone(),
             roster: Roster::default(),
             floor: Rank::default(),
-            rollback: 0,
+            eras: Eras::default(),
         });
         let state = charter.initial_state.root();
         proposal.0.facts.get_or_init(|| Ok(Facts { state, update: None, is_checkpoint: false }));

@@ -112,7 +112,7 @@ fn a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_a
     eventually("the warning to end with the file", || (!is_warned()).then_some(()));
     let said = run.succeed(&format!("rollback --seal {seal} --dir office --yes --peer {}", ada.place));
     assert!(said.contains("SINCE THE TWO PARTED IS UNDONE"), "{said}");
-    trainer.until(|it| it.rollback > 0);
+    trainer.until(|it| it.eras.rollback > 0);
     assert!(format!("{}", run.anchor("first").floor.rank.seal).starts_with(&seal));
 }
 
@@ -133,13 +133,13 @@ fn what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blac
     let said = run.succeed(&format!("rollback --to {} --dir office --yes", target.epoch));
     assert!(said.contains(&format!("AFTER EPOCH {} IS UNDONE", target.epoch)) && said.contains("In effect"), "{said}");
     let era = run.anchor("first").rollback;
-    trainer.until(|seal| seal.rollback == era);
-    let resumed = trainer.seals().into_iter().find(|seal| seal.rollback == era).unwrap();
+    trainer.until(|seal| seal.eras.rollback == era);
+    let resumed = trainer.seals().into_iter().find(|seal| seal.eras.rollback == era).unwrap();
     // It skips to the epoch that had been reached, with the checkpoint's state.
     assert_eq!((resumed.closed, resumed.epoch), (target.closed, undone.epoch));
 
     ben.program.signal(Signal::SIGCONT);
-    trainer.until(|seal| seal.rollback == era);
+    trainer.until(|seal| seal.eras.rollback == era);
     eventually("the sleeper to hear of it", || (run.anchor("ben").rollback == era).then_some(()));
     let saved = save_beyond(&run, &trainer, target.closed, &["first", "ada", "ben"]);
     let before = trainer.seals();
@@ -150,9 +150,11 @@ fn what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blac
     let trainer = Training::join(&run, &helpers[1]);
     let later = save_beyond(&run, &trainer, saved, &["first", "ben"]);
     let told = [before, trainer.seals()].concat();
-    assert!(told.is_sorted_by_key(|seal| (seal.epoch, seal.rollback)));
-    assert!(told.iter().filter(|seal| seal.epoch > undone.epoch).all(|seal| seal.rollback == era));
-    assert!(told.iter().skip_while(|seal| seal.rollback != era).is_sorted_by(|a, b| b.closed.abs_diff(a.closed) <= 1));
+    assert!(told.is_sorted_by_key(|seal| (seal.epoch, seal.eras.rollback)));
+    assert!(told.iter().filter(|seal| seal.epoch > undone.epoch).all(|seal| seal.eras.rollback == era));
+    assert!(
+        told.iter().skip_while(|seal| seal.eras.rollback != era).is_sorted_by(|a, b| b.closed.abs_diff(a.closed) <= 1)
+    );
     run.succeed("export model.safetensors --dir ben");
     assert_eq!(run.exported_steps(), later);
     run.attempt(&format!("export model.safetensors --dir ben --epoch {}", undone.epoch)).assert_refused("is kept");
@@ -168,7 +170,7 @@ fn peers_that_never_held_the_checkpoint_fetch_it_after_a_rollback() {
     newcomers.iter().for_each(|(name, _)| run.wait_until_saved(name, floor.rank.closed));
     let said = run.succeed(&format!("rollback --to {} --dir office --yes --peer {}", target.epoch, first.place));
     assert!(said.contains("The new voters: ada, ben, cleo, dan, eve, organiser"), "{said}");
-    trainer.until(|seal| seal.rollback > 0 && seal.roster.0.len() == 7);
+    trainer.until(|seal| seal.eras.rollback > 0 && seal.roster.0.len() == 7);
 }
 
 #[test]
@@ -204,7 +206,7 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
         run.attempt(&format!("sign {request} --dir office --yes")).assert_refused("AN EARLIER ORDER IS UNDONE");
         sign(&format!("{request} --force"))
     }));
-    trainer.until(|seal| seal.rollback == 5_000_000_001);
+    trainer.until(|seal| seal.eras.rollback == 5_000_000_001);
     assert!(trainer.seals().last().unwrap().closed <= target.closed + 1);
 }
 
@@ -234,7 +236,7 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
     assert_eq!(visit.deliver(stale, patience).unwrap(), Delivery::Outranked);
     save_beyond(run, trainer, floor.rank.closed, &["first", "ada", "ben"]);
-    assert!(trainer.seals().iter().all(|seal| seal.rollback == 0));
+    assert!(trainer.seals().iter().all(|seal| seal.eras.rollback == 0));
 }
 
 #[test]

@@ -25,7 +25,7 @@ impl Entry {
         let listing = seal.update.as_ref().map(|update| Listing::of(update.contributions().map(named)));
         Self::Sealed(Box::new(Sealed {
             listing,
-            rollback: (seal.rollback > 0).then_some(seal.rollback),
+            rollback: (seal.eras.rollback > 0).then_some(seal.eras.rollback),
             ..sealed(seal)
         }))
     }

@@ -98,7 +98,7 @@ impl World<'_> {
                 let states = stored
                     .into_iter()
                     .chain(held)
-                    .filter(|seal| seal.rollback == newest.rollback || seal.hash() == newest.floor.rank.seal);
+                    .filter(|seal| seal.eras.rollback == newest.rollback || seal.hash() == newest.floor.rank.seal);
                 let best = states.max_by_key(|seal| newest.merit(seal)).unwrap_or_else(|| Seal::genesis(charter));
                 let floor = if newest.tier(&best) == Tier::BelowFloor { best.checkpoint() } else { newest.floor };
                 (floor, Some(best.rank()))

@@ -310,7 +310,7 @@ impl AnchorBody {
         // The head descends from the floor, so a seal that has the one has the other, whatever it has forgotten.
         let has_head = seal.has_behind_it(self.head);
         let has_floor = has_head || seal.has_behind_it(self.floor.rank) || seal.proves_descent_from(&self.floor);
-        if seal.hash() != self.floor.rank.seal && !(has_floor && seal.rollback == self.rollback) {
+        if seal.hash() != self.floor.rank.seal && !(has_floor && seal.eras.rollback == self.rollback) {
             Tier::BelowFloor
         } else if has_head {
             Tier::HasHead

@@ -140,7 +140,7 @@ impl Follower {
             let forgot = listed.is_some_and(|listed| listed.file != file.id());
             let sign = |phase, ballot, value, holds| Cast::sign(&*cx.signer, phase, ballot, value, forgot, holds);
             let precommit = |lock: &Lock| {
-                let holds = position.checkpoints.holds(&lock.body.floor);
+                let holds = position.checkpoints.may_sign_for(cx, &lock.body.floor);
                 sign(Phase::Precommit, lock.certificate.ballot, lock.body.hash(), holds)
             };
             let votes = file.synced_votes().filter(|_| able);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::fixtures::{CHARTER, ORGANISER, card, chunks, closing, peer, sealed, skipping};
+use crate::fixtures::{CHARTER, ORGANISER, after_rollback, card, chunks, closing, peer, sealed, skipping};
 use crate::{Body, Card, Epoch, Rank, Roster, RoundId, Staleness};
 
 fn voter(index: u32, invitation: u64) -> Voter {
@@ -201,7 +201,7 @@ fn a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_mu
 fn a_rollback_ends_the_branch_that_it_undoes_and_a_recovery_does_not() {
     let floor = child(&Seal::genesis(&CHARTER), 1);
     let undone = child(&floor, 0);
-    let anew = sealed(Body { rollback: 7, ..skipping(&floor, 1, Epoch(9)) });
+    let anew = sealed(Body { eras: after_rollback(7), ..skipping(&floor, 1, Epoch(9)) });
     let tiers = |head| {
         let order = Order { era: 7, floor: floor.checkpoint(), head, reached: Epoch(9), voters: voters(0..1) };
         let anchor = anchored(&floor, &undone).overruled(&CHARTER, order);

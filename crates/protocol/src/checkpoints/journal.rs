@@ -53,6 +53,12 @@ impl Journal {
         journal
     }
 
+    #[cfg(test)]
+    pub fn written(seals: impl Iterator<Item = Seal>) -> Self {
+        let updates = seals.map(|seal| (seal.rank(), Entry { seal, writing: None, was_found: false }));
+        Self { updates: updates.collect(), ..Self::default() }
+    }
+
     pub fn add_found(&mut self, found: impl Iterator<Item = Seal>) {
         for seal in found {
             self.updates.entry(seal.rank()).or_insert(Entry { seal, writing: None, was_found: true });

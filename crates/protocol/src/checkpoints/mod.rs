@@ -130,7 +130,13 @@ impl Checkpoints {
         self.disk_failed_at.is_some_and(|at| cx.now - at < DISK_DOUBTED_FOR)
     }
 
-    /// Whether it may sign a receipt for a checkpoint.
+    /// Whether it may sign a receipt for a checkpoint. One that was sealed after an order is saved only under that order,
+    /// so those who have the order know all that became of it.
+    pub fn may_sign_for(&self, cx: &Context, checkpoint: &Checkpoint) -> bool {
+        self.holds(checkpoint) && self.stored[&checkpoint.rank].seal.eras.order <= cx.anchors.id().era
+    }
+
+    /// Whether it has a checkpoint, synced and verified.
     pub fn holds(&self, checkpoint: &Checkpoint) -> bool {
         self.stored.get(&checkpoint.rank).is_some_and(|it| it.is_held() && it.seal.state_root() == checkpoint.state)
     }
@@ -145,9 +151,8 @@ impl Checkpoints {
     /// Up to `count` beyond the floor, newest first, and the floor: the few newest, and the newest of each [`stride`].
     pub fn newest_and_floor(&self, cx: &Context, tip: &Seal, count: usize) -> Vec<Checkpoint> {
         let floor = cx.anchors.newest().floor;
-        let is_next =
-            |it: &&Stored| it.is_held() && it.seal.rank() > floor.rank && tip.may_be_saved(&it.seal.checkpoint());
-        let next = || self.stored.values().rev().filter(is_next).map(|stored| stored.seal.checkpoint());
+        let is_next = |it: &Checkpoint| it.rank > floor.rank && self.may_sign_for(cx, it) && tip.may_be_saved(it);
+        let next = || self.stored.values().rev().map(|stored| stored.seal.checkpoint()).filter(is_next);
         let of_stride = |stride| next().find(|it| is_on_stride(cx, it.rank, stride));
         let mut newest: Vec<Checkpoint> = next().take(NEWEST.min(count)).collect();
         if count > NEWEST {

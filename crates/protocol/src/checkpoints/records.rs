@@ -21,7 +21,7 @@ pub(crate) type Records = BTreeMap<Hash, Record>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Record {
-    /// No anchor or lock is known to have named it, and there has been no order since it was stored.
+    /// No anchor or lock is known to have named it, and there has been no order since it was sealed or stored.
     Unnamed {
         era: u64,
         /// Whether this peer has been in a round with a quorum, on a seal that descends from it.
@@ -48,6 +48,12 @@ pub(super) struct Outlook<'a> {
 }
 
 impl Record {
+    /// That of a checkpoint which is being stored. Voters whom an order has overruled may have saved one that was sealed
+    /// in their era, however late it is copied.
+    pub fn first(seal: &Seal, log: &AnchorLog, had_quorum: bool) -> Self {
+        Self::Unnamed { era: seal.eras.order.min(log.id().era), had_quorum }
+    }
+
     /// What is known of `seal` once the log and the peer are where they are now.
     fn next(self, seal: &Seal, log: &AnchorLog, &Outlook { tip, plan, pinned, backed }: &Outlook) -> Self {
         let (anchor, name, order) = (log.newest(), seal.checkpoint(), log.first());
@@ -62,7 +68,7 @@ impl Record {
                 && (by_tip || anchor.has_passed(name.rank) == Some(true) && !is_refuted)
         };
         let is_undone = || {
-            let is_later = seal.rollback < order.rollback && seal.epoch > order.floor.rank.epoch;
+            let is_later = seal.eras.rollback < order.rollback && seal.epoch > order.floor.rank.epoch;
             // Where its lineage has forgotten the order's floor, the anchors from before the order may still tell.
             let by_anchor = |old: &AnchorBody| {
                 let is_on_log = old.has_passed(name.rank) == Some(true) || seal.descent_from(&old.floor) == Some(true);
@@ -126,11 +132,7 @@ impl Checkpoints {
                 continue;
             }
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;
-            let first = if is_new {
-                Record::Unnamed { era: cx.anchors.id().era, had_quorum: false }
-            } else {
-                Record::MaybeSaved
-            };
+            let first = if is_new { Record::first(seal, &cx.anchors, false) } else { Record::MaybeSaved };
             let old = before.get(&seal.hash()).copied().unwrap_or(first);
             let new = old.next(seal, &cx.anchors, outlook);
             if new == Record::SetAside && old != new {

@@ -47,7 +47,10 @@ impl Checkpoints {
 
     /// Whether it is within the limit for all branches together.
     pub(super) fn has_any_room(&self, cx: &Context, tip: &Seal) -> bool {
-        self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
+        // What is sealed in an earlier era never counts as unsaved, and a proposer can go on naming one.
+        let is_bounded = tip.eras.order >= cx.anchors.id().era
+            || self.stored.range(cx.anchors.newest().floor.rank..).count() <= 3 * MAX_UNSAVED;
+        is_bounded && self.unsaved(cx, tip).count() <= 3 * MAX_UNSAVED
     }
 
     /// Deletes the oldest checkpoints beyond the floor until there is room for `tip`'s. Holders that filled up at different

@@ -2,9 +2,9 @@
 
 use super::*;
 use crate::anchor::{Anchor, Cast, Certificate, FileId, InvitationId, Order, Phase, Proof, Voter};
-use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, chunks, closing, context, peer, sealed};
+use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, sealed};
 use crate::mark::Mark;
-use crate::{AnchorBody, Ballot, Body, Epoch, FakeSigner, Signer};
+use crate::{AnchorBody, Ballot, Body, Epoch, Eras, FakeSigner, Signer};
 
 /// A history whose state at each epoch is `chunks(epoch)`, from epoch 0 on.
 fn history(epochs: u64) -> Vec<Seal> {
@@ -155,8 +155,8 @@ fn a_rollback_to_long_ago_undoes_a_saved_checkpoint_only_if_that_is_known_to_des
         ours.iter().for_each(|floor| save(&mut cx, floor, 3));
         follow(&mut checkpoints, &mut cx, newest);
         overrule(&mut cx, target, true);
-        let rollback = cx.anchors.id().era;
-        let next = |parent: Seal, term| sealed(Body { rollback, ..closing(&parent, term, &chunks(-2.0)) });
+        let eras = after_rollback(cx.anchors.id().era);
+        let next = |parent: Seal, term| sealed(Body { eras, ..closing(&parent, term, &chunks(-2.0)) });
         let tip = [60].into_iter().chain([0; 9]).fold(target.clone(), next);
         save(&mut cx, &tip, 3);
         follow(&mut checkpoints, &mut cx, &tip);
@@ -177,6 +177,63 @@ fn a_checkpoint_whose_seal_names_a_floor_of_another_log_is_set_aside_though_it_w
             follow(&mut checkpoints, &mut cx, floor);
         }
         assert_eq!((epochs(&checkpoints).len(), checkpoints.set_aside().count()), (set_aside, set_aside));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_is_copied_after_an_order_is_set_aside_if_it_was_sealed_before_and_else_deleted() {
+    let seals = history(20);
+    for (order, set_aside) in [(0, 1), (1, 0)] {
+        let copied = sealed(Body { eras: Eras { order, rollback: 0 }, ..closing(&seals[19], 5, &chunks(-1.0)) });
+        let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), Checkpoints::default());
+        checkpoints.store(&mut cx, &copied, &chunks(-1.0).into(), true);
+        follow(&mut checkpoints, &mut cx, &seals[10]);
+        checkpoints.stored.values_mut().for_each(|stored| stored.condition = Condition::Verified);
+        save(&mut cx, &seals[20], 3);
+        follow(&mut checkpoints, &mut cx, &seals[20]);
+        assert_eq!((epochs(&checkpoints).len(), checkpoints.set_aside().count()), (set_aside, set_aside));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_was_sealed_after_an_order_gets_no_receipt_until_the_holder_has_that_order() {
+    let seals = history(20);
+    let late = sealed(Body { eras: Eras { order: 3, rollback: 0 }, ..closing(&seals[19], 0, &chunks(20.0)) });
+    let (mut cx, checkpoints) = (anchored(&[&seals[10]], 3), holding([&late], 0));
+    let says = |cx: &Context| (checkpoints.may_sign_for(cx, &late.checkpoint()), checkpoints.listed(cx, &late).len());
+    assert_eq!(says(&cx), (false, 0));
+    overrule(&mut cx, &seals[10], false);
+    assert_eq!(says(&cx), (true, 1));
+}
+
+#[test]
+fn checkpoints_whose_seals_go_on_naming_an_earlier_era_do_not_fill_the_disk() {
+    let (seals, mut cx, mut checkpoints) = (history(400), anchored(&[], 3), Checkpoints::default());
+    for seal in seals.iter().step_by(10).skip(1) {
+        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, seal.clone(), chunks(seal.epoch.0 as f32).into());
+        checkpoints.advance(&mut cx, &replica, seal.plan(), None, &mut Exchange::default());
+        while let Some(action) = cx.actions.pop_front() {
+            if let Action::Run(job, Work::Store { .. }) = action {
+                checkpoints.on_finished(&mut cx, &mut replica, &mut Exchange::default(), job, Some(&[]));
+            }
+        }
+    }
+    assert_eq!(checkpoints.stored.values().filter(|stored| stored.checkpoint).count(), 25);
+}
+
+#[test]
+fn a_former_holder_keeps_its_journal_until_the_floor_has_passed_it() {
+    let seals = history(30);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), Checkpoints::default());
+    checkpoints.store(&mut cx, &seals[10], &chunks(10.0).into(), true);
+    checkpoints.stored.values_mut().for_each(|stored| stored.condition = Condition::Verified);
+    checkpoints.journal = Journal::written(seals[11..=23].iter().cloned());
+    for (floor, end) in [(20, Some(23)), (30, None)] {
+        save(&mut cx, &seals[floor], 3);
+        checkpoints.recall(&mut cx, Records::new(), &seals[30], None);
+        checkpoints.delete_superseded(&mut cx, &seals[30], None, false);
+        assert_eq!(checkpoints.synced(&seals[30]).map(|synced| synced.end.closed), end);
     }
 }
 

@@ -9,7 +9,7 @@ use crate::ids::{Epoch, Samples, Seat};
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::roster::{Card, Roster};
-use crate::seal::{Body, Seal, Update};
+use crate::seal::{Body, Eras, Seal, Update};
 use crate::time::ms;
 use crate::turns::Turns;
 
@@ -148,7 +148,7 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
 
 /// Whether a rollback has come since the round's parent. Only a mustered round may seal under it.
 pub(super) fn predates_rollback(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
-    plan.term == 0 && parent.rollback < cx.anchors.newest().rollback && is_gathered(cx, host, plan)
+    plan.term == 0 && parent.eras.rollback < cx.anchors.newest().rollback && is_gathered(cx, host, plan)
 }
 
 /// Whether the deciders are lost, and enough of the roster have found this host for it to begin the round again. With
@@ -201,6 +201,6 @@ pub(super) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         state,
         roster,
         floor: cx.anchors.newest().floor.rank,
-        rollback: cx.anchors.newest().rollback,
+        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback },
     }
 }

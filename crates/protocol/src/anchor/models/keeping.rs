@@ -18,7 +18,7 @@ use crate::ids::{Epoch, RoundId};
 use crate::keys::{FakeSigner, Signer};
 use crate::mark::Mark;
 use crate::replica::Replica;
-use crate::seal::{Body, Seal};
+use crate::seal::{Body, Eras, Seal};
 use crate::start::StoredState;
 use crate::transfer::Exchange;
 
@@ -28,18 +28,20 @@ const KEPT: &str = "no saved checkpoint is deleted unless it is superseded or un
 type Name = usize;
 
 /// The checkpoints: a first, its child, another child and a child of that, a rival of the first, and the child that the
-/// first has after a rollback in era 2.
-static SEALS: LazyLock<[Seal; 6]> = LazyLock::new(|| {
-    let next = |from: &Seal, term: u32, rollback: u64| {
-        let first = sealed(Body { rollback, ..closing(from, term, &chunks(term as f32)) });
-        let child = |parent: Seal, _| sealed(Body { rollback, ..closing(&parent, 0, &chunks(parent.closed as f32)) });
+/// first has after a rollback in era 2. Last, one more child, whose proposer knew of a recovery in era 2.
+static SEALS: LazyLock<[Seal; 7]> = LazyLock::new(|| {
+    let in_era = |order: u64, from: &Seal, term: u32, rollback: u64| {
+        let eras = Eras { order, rollback };
+        let first = sealed(Body { eras, ..closing(from, term, &chunks(term as f32)) });
+        let child = |parent: Seal, _| sealed(Body { eras, ..closing(&parent, 0, &chunks(parent.closed as f32)) });
         (1..CHARTER.checkpoint_every).fold(first, child)
     };
+    let next = |from: &Seal, term: u32, rollback: u64| in_era(rollback.max(1), from, term, rollback);
     let [first, rival] = [1, 2].map(|term| next(&Seal::genesis(&CHARTER), term, 0));
-    let other = next(&first, 3, 0);
-    [first.clone(), next(&first, 0, 0), other.clone(), next(&other, 0, 0), rival, next(&first, 4, 2)]
+    let (other, late) = (next(&first, 3, 0), in_era(2, &first, 5, 0));
+    [first.clone(), next(&first, 0, 0), other.clone(), next(&other, 0, 0), rival, next(&first, 4, 2), late]
 });
-const PARENTS: [Option<Name>; 6] = [None, Some(0), Some(0), Some(2), None, Some(0)];
+const PARENTS: [Option<Name>; 7] = [None, Some(0), Some(0), Some(2), None, Some(0), Some(0)];
 
 fn is_after(later: Name, earlier: Name) -> bool {
     PARENTS[later].is_some_and(|parent| parent == earlier || is_after(parent, earlier))
@@ -65,7 +67,7 @@ struct State {
     heard: Vec<Anchor>,
     disk: BTreeMap<Name, Record>,
     /// In which era each was first saved.
-    saved: [Option<u64>; 6],
+    saved: [Option<u64>; 7],
     is_rolled_back: bool,
     /// How many anchors and orders may still be made, and whether the log may still fork.
     left: usize,
@@ -77,7 +79,7 @@ struct State {
 enum Step {
     Store(Name),
     Save(Name),
-    /// Voters who have not heard of the order save what the holder had stored by then.
+    /// Voters who have not heard of the order save a checkpoint.
     SaveOverruled(Name),
     Recover(Name),
     RollBack,
@@ -93,8 +95,8 @@ enum Rules {
     OrdersChangeNoRecord,
     /// The real rules, held to the promise also while an order that takes up a lost branch has yet to reach the holder.
     BeforeAnOrderArrives,
-    /// The same, for a copy that is made after an order has given the checkpoint up.
-    AfterAnOrder,
+    SealsNameNoEra,
+    ReceiptsGoByNoEra,
 }
 
 struct Holder {
@@ -125,7 +127,7 @@ impl Holder {
             let hash = SEALS[name].hash();
             if cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
                 let is_superseded = (0..SEALS.len()).any(|other| state.saved[other].is_some() && is_after(other, name));
-                let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].rollback == 0;
+                let is_undone = state.is_rolled_back && is_after(name, 0) && SEALS[name].eras.rollback == 0;
                 // No holder can know that an order which has yet to reach it takes up a branch that had lost.
                 let can_know = |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives;
                 let is_saved = state.saved[name].is_some_and(can_know);
@@ -145,7 +147,7 @@ impl Model for Holder {
 
     fn init_states(&self) -> Vec<State> {
         let anchors = vec![order(&log_of(&[]), &Seal::genesis(&CHARTER), false)];
-        let (left, may_fork, disk, saved) = (self.anchors, self.may_fork, BTreeMap::new(), [None; 6]);
+        let (left, may_fork, disk, saved) = (self.anchors, self.may_fork, BTreeMap::new(), [None; 7]);
         vec![State {
             heard: anchors.clone(),
             anchors,
@@ -163,18 +165,16 @@ impl Model for Holder {
         for (name, seal) in SEALS.iter().enumerate() {
             let is_next = |log: &AnchorLog| log.newest().tier(seal) > Tier::BelowFloor;
             let has_room = state.disk.len() < 2 && !state.disk.contains_key(&name);
-            // The promise is made for the copies that were there when an order gave a checkpoint up.
-            let is_given_up =
-                state.saved[name].is_some_and(|era| era < ours.id().era && self.rules != Rules::AfterAnOrder);
-            steps.extend((has_room && !is_given_up && is_next(&ours)).then_some(Step::Store(name)));
+            let gets_receipts_in = |era| seal.eras.order <= era || self.rules == Rules::ReceiptsGoByNoEra;
+            steps.extend((has_room && is_next(&ours)).then_some(Step::Store(name)));
             if state.left > 0 {
-                steps.extend(
-                    (is_next(&theirs) && theirs.saved() != Some(seal.checkpoint())).then_some(Step::Save(name)),
-                );
-                steps.extend((theirs.id().era == 1 && seal.rollback == 0).then_some(Step::Recover(name)));
+                let is_new = is_next(&theirs) && theirs.saved() != Some(seal.checkpoint());
+                steps.extend((is_new && gets_receipts_in(theirs.id().era)).then_some(Step::Save(name)));
+                steps.extend((theirs.id().era == 1 && seal.eras.rollback == 0).then_some(Step::Recover(name)));
             }
-            let is_unheard = theirs.id().era > ours.id().era && is_next(&ours) && state.disk.contains_key(&name);
-            steps.extend(is_unheard.then_some(Step::SaveOverruled(name)));
+            let is_overruled = theirs.id().era > 1 && (is_next(&ours) || ours.id().era > 1);
+            let may_save = is_overruled && state.disk.contains_key(&name) && gets_receipts_in(1);
+            steps.extend(may_save.then_some(Step::SaveOverruled(name)));
         }
         steps.extend((state.left > 0 && theirs.id().era == 1 && state.saved[0].is_some()).then_some(Step::RollBack));
         steps.extend((state.may_fork && theirs.id().number > 0).then_some(Step::Fork));
@@ -185,8 +185,12 @@ impl Model for Holder {
         let (mut state, mut theirs) = (before.clone(), log_of(&before.anchors));
         match step {
             Step::Store(name) => {
-                let era = log_of(&state.heard).id().era;
-                state.disk.insert(name, Record::Unnamed { era, had_quorum: self.has_quorum });
+                let (log, had_quorum) = (log_of(&state.heard), self.has_quorum);
+                let record = match self.rules {
+                    Rules::SealsNameNoEra => Record::Unnamed { era: log.id().era, had_quorum },
+                    _ => Record::first(&SEALS[name], &log, had_quorum),
+                };
+                state.disk.insert(name, record);
             }
             Step::Save(name) => {
                 let body = theirs.next(&SEALS[name], RoundId::default(), SEALS[name].checkpoint(), None);
@@ -233,6 +237,13 @@ fn an_order_must_put_every_stored_checkpoint_in_doubt() {
     refute(Holder { rules: Rules::OrdersChangeNoRecord, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
 }
 
+#[test]
+fn a_copy_that_is_made_after_an_order_is_safe_only_if_seals_and_receipts_go_by_the_era() {
+    for rules in [Rules::SealsNameNoEra, Rules::ReceiptsGoByNoEra] {
+        refute(Holder { rules, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
+    }
+}
+
 fn explore_known_issue(model: Holder) {
     use stateright::{Checker, HasDiscoveries};
     let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
@@ -250,10 +261,4 @@ fn a_holder_keeps_what_it_stored_with_no_quorum_though_that_is_saved_behind_its_
 #[should_panic(expected = "known issue LOST 2")]
 fn a_holder_keeps_what_is_saved_under_an_order_that_has_yet_to_reach_it() {
     explore_known_issue(Holder { rules: Rules::BeforeAnOrderArrives, anchors: 3, may_fork: false, has_quorum: false });
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 2")]
-fn a_holder_keeps_a_saved_checkpoint_that_it_copied_after_an_order_gave_it_up() {
-    explore_known_issue(Holder { rules: Rules::AfterAnOrder, anchors: 3, may_fork: false, has_quorum: false });
 }

@@ -14,7 +14,7 @@ use crate::action::Action;
 use crate::anchor::{Anchor, AnchorLog, Order, Proof, Tier, Voters};
 use crate::branch::HOLDERS_TO_SAVE;
 use crate::checkpoints::{Checkpoints, Record};
-use crate::fixtures::{CHARTER, VERIFIER, chunks, closing, context, explore, peer, sealed};
+use crate::fixtures::{CHARTER, VERIFIER, after_rollback, chunks, closing, context, explore, peer, sealed};
 use crate::ids::{Epoch, RoundId};
 use crate::keys::{FakeSigner, Signer};
 use crate::mark::Mark;
@@ -35,7 +35,7 @@ static SEALS: LazyLock<[Seal; 4]> = LazyLock::new(|| {
     let genesis = Seal::genesis(&CHARTER);
     let [first, rival] = [1, 2].map(|term| sealed(closing(&genesis, term, &chunks(term as f32))));
     let child = sealed(closing(&first, 0, &chunks(3.0)));
-    let redone = sealed(Body { rollback: 1, ..closing(&first, 1, &chunks(4.0)) });
+    let redone = sealed(Body { eras: after_rollback(1), ..closing(&first, 1, &chunks(4.0)) });
     [first, child, rival, redone]
 });
 const PARENTS: [Option<Name>; 4] = [None, Some(0), None, Some(0)];
