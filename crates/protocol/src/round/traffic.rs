@@ -38,7 +38,8 @@ impl Round {
                     self.member.on_notice(cx.now, self.seat, &notice);
                     let working = notice.working.map(|(age, heads)| (cx.now - age.get(), heads));
                     self.working = self.working.max(working);
-                    // A delegate has it at first hand.
+                    // A delegate has it at first hand, but its last brief may be older, and a first answer goes by the mark.
+                    self.mark = self.mark.max(notice.mark);
                     if self.delegate.is_none() {
                         (self.copies, self.mark) = (notice.copies, notice.mark);
                         self.past.dropouts = Dropouts::as_told(cx.now, notice.orders.churn, notice.dropout);
