@@ -16,7 +16,7 @@ The table has the most backed updates that were on no disk at one time. It count
 | 40 s | 2 | 17 | 58 |
 
 Since then a sync holds them back for twice as long as the last took, or 10 s. At 15 s and five dialable peers that leaves 10 as the disks slow down, and at most 5 after the first minute.
-With marks and votes as slow as the rest, at 15 s, it was none. Six blackouts, with syncs of 8 to 40 s, then lost 1, 3, 2, 3, 1 and 9 backed epochs.
+With marks and votes as slow as the rest, at 15 s, it was none. Six blackouts, with syncs of 8 to 40 s, then lost up to 15 backed epochs.
 
 ## Cause
 

@@ -137,12 +137,12 @@ fn slow_down(swarm: &mut Swarm, disks: std::ops::Range<usize>, sync_s: u64) {
 
 /// Runs for so long, and gives the newest seal that any peer has called backed meanwhile.
 fn newest_backed(swarm: &mut Swarm, seconds: u64) -> Seal {
-    let look = |_| {
+    let (end, mut newest) = (swarm.now + Duration::from_secs(seconds), None);
+    while swarm.now < end {
         swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
-        swarm.peers().filter_map(|peer| peer.snapshot().assurance.backed).max()
-    };
-    let newest = (0..10 * seconds).filter_map(look).max().expect("an epoch is backed");
-    swarm.history[&newest.seal].clone()
+        newest = newest.max(swarm.peers().filter_map(|peer| peer.snapshot().assurance.backed).max());
+    }
+    swarm.history[&newest.expect("an epoch is backed").seal].clone()
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_hea
         swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
         slow_down(&mut swarm, 0..PEERS, 40);
         let told = newest_backed(&mut swarm, NAP.as_secs());
-        assert!(told.closed > asleep_at + 3);
+        assert!(told.closed > asleep_at + 3 && swarm.is_frozen(SLEEPER));
         slow_down(&mut swarm, 0..0, 0);
         (0..SLEEPER).for_each(|index| swarm.cut_power(index));
         let lost = lost_in_a_blackout(swarm, &told);

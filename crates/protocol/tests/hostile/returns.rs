@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::forger::kind;
-use crate::swarm::{Letter, PEERS, Swarm};
+use crate::swarm::{Letter, PEERS, Swarm, id};
 use crate::{RECOVERY, running};
 
 /// Longer than any seal is held back for a straggler.
@@ -11,6 +11,12 @@ const STARVED_FOR: Duration = Duration::from_secs(60);
 
 fn is_vote_of(peer: usize, letter: &Letter) -> bool {
     letter.from == peer && kind(&letter.message) == "Round.Paxos.Vote"
+}
+
+fn is_weak(swarm: &Swarm, peer: usize) -> bool {
+    let roster = swarm.peer(peer).snapshot().tip.roster.clone();
+    let cards = || roster.0.iter().map(|member| &member.card);
+    cards().any(|own| own.contact.id == id(peer) && cards().any(|other| own.uplink.0 < other.uplink.0 / 2))
 }
 
 /// What befell a peer while it could not catch up.
@@ -39,7 +45,15 @@ fn come_back(peer: usize, behind: Option<usize>) -> Wait {
 
     swarm.starved = None;
     let voted = std::cell::Cell::new(false);
-    swarm.run(RECOVERY, |_| voted.get(), |_, letter| voted.set(voted.get() || is_vote_of(peer, letter)));
+    let await_vote = |swarm: &mut Swarm| {
+        swarm.run(RECOVERY, |_| voted.get(), |_, letter| voted.set(voted.get() || is_vote_of(peer, letter)))
+    };
+    // Of four peers three decide, and never one with under half of the best uplink. These links have no speed to measure,
+    // so that is a matter of chance. Of three that can be dialled, all decide.
+    if !await_vote(&mut swarm) && is_weak(&swarm, peer) {
+        swarm.hide((peer + 1) % PEERS);
+        await_vote(&mut swarm);
+    }
     assert!(voted.get(), "peer {peer} never voted again");
     wait
 }
