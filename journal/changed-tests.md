@@ -398,3 +398,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `holders_whose_syncs_are_slow_hold_every_seal_back` counts the updates that two anchors have reached, and not those called backed | No, but since the fix of LOST 15 what is called backed waits for a disk, so it would pass with no seal held back | Not yet checked. That is what backed meant before. The swarm, the timing and the limit are the same |
 | The forged handovers in `handovers.rs` name a lasting seal | No: the anchor has a new field | Not yet checked. The control, in which the same leader's handover is accepted, still passes |
 | The model in `keeping.rs` lets a holder copy after an order, and overruled voters save after it has heard of that. LOST 2's third expected failure is part of it now | It left those steps out | Not yet checked. It has more steps and one more seal, and the same property |
+| In `returns.rs`, a peer that has not voted again, and whose measured uplink is under half of the best, is made a decider by hiding another, and must then vote | Yes. Of four peers such a one is never a decider, by design, and those links have no speed but by chance. The fix of LOST 15 moved one case onto that: 12,800 against 32,000 | Not yet checked. Any other peer must vote within the same limit, and nothing changes before the peer has caught up |
+| LATE 16's expected failure plays more seeds if its eight have no late save | No, but one of its two causes is mended | Not yet checked. The eight come first, as they were |

@@ -1,6 +1,6 @@
 # LATE 16: among fast and slow peers, a checkpoint can go unsaved until the next
 
-**Open.** With no fault, nothing is saved for minutes after a checkpoint's seal, which the checker counts against promise 5. Nothing saved is lost.
+**Narrowed.** A checkpoint is saved though its round lost its host. With no fault, it can still go unsaved for minutes while the update crosses slow links, which the checker counts against promise 5. Nothing saved is lost.
 
 ## How it showed
 
@@ -9,13 +9,24 @@ Those that came within the play took 200 to 300 s. No real process was tried.
 
 ## Cause
 
-Not fully traced, and there seem to be two.
+There are two.
 
-- In seed 2 the round lost its host as it closed. All five peers stored the checkpoint within 25 s and anchors went on, but none named it. Most likely its seal's roster had fewer than three members,
-  and such a checkpoint is never called saved (`Stored::is_savable`).
-- In seed 8 only two peers on DSL had applied the update. The other three had not caught up when the play ended.
+- In seed 2 the round lost its host as it closed, and its seal named a next roster of one. All five peers were mustered again and stored the checkpoint within 25 s. But one whose roster had fewer than three was never called saved (`Stored::is_savable`).
+- In seed 8 the three peers on DSL owned the whole update and sealed it. The two fast peers were then still fetching it from them, and a quorum is four.
+
+## Fix
+
+For the first: a checkpoint can be saved if its round had three deciders, whatever its next roster. That too follows from the seal alone, so all holders still agree on which they may delete without asking.
+
+## Tests
+
+`a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next`, in `checkpoints/tests.rs`. Seed 2 passes, and so do the models of retention.
+
+## Cost
+
+A swarm that shrinks below three just at a checkpoint keeps that one on its disks until a newer one is saved.
 
 ## What is left
 
-No fix was tried. Holders delete an unsavable checkpoint without asking anybody, so a change to that rule must go through the models of retention. Go by `saved`.
+The second cause, for which no fix was tried. No voter signs for a state that it has not reached, so the save waits for the links. The first remains where fewer than three peers can be dialled, since a round then has one decider. Go by `saved`.
 The expected failure is `two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute`, in `crates/lab/tests/round_endings.rs`.

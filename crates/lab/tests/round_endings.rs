@@ -103,11 +103,12 @@ fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
     assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
 }
 
-/// About one checkpoint in twenty-five is late, so this plays until it finds one.
+/// Few checkpoints are late, so this plays until it finds one.
 #[test]
 #[should_panic(expected = "known issue LATE 16")]
 fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
-    for (seed, duration_s) in [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)] {
+    let first = [(2, 450), (7, 1400), (9, 2400), (10, 2400), (8, 2400), (1, 2400), (3, 2400), (4, 2400)];
+    for (seed, duration_s) in first.into_iter().chain((11..30).map(|seed| (seed, 2400))) {
         let text = format!(
             "seed = {seed}
             duration_s = {duration_s}

@@ -65,7 +65,7 @@ impl Stored {
     /// Whether it can ever be called saved. That follows from its seal alone, so every holder knows, even one that is
     /// cut off from the others.
     fn is_savable(&self) -> bool {
-        self.checkpoint && self.seal.roster.0.len() >= HOLDERS_TO_SAVE
+        self.checkpoint && has_holders(&self.seal)
     }
 
     fn is_held(&self) -> bool {
@@ -372,6 +372,12 @@ impl Checkpoints {
         self.copies.on_loaded(cx, exchange, rank, loaded.as_ref());
         self.resume.on_loaded(cx, replica, rank, loaded);
     }
+}
+
+/// Whether a seal is of a swarm that is large enough to save its state. A round that has lost its host as it closed may name
+/// a next roster of one, and is mustered again in full.
+fn has_holders(seal: &Seal) -> bool {
+    seal.roster.0.len().max(seal.deciders.len()) >= HOLDERS_TO_SAVE
 }
 
 /// Whether a seal's state is a checkpoint.

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::{Checkpoints, Condition, Stored, is_due};
+use super::{Checkpoints, Condition, Stored, has_holders, is_due};
 use crate::anchor::{AnchorBody, AnchorLog, Tier};
-use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
+use crate::branch::{Checkpoint, Rank};
 use crate::context::Context;
 use crate::note::Note;
 use crate::plan::Plan;
@@ -128,7 +128,7 @@ impl Checkpoints {
         let before = std::mem::take(&mut self.records);
         for Stored { seal, checkpoint, condition } in self.stored.values() {
             // The state at which a peer left off can be a copy of a checkpoint too.
-            if seal.roster.0.len() < HOLDERS_TO_SAVE || !(*checkpoint || is_due(cx, seal)) {
+            if !has_holders(seal) || !(*checkpoint || is_due(cx, seal)) {
                 continue;
             }
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;

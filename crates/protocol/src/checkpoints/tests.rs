@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::anchor::{Anchor, Cast, Certificate, FileId, InvitationId, Order, Phase, Proof, Voter};
-use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, sealed};
+use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, after_rollback, chunks, closing, context, peer, roster, sealed};
 use crate::mark::Mark;
 use crate::{AnchorBody, Ballot, Body, Epoch, Eras, FakeSigner, Signer};
 
@@ -60,6 +60,17 @@ fn no_receipt_is_signed_for_a_checkpoint_that_is_unread_or_still_being_written()
         checkpoints.holds(&seals[10].checkpoint())
     });
     assert_eq!(holds, [false, false, true]);
+}
+
+#[test]
+fn a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next() {
+    let seals = history(9);
+    let holds = [(1, 1), (1, 3), (3, 1)].map(|(deciders, members)| {
+        let body = closing(&seals[9], 0, &chunks(10.0));
+        let seal = sealed(Body { deciders: body.deciders[..deciders].into(), roster: roster(members), ..body });
+        holding([&seal], 0).holds(&seal.checkpoint())
+    });
+    assert_eq!(holds, [false, true, true]);
 }
 
 #[test]
