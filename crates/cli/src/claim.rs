@@ -1,16 +1,18 @@
-//! `swarmstep claim`: gives a folder that was moved its vote back.
+//! `swarmstep claim`: gives a folder that was moved its vote back, or has the organiser's lists believed again.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
-use swarmstep_node::disk::claim;
+use swarmstep_node::disk::{IDENTITY_FILE, claim};
+use swarmstep_node::office::{KEY_FILE, Office};
 
 use crate::Failure;
 
 const CAUTION: &str = "A folder that was copied or restored has lost its vote, since it may not know how it has voted. \
     Claim it only if no other copy has run since this one was made, and none ever will. To claim a backup, or a copy that \
-    was left behind, can split the run in two and lose what it has saved.";
+    was left behind, can split the run in two and lose what it has saved. Likewise, claim the organiser's folder only if \
+    no other copy has invited, revoked or ordered anything since this one was made, and none ever will.";
 
 #[derive(Args)]
 #[command(after_help = CAUTION)]
@@ -23,6 +25,14 @@ pub struct Command {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let dir = self.dir.display();
+        if self.dir.join(KEY_FILE).exists() {
+            Office::open(&self.dir)?.claim()?;
+            println!("{dir} is taken to list all that its key has signed. Use no other copy of the folder.");
+            // A peer may have been given the same folder.
+            if !self.dir.join(IDENTITY_FILE).exists() {
+                return Ok(ExitCode::SUCCESS);
+            }
+        }
         match claim(&self.dir)? {
             true => println!("{dir} has its vote again. Start its peer, and delete every other copy of the folder."),
             false => println!("{dir} has no vote to claim: it has lost none by being copied. Nothing was changed."),

@@ -49,7 +49,7 @@ enum Command {
     Export(export::Command),
     /// Help a run without training: sum and serve for other peers, and hold checkpoints
     Join(join::Command),
-    /// Say that a peer's folder was moved here, and is no leftover copy, so that it keeps its vote
+    /// Say that a peer's or the organiser's folder was moved here, and is no backup or leftover copy
     Claim(claim::Command),
     /// Say what a peer on this machine is doing
     Status(status::Command),

@@ -25,6 +25,36 @@ const SLOW_LINK: BytesPerSecond = BytesPerSecond(3_000_000);
 const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS ARE GIVEN UP that came after it: no peer in reach has \
     heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer.";
 
+const MAY_UNDO_ORDER: &str = "  AN EARLIER ORDER MAY BE UNDONE, and SAVED EPOCHS GIVEN UP that came after it: the organiser's folder has \
+    been copied or restored, so it may have forgotten an order or a revocation that the peers in reach have missed. If the key has \
+    signed one since, wait for a peer that has it. If the folder was only moved, run `swarmstep claim --dir DIR`.";
+
+/// Whether an order undoes an earlier one, as far as the organiser's folder knows.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum UndoesOrder {
+    No,
+    Perhaps,
+    Yes,
+}
+
+impl UndoesOrder {
+    fn of(request: &Request, office: &Office) -> Result<Self, OfficeError> {
+        Ok(match (office.has_later_order(request)?, office.knows_all_orders()?) {
+            (true, _) => Self::Yes,
+            (false, false) => Self::Perhaps,
+            (false, true) => Self::No,
+        })
+    }
+
+    fn warning(self) -> Option<&'static str> {
+        match self {
+            Self::No => None,
+            Self::Perhaps => Some(MAY_UNDO_ORDER),
+            Self::Yes => Some(UNDOES_ORDER),
+        }
+    }
+}
+
 /// Whose each invitation is, as far as the organiser's folder says.
 type Invited = BTreeMap<InvitationId, Name>;
 
@@ -83,7 +113,7 @@ pub struct Sign {
     // Off by default, for the same reasons as in `Options` above. So is `force`.
     #[arg(long)]
     yes: bool,
-    /// Sign even if that undoes an earlier order
+    /// Sign even if that undoes an earlier order, or may
     #[arg(long)]
     force: bool,
 }
@@ -98,7 +128,7 @@ enum Problem {
     InReach,
     #[error("no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT")]
     NoVoters,
-    #[error("that would give up saved work, so nothing was signed: if it cannot be helped, give --force")]
+    #[error("that could give up saved work, so nothing was signed: if it cannot be helped, give --force")]
     Loss,
     #[error("nothing was signed")]
     Declined,
@@ -145,12 +175,12 @@ impl Sign {
         if request.0.handover != office.charter().charter().id() {
             return Err(OfficeError::AnotherRun.into());
         }
-        let undoes_order = office.has_later_order(&request)?;
+        let undoes_order = UndoesOrder::of(&request, &office)?;
         eprintln!("{}", summary(&office.charter().charter().name, &request.0));
         drop(office);
         eprintln!("  Saved checkpoints may be lost by it: the command that made the request has said what is known.");
-        if undoes_order {
-            eprintln!("{UNDOES_ORDER}");
+        if let Some(warning) = undoes_order.warning() {
+            eprintln!("{warning}");
             self.force.then_some(()).ok_or(Problem::Loss)?;
         }
         if !self.yes {
@@ -178,13 +208,14 @@ impl Options {
         };
         let request = Request(draft.order.clone());
         let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
-        let undoes_order = office.as_ref().map(|office| office.has_later_order(&request)).transpose()?;
+        let undoes_order = office.as_ref().map(|office| UndoesOrder::of(&request, office)).transpose()?;
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, undoes_order);
-        if (draft.stakes.is_loss() || undoes_order == Some(true)) && !self.force {
+        let undoes_order = undoes_order.unwrap_or(UndoesOrder::No);
+        if (draft.stakes.is_loss() || undoes_order != UndoesOrder::No) && !self.force {
             return Err(Problem::Loss.into());
         }
-        let order = self.sign(&mut visit, &draft, undoes_order == Some(true))?;
+        let order = self.sign(&mut visit, &draft, undoes_order)?;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes());
         match visit.deliver(order, patience)? {
@@ -206,7 +237,7 @@ impl Options {
     }
 
     /// Has the order signed, if it still does what was said once the organiser has answered.
-    fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: bool) -> Result<Anchor, Failure> {
+    fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: UndoesOrder) -> Result<Anchor, Failure> {
         let request = Request(draft.order.clone());
         let mut approval: Option<Approval> = None;
         if self.offline {
@@ -225,9 +256,9 @@ impl Options {
 }
 
 /// Signs, unless another order has been signed since the organiser was told that this one undoes none.
-fn approve(dir: &Path, request: &Request, undoes_order: bool) -> Result<Approval, Failure> {
+fn approve(dir: &Path, request: &Request, undoes_order: UndoesOrder) -> Result<Approval, Failure> {
     let office = Office::open(dir)?;
-    if !undoes_order && office.has_later_order(request)? {
+    if UndoesOrder::of(request, &office)? > undoes_order {
         return Err(Problem::Stale.into());
     }
     Ok(office.approve(request)?)
@@ -244,7 +275,7 @@ fn summary(run: &str, order: &AnchorBody) -> String {
 }
 
 /// Says what an order will do, and what will be lost. Whether it undoes an earlier one is known only where the key is.
-fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option<bool>) {
+fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option<UndoesOrder>) {
     let Draft { order, overruled, run_epoch, voters, stakes, .. } = draft;
     println!("{}", summary(&visit.charter().charter().name, order));
     let (epoch, floor, reached) = (order.head.epoch, overruled.floor.rank.epoch, order.reached.max(*run_epoch));
@@ -272,15 +303,16 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             "  SAVED EPOCHS ARE GIVEN UP: the run has a second history, which this ends with all that it has saved."
         );
     }
-    if undoes_order == Some(true) {
-        println!("{UNDOES_ORDER}");
+    let warning = undoes_order.and_then(UndoesOrder::warning);
+    if let Some(warning) = warning {
+        println!("{warning}");
     }
     if !stakes.is_complete && !draft.is_at_work {
         println!(
             "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: those who answered know of none after epoch \
              {floor}, but cannot rule it out. If the other voters are only switched off or cut off, wait for them."
         );
-    } else if !order.is_rollback() && !stakes.is_loss() && undoes_order != Some(true) && floor > Epoch(0) {
+    } else if !order.is_rollback() && !stakes.is_loss() && warning.is_none() && floor > Epoch(0) {
         match undoes_order {
             Some(_) if stakes.is_complete => println!(
                 "  Nothing that is known to be saved is lost: that state descends from the checkpoint of epoch {floor}."

@@ -8,6 +8,7 @@
 //! | `members-seen` | the members that answered when the last invitation was made, and whose they are, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
 //! | `orders` | the era of each recovery and rollback that has been signed, one to a line |
+//! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |
 //! | `office.lock` | nothing; locked while a command works here |
 
 use std::collections::BTreeMap;
@@ -21,7 +22,7 @@ use swarmstep_trust::{Approval, Invitation, MAX_PLACES, Name, Notice, Organiser,
 
 use crate::Member;
 use crate::admission::invitation_id;
-use crate::disk::{self, FolderError, file};
+use crate::disk::{self, Certainty, FolderError, ORIGINAL_FILE, file};
 
 /// The file that holds the organiser's secret key.
 pub const KEY_FILE: &str = "organiser.key";
@@ -56,6 +57,8 @@ pub enum OfficeError {
     TooManyPeers,
     #[error("that request is for another run: name its organiser's folder with --dir")]
     AnotherRun,
+    #[error("the file system of {0} keeps nothing by which to tell a folder from its copies: move it to another")]
+    Unclaimable(PathBuf),
     #[error(transparent)]
     Folder(#[from] FolderError),
 }
@@ -105,12 +108,14 @@ impl Office {
         if file::read(&folder.join(KEY_FILE))?.is_some() {
             return Err(OfficeError::Taken(folder.into()));
         }
-        let written = [KEY_FILE, PEERS_FILE, MEMBERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, CHARTER_FRAGMENT];
+        let written =
+            [KEY_FILE, PEERS_FILE, MEMBERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, ORIGINAL_FILE, CHARTER_FRAGMENT];
         written.iter().try_for_each(|name| file::refuse_if_there(&folder.join(name)))?;
         let organiser = Organiser::new(charter);
         disk::keep_charter(folder, organiser.charter())?;
         let lines: String = peers.iter().map(|place| format!("{place}\n")).collect();
         file::write(&folder.join(PEERS_FILE), lines.as_bytes())?;
+        Certainty { last_era: Some(0), has_all_volunteers: true }.write(folder)?;
         file::write_secret(&folder.join(KEY_FILE), organiser.secret())?;
         Ok(Self { folder: folder.into(), organiser, _lock: lock })
     }
@@ -123,6 +128,12 @@ impl Office {
         let organiser = secret.try_into().ok().map(|secret| Organiser::with_secret(secret, signed.charter().clone()));
         let organiser = organiser.filter(|it| it.charter().run() == signed.run()).ok_or(FolderError::Damaged(path))?;
         Ok(Self { folder: folder.into(), organiser, _lock: lock(folder)? })
+    }
+
+    /// Takes the organiser's word that this copy of the folder has all that the key has signed.
+    pub fn claim(&self) -> Result<(), OfficeError> {
+        Certainty { last_era: Some(self.last_era()?), has_all_volunteers: true }.write(&self.folder)?;
+        self.knows_all_orders()?.then_some(()).ok_or_else(|| OfficeError::Unclaimable(self.folder.clone()))
     }
 
     /// The signed charter.
@@ -198,7 +209,7 @@ impl Office {
     /// Signs an order, in an era above that of every earlier one, even if the peers in reach never saw that.
     ///
     /// The era is on the disk before the signature exists. It is also no less than the time in seconds, in case this
-    /// folder is an old backup.
+    /// folder is an old backup. The orders that such a folder has forgotten are then outranked, and no longer matter.
     pub fn approve(&self, request: &Request) -> Result<Approval, OfficeError> {
         if request.0.handover != self.charter().charter().id() {
             return Err(OfficeError::AnotherRun);
@@ -209,7 +220,18 @@ impl Office {
         eras.push(era);
         let lines: String = eras.iter().map(|era| format!("{era}\n")).collect();
         file::write(&self.folder.join(ORDERS_FILE), lines.as_bytes())?;
+        Certainty { last_era: Some(era), ..Certainty::read(&self.folder)? }.write(&self.folder)?;
         Ok(self.organiser.approve(request, era))
+    }
+
+    /// False if the folder has been copied or restored since its last order, so that the key may have signed a later one.
+    pub fn knows_all_orders(&self) -> Result<bool, OfficeError> {
+        let listed = self.last_era()?;
+        Ok(Certainty::read(&self.folder)?.last_era.is_some_and(|era| era <= listed))
+    }
+
+    fn last_era(&self) -> Result<u64, OfficeError> {
+        Ok(self.lines(ORDERS_FILE, |line| line.parse().ok())?.into_iter().max().unwrap_or(0))
     }
 
     /// Whether an order has been signed here that the peers who were surveyed for `request` had not heard of.
@@ -284,6 +306,7 @@ impl Office {
     fn note(&self, deed: Deed, name: &Name) -> Result<(), OfficeError> {
         let mut lines = self.lines(VOLUNTEERS_FILE, |line| Some(format!("{line}\n")))?;
         lines.push(format!("{} {name}\n", deed.word()));
+        Certainty::read(&self.folder)?.write(&self.folder)?;
         Ok(file::write(&self.folder.join(VOLUNTEERS_FILE), lines.concat().as_bytes())?)
     }
 

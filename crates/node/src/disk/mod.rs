@@ -30,6 +30,7 @@ mod home;
 mod jotting;
 pub(crate) mod last_epoch;
 mod mark;
+mod original;
 mod page;
 mod place;
 mod room;
@@ -53,6 +54,7 @@ pub use folder::{IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from,
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
+pub(crate) use original::{Certainty, ORIGINAL_FILE};
 pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;
 pub use seal_log::{SEALS_FILE, keep_all_seals, read_seals};

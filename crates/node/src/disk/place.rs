@@ -31,6 +31,11 @@ impl Place {
         // Windows gives a file the time of birth of the one that it replaces.
         Ok(Self { number: number(file, &metadata)?, born: born.filter(|_| cfg!(unix)), folder_born })
     }
+
+    /// Whether the file system keeps anything by which a copy could differ.
+    pub(super) fn is_telling(&self) -> bool {
+        self.number.is_some() || self.born.is_some() || self.folder_born.is_some()
+    }
 }
 
 /// A file system with no table of inodes, such as FAT, makes new numbers up at each mount.

@@ -21,7 +21,7 @@ pub const VOTES_FILE: &str = "votes";
 pub(super) const HANDOVERS_FILE: &str = "handovers.log";
 
 /// See [`retire`].
-const RETIRED: SystemTime = SystemTime::UNIX_EPOCH;
+pub(super) const RETIRED: SystemTime = SystemTime::UNIX_EPOCH;
 
 /// Where a vote file is the true one.
 #[derive(Serialize, Deserialize)]
@@ -79,7 +79,7 @@ fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home)
 
 /// A file that has been replaced lives on if a backup has a hard link to it, and could be put back in its very place. So it
 /// is marked by its time of modification, which leaves the backup's bytes as they were.
-fn retire(replaced: &File) -> io::Result<()> {
+pub(super) fn retire(replaced: &File) -> io::Result<()> {
     #[cfg(unix)]
     if std::os::unix::fs::MetadataExt::nlink(&replaced.metadata()?) == 0 {
         return Ok(());

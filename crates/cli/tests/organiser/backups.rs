@@ -1,0 +1,92 @@
+//! Orders from an organiser's folder that is a copy, and may have forgotten earlier ones.
+
+use std::fs;
+use std::process::Command;
+
+use swarmstep_node::office::Office;
+use swarmstep_node::trust::Request;
+use swarmstep_protocol::AnchorBody;
+
+use crate::export::swarm;
+use crate::run::{Outcome, RECIPE, Run};
+
+const WARNING: &str = "AN EARLIER ORDER MAY BE UNDONE";
+
+fn shell(run: &Run, line: &str) {
+    assert!(Command::new("sh").args(["-ec", line]).current_dir(run.path(".")).status().unwrap().success());
+}
+
+fn founded() -> Run {
+    let run = Run::describe(RECIPE);
+    run.succeed("init run.toml --dir office --peer 127.0.0.1:1");
+    run
+}
+
+/// Asks for an order's signature, on behalf of peers that have every order which the folder lists.
+fn sign(run: &Run, folder: &str, options: &str) -> Outcome {
+    let orders = fs::read_to_string(run.path(folder).join("orders")).unwrap_or_default();
+    let era = orders.lines().last().map_or(0, |era| era.parse().unwrap()) + 1;
+    let order = AnchorBody::genesis(Office::open(&run.path(folder)).unwrap().charter().charter()).in_era(era);
+    run.attempt(&format!("sign {} --dir {folder} --yes {options}", Request(order)))
+}
+
+#[test]
+fn a_restored_folder_promises_nothing_of_peers_that_may_have_missed_an_order_and_signs_only_by_force() {
+    let (run, helpers, trainer, _) = swarm("");
+    drop((helpers, trainer));
+    shell(&run, "cp -a office backup");
+    let first = run.start("first", "");
+    run.succeed(&format!("recover --dir office --yes --peer {}", first.place));
+    drop(first);
+    shell(&run, "rm -r office; cp -a backup office");
+
+    // Two of four meet every quorum, so they can rule out all but an order.
+    let (ada, ben) = (run.start("ada", ""), run.start("ben", ""));
+    let floor = run.anchor("ada").floor.rank.epoch;
+    for command in ["recover".into(), format!("rollback --to {floor}")] {
+        let outcome = run.attempt(&format!("{command} --dir office --yes --peer {} --peer {}", ada.place, ben.place));
+        outcome.assert_refused(WARNING);
+        assert!(!outcome.said.contains("Nothing that"), "{}", outcome.said);
+    }
+    assert!(!run.path("office/orders").exists());
+}
+
+#[test]
+fn a_backup_is_noticed_however_it_is_put_back_until_it_has_signed_an_order_that_outranks_the_forgotten() {
+    for (back_up, restore) in [
+        ("cp -a office backup", "rm -r office; mv backup office"),
+        ("cp -a office backup", "cp -a backup/. office"),
+        ("cp -al office backup", "mv backup/original backup/orders office"),
+        ("cp office/orders orders", "cp orders office"),
+    ] {
+        let run = founded();
+        assert!(sign(&run, "office", "").succeeded);
+        shell(&run, back_up);
+        assert!(sign(&run, "office", "").succeeded, "a backup does not disturb its original");
+        shell(&run, restore);
+        sign(&run, "office", "").assert_refused(WARNING);
+        run.succeed("invite organiser --dir office");
+        sign(&run, "office", "").assert_refused(WARNING);
+        assert!(sign(&run, "office", "--force").succeeded && sign(&run, "office", "").succeeded);
+    }
+}
+
+#[test]
+fn a_folder_that_was_renamed_or_is_claimed_signs_as_before() {
+    let run = founded();
+    shell(&run, "mv office renamed");
+    assert!(sign(&run, "renamed", "").succeeded);
+    shell(&run, "cp -a renamed moved; rm -r renamed");
+    sign(&run, "moved", "").assert_refused("swarmstep claim");
+    run.succeed("claim --dir moved");
+    assert!(sign(&run, "moved", "").succeeded);
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 16")]
+fn a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order() {
+    let run = founded();
+    shell(&run, "cp -a office copy");
+    assert!(sign(&run, "copy", "--force").succeeded);
+    assert!(!sign(&run, "office", "").succeeded, "known issue LOST 16: it undoes its copy's order without a word");
+}
