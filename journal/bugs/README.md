@@ -61,6 +61,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **narrowed** |
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
 | [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | fixed |
+| [HOLE 13](hole-13-order-names-a-revoked-voter.md) | `recover`, `rollback` and `sign` make a revoked volunteer a voter | fixed |
 
 ## Hangs and crashes
 

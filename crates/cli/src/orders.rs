@@ -120,7 +120,7 @@ pub struct Sign {
 
 #[derive(Debug, thiserror::Error)]
 enum Problem {
-    #[error("no peer has answered: name one that is online with --peer HOST:PORT")]
+    #[error("no peer has answered: name one that is online, and not revoked, with --peer HOST:PORT")]
     NoAnswer,
     #[error("a quorum is making anchors, so the run needs no recovery: to replace its voters anyway, give --force")]
     Working,
@@ -172,9 +172,7 @@ impl Sign {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let request: Request = text_or_file(&self.request)?;
         let office = Office::open(&self.dir)?;
-        if request.0.handover != office.charter().charter().id() {
-            return Err(OfficeError::AnotherRun.into());
-        }
+        office.check(&request)?;
         let undoes_order = UndoesOrder::of(&request, &office)?;
         eprintln!("{}", summary(&office.charter().charter().name, &request.0));
         drop(office);
@@ -194,10 +192,14 @@ impl Sign {
 
 impl Options {
     fn visit(&self) -> Result<Visit, Failure> {
-        let invitation = if self.offline { None } else { Some(Office::open(&self.dir)?.own_invitation(&self.peers)?) };
+        let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
+        let invitation = office.as_ref().map(|office| office.own_invitation(&self.peers)).transpose()?;
+        let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
         eprintln!("Asking the swarm what it has.");
         let mut meter = Meter::new();
-        Ok(Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?)
+        let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
+        visit.exclude(revocations);
+        Ok(visit)
     }
 
     /// Takes a visit that has been told which state to verify through all the other steps.

@@ -18,7 +18,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use swarmstep_protocol::{Charter, InvitationId};
-use swarmstep_trust::{Approval, Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Request, SignedCharter};
+use swarmstep_trust::{
+    Approval, Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Request, Revocation, SignedCharter, VolunteerKey,
+};
 
 use crate::Member;
 use crate::admission::invitation_id;
@@ -57,6 +59,11 @@ pub enum OfficeError {
     TooManyPeers,
     #[error("that request is for another run: name its organiser's folder with --dir")]
     AnotherRun,
+    #[error(
+        "that order names \"{0}\" as a voter, by an invitation that is revoked, so nothing was signed: deliver the \
+         revocation, or name a peer that has it with --peer HOST:PORT, and begin again"
+    )]
+    RevokedVoter(Name),
     #[error("the file system of {0} keeps nothing by which to tell a folder from its copies: move it to another")]
     Unclaimable(PathBuf),
     #[error(transparent)]
@@ -186,10 +193,19 @@ impl Office {
 
     /// The invitations that have been revoked here.
     pub fn revoked(&self) -> Result<Vec<InvitationId>, OfficeError> {
+        Ok(self.revoked_keys()?.into_iter().map(|(_, key)| invitation_id(key)).collect())
+    }
+
+    /// The proofs of that, which the peers in reach may have missed.
+    pub fn revocations(&self) -> Result<Vec<Revocation>, OfficeError> {
+        Ok(self.revoked_keys()?.into_iter().map(|(_, key)| self.organiser.revoke(key)).collect())
+    }
+
+    fn revoked_keys(&self) -> Result<Vec<(Name, VolunteerKey)>, OfficeError> {
         let (mut revoked, mut revocations) = (Vec::new(), BTreeMap::<String, u32>::new());
         for (_, name) in self.deeds()?.into_iter().filter(|(deed, _)| *deed == Deed::Revoked) {
             let serial = revocations.entry(name.to_string()).or_default();
-            revoked.push(invitation_id(self.organiser.invite(&name, *serial).volunteer().key));
+            revoked.push((name.clone(), self.organiser.invite(&name, *serial).volunteer().key));
             *serial += 1;
         }
         Ok(revoked)
@@ -206,14 +222,23 @@ impl Office {
         self.invite(&OWN_NAME.parse().expect("it is a plain word"), peers)
     }
 
+    /// Refuses an order that is never to be signed: one for another run, or with a voter who is revoked.
+    pub fn check(&self, request: &Request) -> Result<(), OfficeError> {
+        if request.0.handover != self.charter().charter().id() {
+            return Err(OfficeError::AnotherRun);
+        }
+        let voters = request.0.voters.as_ref().map_or(&[][..], |voters| voters.list());
+        let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
+        let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
+        named.map_or(Ok(()), |(name, _)| Err(OfficeError::RevokedVoter(name)))
+    }
+
     /// Signs an order, in an era above that of every earlier one, even if the peers in reach never saw that.
     ///
     /// The era is on the disk before the signature exists. It is also no less than the time in seconds, in case this
     /// folder is an old backup. The orders that such a folder has forgotten are then outranked, and no longer matter.
     pub fn approve(&self, request: &Request) -> Result<Approval, OfficeError> {
-        if request.0.handover != self.charter().charter().id() {
-            return Err(OfficeError::AnotherRun);
-        }
+        self.check(request)?;
         let mut eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
         let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let era = eras.iter().map(|era| era.saturating_add(1)).fold(request.0.id.era.max(seconds), u64::max);

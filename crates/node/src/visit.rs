@@ -13,7 +13,7 @@ use swarmstep_protocol::{
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
-use swarmstep_trust::{Invitation, Name, Place, SignedCharter};
+use swarmstep_trust::{Invitation, Name, Place, Revocation, SignedCharter};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -143,6 +143,11 @@ impl Visit {
             network: Some(network),
             runtime,
         })
+    }
+
+    /// Has it keep away from those who are revoked, though no peer in reach may know of that. Call it before the rest.
+    pub fn exclude(&mut self, revocations: Vec<Revocation>) {
+        revocations.into_iter().for_each(|revocation| _ = self.admission.revoke(revocation));
     }
 
     /// The run.

@@ -254,3 +254,27 @@ fn an_order_that_the_peers_in_reach_have_missed_is_undone_only_by_force() {
     }
     assert_eq!(fs::read(run.path("office/orders")).unwrap(), b"1\n");
 }
+
+#[test]
+fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_has_heard_of_that() {
+    let (run, helpers, trainer, _) = swarm("");
+    drop((helpers, trainer));
+    run.succeed("revoke ben --dir office --offline");
+    let ben = run.start("ben", "");
+    name_in_office(&run, &ben);
+    let floor = run.anchor("ben").floor.rank.epoch;
+    for command in ["recover".into(), format!("rollback --to {floor}")] {
+        run.attempt(&format!("{command} --dir office --yes --force")).assert_refused("no peer has answered");
+    }
+    // Without the key's folder, nothing tells the visitor.
+    let mut visit = Visit::begin(&run.path("ben"), None, &[], drop).unwrap();
+    visit.verify(Wish::Best);
+    let request = Request(visit.draft().unwrap().unwrap().order);
+    run.attempt(&format!("sign {request} --dir office --yes --force")).assert_refused("\"ben\" as a voter");
+    assert!(Office::open(&run.path("office")).unwrap().approve(&request).is_err());
+    assert!(!run.path("office/orders").exists());
+
+    let ada = run.start("ada", "");
+    let said = run.succeed(&format!("recover --dir office --yes --peer {} --peer {}", ben.place, ada.place));
+    assert!(said.contains("The new voters: ada."), "{said}");
+}
