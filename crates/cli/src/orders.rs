@@ -89,7 +89,7 @@ struct Options {
     // Turn it on only where nobody can answer. See journal/bugs/lost-03-recover-gives-up-unsaid.md.
     #[arg(long)]
     yes: bool,
-    /// Go ahead even if that gives up saved checkpoints or an earlier order, or the voters need no recovery
+    /// Go ahead even if that gives up saved checkpoints or an earlier order, repeats a rollback, or the voters need no recovery
     // Gets a run going whose saved checkpoints are out of reach for good; nothing was measured. Off because it can lose
     // saved work. Turn it on once you have read the refusal and accept that loss. See
     // journal/bugs/lost-03-recover-gives-up-unsaid.md.
@@ -138,8 +138,11 @@ enum Problem {
     Stale,
     #[error("the swarm has a later order, so this one has no effect")]
     Outranked,
-    #[error("no peer has taken the order, so it is not in force: run this again")]
-    Untaken,
+    #[error(
+        "THE ORDER MAY BE IN FORCE: no peer in reach has it, but one may have taken it before it went out of reach. To \
+         find out, run this again without --force once the swarm can be reached: that does not repeat an order that is in force"
+    )]
+    Unconfirmed,
     #[error(
         "{taken} peers have the order and are passing it on, but no anchor has followed yet. That takes {needed} of its \
          voters{missing}. `swarmstep status` shows when the run goes on; if it does not, run `swarmstep recover`"
@@ -214,7 +217,7 @@ impl Options {
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, undoes_order);
         let undoes_order = undoes_order.unwrap_or(UndoesOrder::No);
-        if (draft.stakes.is_loss() || undoes_order != UndoesOrder::No) && !self.force {
+        if (draft.stakes.is_loss() || draft.is_repeat || undoes_order != UndoesOrder::No) && !self.force {
             return Err(Problem::Loss.into());
         }
         let order = self.sign(&mut visit, &draft, undoes_order)?;
@@ -227,7 +230,7 @@ impl Options {
                 Ok(ExitCode::SUCCESS)
             }
             Delivery::Outranked => Err(Problem::Outranked.into()),
-            Delivery::Pending { taken: 0, .. } => Err(Problem::Untaken.into()),
+            Delivery::Pending { taken: 0, .. } => Err(Problem::Unconfirmed.into()),
             Delivery::Pending { taken, needed, missing } => {
                 let missing = match names(&visit, &invited, &missing) {
                     none if none.is_empty() => ", who may be unable to reach each other".into(),
@@ -284,6 +287,12 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
     if order.is_rollback() {
         println!(
             "  ALL TRAINING AFTER EPOCH {epoch} IS UNDONE, saved or not. The run has reached epoch {reached} at least."
+        );
+    }
+    if draft.is_repeat {
+        println!(
+            "  THE RUN HAS ALREADY BEEN ROLLED BACK to that checkpoint: that order is in force. This one would undo \
+             all that has been trained and saved since."
         );
     }
     let is_anchored =

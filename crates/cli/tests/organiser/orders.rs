@@ -278,3 +278,35 @@ fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_ha
     let said = run.succeed(&format!("recover --dir office --yes --peer {} --peer {}", ben.place, ada.place));
     assert!(said.contains("The new voters: ada."), "{said}");
 }
+
+#[test]
+fn an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force() {
+    let (run, [first, ada, ben], trainer, _) = swarm("");
+    name_in_office(&run, &first);
+    let mut command = run.command(&format!("rollback --to {} --dir office", run.anchor("first").floor.rank.epoch));
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("The new voters")));
+    // The rest are no quorum, so no anchor can end the wait.
+    drop((ben, trainer));
+    writeln!(child.stdin.take().unwrap(), "yes").unwrap();
+    eventually("the order to be taken", || (run.anchor("first").rollback > 0).then_some(()));
+    drop((first, ada));
+    let said = String::from_utf8(child.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("MAY BE IN FORCE") && !said.contains("not in force"), "{said}");
+}
+
+#[test]
+fn a_rollback_that_is_in_effect_is_repeated_only_by_force() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    name_in_office(run, first);
+    let target = run.anchor("first").floor.rank;
+    let rollback = format!("rollback --to {} --dir office --yes", target.epoch);
+    run.succeed(&rollback);
+    trainer.until(|seal| seal.eras.rollback > 0);
+    save_beyond(run, trainer, *steps, &["first", "ada", "ben"]);
+    let era = run.anchor("first").rollback;
+    run.attempt(&rollback).assert_refused("ALREADY BEEN ROLLED BACK");
+    assert_eq!(fs::read_to_string(run.path("office/orders")).unwrap(), format!("{era}\n"));
+    run.succeed(&format!("{rollback} --force"));
+}

@@ -43,6 +43,8 @@ pub struct Draft {
     pub voters: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
+    /// Whether it is a rollback to the same checkpoint as the last order that the peers have.
+    pub is_repeat: bool,
     /// What it does to saved checkpoints.
     pub stakes: Stakes,
 }
@@ -76,7 +78,7 @@ pub enum Delivery {
     Outranked,
     /// Neither, so far.
     Pending {
-        /// How many peers in reach have taken it.
+        /// How many peers in reach have taken it. Others may have, and have gone out of reach since.
         taken: usize,
         /// How many of its voters must vote.
         needed: usize,
@@ -109,7 +111,7 @@ impl Visitor {
     /// wished for, or else a recovery. `None` if no peer in reach may vote.
     pub fn draft(&self) -> Option<Draft> {
         let (seal, log) = (&self.download.as_ref()?.seal, &self.survey.anchors);
-        let newest = log.newest();
+        let (newest, last) = (log.newest(), log.first());
         let (floor, head) = match self.wish? {
             Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
             _ if newest.tier(seal) > Tier::BelowFloor || self.survey.is_fresh() => (newest.floor, Some(seal.rank())),
@@ -130,6 +132,7 @@ impl Visitor {
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
             is_at_work: self.survey.is_fresh(),
+            is_repeat: head.is_none() && last.is_rollback() && last.floor == floor,
             stakes: Stakes::default(),
         };
         draft.stakes = self.stakes(&draft, seal);

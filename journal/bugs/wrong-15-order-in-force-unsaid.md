@@ -1,0 +1,27 @@
+# WRONG 15: `rollback` says that its order is not in force when it is
+
+**Fixed.** An order whose fate is unknown is said to be so, and a rollback that is in force is repeated only with `--force`.
+
+## How it showed
+
+A tester of the operator's tools found it. The organiser's link dropped just after the order had been sent. 90 s later `rollback` said "no peer has taken the order, so it is not in
+force: run this again". The swarm had rolled back at once, and had saved 150 epochs since. To run it again would have undone those too. `recover` said the same.
+
+## Cause
+
+The command counted the takers among the peers that were in reach at the end, and took none for proof. Once an order has been sent, silence proves nothing.
+
+## Fix
+
+- It says **THE ORDER MAY BE IN FORCE**, and to run the command again without `--force` to find out.
+- That is safe. If the order is in effect, `recover` finds a quorum at work, and `rollback` finds that the last order went back to the same checkpoint, says so, and refuses.
+  If the peers in reach lack the order, both refuse since the folder lists it ([LOST 3](lost-03-recover-gives-up-unsaid.md)).
+
+## Tests
+
+In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force` and
+`a_rollback_that_is_in_effect_is_repeated_only_by_force`. The reproduction is `wrong_15_order_in_force.py`.
+
+## Cost
+
+To go back to one checkpoint twice running takes `--force`. The first test waits out the command's 90 s.
