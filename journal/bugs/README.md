@@ -63,6 +63,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
 | [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | fixed |
 | [HOLE 13](hole-13-order-names-a-revoked-voter.md) | `recover`, `rollback` and `sign` make a revoked volunteer a voter | fixed |
+| [HOLE 14](hole-14-invitations-from-a-backup.md) | from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation | **narrowed** |
 
 ## Hangs and crashes
 

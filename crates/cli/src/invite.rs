@@ -9,7 +9,7 @@ use clap::Args;
 use swarmstep_node::disk::sync_name;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Invitation, Name, Place};
-use swarmstep_node::{Member, find_members};
+use swarmstep_node::{Member, Scouted, find_members};
 use tempfile::NamedTempFile;
 
 use crate::Failure;
@@ -33,6 +33,10 @@ pub struct Command {
     // steady members vote. See journal/bugs/hole-03-one-member-replaces-the-weights.md.
     #[arg(long)]
     no_vote: bool,
+    /// They may become voters, as is usual. Only a folder that has been copied or restored needs to be told
+    // Off because a folder that has all its list needs no telling. See journal/bugs/hole-14-invitations-from-a-backup.md.
+    #[arg(long, conflicts_with = "no_vote")]
+    vote: bool,
     /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -42,6 +46,11 @@ pub struct Command {
 enum Problem {
     #[error("{0} is there already, and is not {1}'s invitation to this run: choose another name")]
     Taken(PathBuf, Name),
+    #[error(
+        "{0} holds a later invitation of {1}'s than this folder knows of, so the folder is out of date, and its own is \
+         revoked: invite them again once a peer answers"
+    )]
+    Later(PathBuf, Name),
     #[error("cannot write {0}: {1}")]
     Unwritable(PathBuf, io::Error),
 }
@@ -49,17 +58,36 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
-        let invite = if self.no_vote { Office::invite_without_vote } else { Office::invite };
-        let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
-        let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
-        let invitation = with_members(invitation, known, &office)?;
+        let invite = match (self.vote, self.no_vote) {
+            (true, _) => Office::invite_with_vote,
+            (_, true) => Office::invite_without_vote,
+            _ => Office::invite,
+        };
+        // Each further turn takes a revocation that the key has signed.
+        let invitation = loop {
+            let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
+            let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
+            let found = match find_members(&invitation, &known, &office.revoked()?)? {
+                Scouted::Members(found) => Some(found),
+                Scouted::Nobody => None,
+                Scouted::Revoked => {
+                    eprintln!("The swarm has a revocation of {} that this folder lacked.", self.name);
+                    office.catch_up_with_revocation(&self.name)?;
+                    continue;
+                }
+            };
+            break with_members(invitation, found, known, &office)?;
+        };
         match &self.out {
-            Some(file) => keep(file, &invitation)?,
+            Some(file) => keep(file, &invitation, &office)?,
             None => writeln!(io::stdout(), "{invitation}")?,
         }
         eprintln!("Send this to {0} privately: whoever has it can join the run as {0}.", self.name);
         if !invitation.volunteer().may_vote {
             eprintln!("It has no vote. To give {} one, revoke it and invite them again.", self.name);
+        }
+        if self.no_vote && !office.knows_all_volunteers()? {
+            eprintln!("If {} was given a vote since this folder was copied, they keep it until revoked.", self.name);
         }
         if office.has_revoked(&self.name)? {
             eprintln!(
@@ -71,14 +99,23 @@ impl Command {
     }
 }
 
-/// Fills an invitation's spare places with members that answer now, or else with those `known` from before.
-fn with_members(invitation: Invitation, known: Vec<Member>, office: &Office) -> Result<Invitation, Failure> {
-    let found = find_members(&invitation, &known, &office.revoked()?)?;
+/// Fills an invitation's spare places with the members `found` just now, or else with those `known` from before.
+fn with_members(
+    invitation: Invitation,
+    found: Option<Vec<Member>>,
+    known: Vec<Member>,
+    office: &Office,
+) -> Result<Invitation, Failure> {
     match &found {
         Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
         Some(_) => {}
         None => {
-            eprintln!("No peer answers, so this names only peers that were known before. Invite again once one does.")
+            eprintln!("No peer answers, so this names only peers that were known before. Invite again once one does.");
+            if !office.knows_all_volunteers()? {
+                eprintln!(
+                    "This folder is a copy, so the invitation MAY HAVE BEEN REVOKED since. Only a peer can tell."
+                );
+            }
         }
     }
     let given = invitation.peers().to_vec();
@@ -88,15 +125,19 @@ fn with_members(invitation: Invitation, known: Vec<Member>, office: &Office) -> 
 }
 
 /// Writes an invitation to a file that only its owner can read, and touches no other.
-fn keep(path: &Path, invitation: &Invitation) -> Result<(), Problem> {
+fn keep(path: &Path, invitation: &Invitation, office: &Office) -> Result<(), Failure> {
     let name = invitation.volunteer().name;
-    let is_theirs = || {
+    let theirs = || {
         let text = File::open(path).and_then(|file| io::read_to_string(file.take(MAX_INVITATION_BYTES)));
         let earlier = text.ok().and_then(|text| text.parse::<Invitation>().ok());
-        earlier.is_some_and(|earlier| earlier.run() == invitation.run() && earlier.volunteer().name == name)
+        earlier.filter(|earlier| earlier.run() == invitation.run() && earlier.volunteer().name == name)
     };
-    if path.symlink_metadata().is_ok_and(|found| !found.is_file() || !is_theirs()) {
-        return Err(Problem::Taken(path.into(), name));
+    if let Ok(found) = path.symlink_metadata() {
+        let earlier =
+            found.is_file().then(theirs).flatten().ok_or_else(|| Problem::Taken(path.into(), name.clone()))?;
+        if !office.lists(&earlier)? {
+            return Err(Problem::Later(path.into(), name).into());
+        }
     }
     let write = || {
         let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
@@ -105,5 +146,5 @@ fn keep(path: &Path, invitation: &Invitation) -> Result<(), Problem> {
         draft.persist(path)?;
         sync_name(path)
     };
-    write().map_err(|cause| Problem::Unwritable(path.into(), cause))
+    Ok(write().map_err(|cause| Problem::Unwritable(path.into(), cause))?)
 }

@@ -52,7 +52,18 @@ enum Problem {
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let sign = |name| Office::open(&self.dir)?.revoke(name, &self.peers);
+        let sign = |name| {
+            let office = Office::open(&self.dir)?;
+            let is_listed = office.has_heard_of(name)?;
+            office.revoke(name, &self.peers).inspect(|_| {
+                if !is_listed {
+                    eprintln!(
+                        "This folder is a copy, and does not list \"{name}\". Only the invitations of exactly that name are \
+                         revoked, so check its spelling."
+                    );
+                }
+            })
+        };
         let mut notice = match (&self.name, &self.deliver) {
             (Some(name), _) => sign(name)?,
             (None, given) => text_or_file::<Notice>(given.as_deref().unwrap_or_default())?,

@@ -218,6 +218,80 @@ fn an_invitation_of_which_neither_the_folder_nor_the_swarm_has_any_trace_is_revo
     assert!(!is_welcome(&cat), "known issue HOLE 6: the forgotten invitation still gets in");
 }
 
+/// A copy of the organiser's folder as it is now.
+fn back_up(home: &Path) -> TempDir {
+    let backup = tempdir().unwrap();
+    let files = fs::read_dir(home).unwrap().map(Result::unwrap).filter(|it| it.path().is_file());
+    files.for_each(|file| _ = fs::copy(file.path(), backup.path().join(file.file_name())).unwrap());
+    backup
+}
+
+#[test]
+fn a_backup_revokes_a_volunteer_who_was_invited_after_it_was_made() {
+    let (home, _peer) = run();
+    let backup = back_up(home.path());
+    let carl = printed(swarmstep(home.path(), &["invite", "carl"]));
+    let output = swarmstep(backup.path(), &["revoke", "carl"]);
+    assert!(output.status.success() && !is_welcome(&carl));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("spelling"));
+}
+
+#[test]
+fn a_backup_does_not_guess_whether_a_volunteer_whom_it_does_not_know_has_a_vote() {
+    let (home, _peer) = run();
+    let ada = printed(swarmstep(home.path(), &["invite", "ada"]));
+    let backup = back_up(home.path());
+    let dora = printed(swarmstep(home.path(), &["invite", "dora", "--no-vote"]));
+    assert!(complaint(swarmstep(backup.path(), &["invite", "dora"])).contains("--vote or --no-vote"));
+    let invite = |arguments: &[&str]| printed(swarmstep(backup.path(), &[&["invite"], arguments].concat()));
+    assert!(invite(&["dora", "--no-vote"]) == dora && invite(&["dora"]) == dora && invite(&["ada"]) == ada);
+    assert!(complaint(swarmstep(backup.path(), &["invite", "dora", "--vote"])).contains("revoke it first"));
+    assert!(invite(&["eve", "--vote"]).parse::<Invitation>().unwrap().volunteer().may_vote);
+}
+
+#[test]
+fn a_backup_hands_out_no_invitation_that_the_swarm_knows_to_be_revoked() {
+    let (home, _peer) = run();
+    printed(swarmstep(home.path(), &["invite", "ben"]));
+    let backup = back_up(home.path());
+    let invite_anew = || {
+        printed(swarmstep(home.path(), &["revoke", "ben"]));
+        printed(swarmstep(home.path(), &["invite", "ben"]))
+    };
+    let [_, ben] = [invite_anew(), invite_anew()];
+    assert!(complaint(swarmstep(backup.path(), &["invite", "ben"])).contains("--vote or --no-vote"));
+    assert_eq!(printed(swarmstep(backup.path(), &["invite", "ben", "--vote"])), ben);
+}
+
+/// Revokes Ben and invites him anew into `ben.txt`. Gives a backup from before that, which reaches no peer.
+fn offline_backup(home: &Path) -> TempDir {
+    printed(swarmstep(home, &["invite", "ben"]));
+    let backup = back_up(home);
+    fs::write(backup.path().join("peers"), "127.0.0.1:1\n").unwrap();
+    fs::write(backup.path().join("members-seen"), "").unwrap();
+    printed(swarmstep(home, &["revoke", "ben"]));
+    printed(swarmstep(home, &["invite", "ben", "--out", "ben.txt"]));
+    backup
+}
+
+#[test]
+fn a_backup_that_is_offline_does_not_write_over_a_later_invitation() {
+    let (home, _peer) = run();
+    let (backup, file) = (offline_backup(home.path()), home.path().join("ben.txt"));
+    let output = swarmstep(backup.path(), &["invite", "ben", "--out", file.to_str().unwrap()]);
+    assert!(complaint(output).contains("out of date") && is_welcome(&fs::read_to_string(file).unwrap()));
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 14")]
+fn a_backup_that_is_offline_hands_out_no_revoked_invitation() {
+    let (home, _peer) = run();
+    let ben = printed(swarmstep(offline_backup(home.path()).path(), &["invite", "ben"]));
+    let peers = Office::open(home.path()).unwrap().peers_or(&[]).unwrap();
+    let ben = ben.parse::<Invitation>().unwrap().with_peers(peers).to_string();
+    assert!(is_welcome(&ben), "known issue HOLE 14: it is the revoked one");
+}
+
 #[test]
 fn an_invitation_can_be_kept_in_a_private_file_and_no_error_repeats_it() {
     let (home, _peer) = run();

@@ -51,6 +51,13 @@ pub enum OfficeError {
     Unknown { name: Name, list: PathBuf },
     #[error("\"{0}\" already has an invitation that may vote: revoke it first, and then invite them without a vote")]
     HasVote(Name),
+    #[error("\"{0}\" already has an invitation without a vote: revoke it first, and then invite them with one")]
+    HasNoVote(Name),
+    #[error(
+        "this folder is a copy or is out of date, so it cannot know whether \"{0}\" has been invited without a vote since: \
+         give --vote or --no-vote. If the folder was only moved, run `swarmstep claim` on it"
+    )]
+    VoteUnknown(Name),
     #[error("line {line} of {file} makes no sense: correct it")]
     Line { file: PathBuf, line: usize },
     #[error("an invitation must say where the swarm is: give --peer HOST:PORT, or list some peers in {0}")]
@@ -149,8 +156,20 @@ impl Office {
     }
 
     /// The invitation for `name`, naming `peers` or, if there are none, the usual ones. Asking again gives the same
-    /// volunteer again, without a vote if they had none; after a revocation it gives a new one.
+    /// volunteer again, without a vote if they had none; after a revocation it gives a new one. A folder that may
+    /// have forgotten an invitation gives only those that it lists.
     pub fn invite(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
+        if self.standing(name)?.invited.is_none() && !self.knows_all_volunteers()? {
+            return Err(OfficeError::VoteUnknown(name.clone()));
+        }
+        self.invite_as(Deed::Invited, name, peers)
+    }
+
+    /// The same for a volunteer who is to have a vote.
+    pub fn invite_with_vote(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
+        if self.standing(name)?.invited == Some(Deed::InvitedWithoutVote) {
+            return Err(OfficeError::HasNoVote(name.clone()));
+        }
         self.invite_as(Deed::Invited, name, peers)
     }
 
@@ -172,6 +191,28 @@ impl Office {
             _ => self.organiser.invite_without_vote(name, revocations),
         };
         Ok(invitation.with_peers(peers))
+    }
+
+    /// False if the folder has been copied or restored, or is known to be out of date.
+    pub fn knows_all_volunteers(&self) -> Result<bool, OfficeError> {
+        Ok(Certainty::read(&self.folder)?.has_all_volunteers)
+    }
+
+    /// Whether the list has this very invitation, open or revoked.
+    pub fn lists(&self, invitation: &Invitation) -> Result<bool, OfficeError> {
+        let id = invitation_id(invitation.volunteer().key);
+        Ok(self.names()?.contains_key(&id) || self.revoked()?.contains(&id))
+    }
+
+    /// Whether the list has this name.
+    pub fn has_heard_of(&self, name: &Name) -> Result<bool, OfficeError> {
+        Ok(self.deeds()?.iter().any(|(_, whom)| whom == name))
+    }
+
+    /// Takes note that a peer has proved `name`'s open invitation to be revoked. That shows the folder to be out of date.
+    pub fn catch_up_with_revocation(&self, name: &Name) -> Result<(), OfficeError> {
+        Certainty::default().write(&self.folder)?;
+        self.note(Deed::Revoked, name)
     }
 
     /// The members that [`Self::keep_members`] was last given, but for those revoked since. They are only hints, so damage
@@ -219,7 +260,7 @@ impl Office {
 
     /// An invitation with which to call on the swarm, at `peers` or else the usual ones.
     pub fn own_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        self.invite(&OWN_NAME.parse().expect("it is a plain word"), peers)
+        self.invite_as(Deed::Invited, &OWN_NAME.parse().expect("it is a plain word"), peers)
     }
 
     /// Refuses an order that is never to be signed: one for another run, or with a voter who is revoked.
@@ -284,10 +325,10 @@ impl Office {
     }
 
     /// Signs the revocation of every invitation that `name` has had, and of the next if none is open: this folder may
-    /// be a backup from before that was given. So asking again covers one more.
+    /// be a backup from before that was given. So asking again covers one more, and a copy takes any name.
     pub fn revoke(&self, name: &Name, peers: &[Place]) -> Result<Notice, OfficeError> {
-        let (peers, Standing { revocations, invited }) = (self.or_usual(peers)?, self.standing(name)?);
-        if revocations == 0 && invited.is_none() {
+        let (peers, revocations) = (self.or_usual(peers)?, self.standing(name)?.revocations);
+        if !self.has_heard_of(name)? && self.knows_all_volunteers()? {
             return Err(OfficeError::Unknown { name: name.clone(), list: self.folder.join(VOLUNTEERS_FILE) });
         }
         self.note(Deed::Revoked, name)?;
@@ -299,7 +340,7 @@ impl Office {
     /// Makes `peer_folder` that of a peer in `name`'s name, which can start from the folder alone although there is no
     /// swarm yet to give it the charter.
     pub fn prepare_peer(&self, peer_folder: &Path, name: &Name) -> Result<Invitation, OfficeError> {
-        let invitation = self.invite(name, &[])?;
+        let invitation = self.invite_as(Deed::Invited, name, &[])?;
         disk::Survey::of(peer_folder, invitation.run())?.occupy(self.charter(), &invitation)?;
         Ok(invitation)
     }

@@ -9,10 +9,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use swarmstep_protocol::{InvitationId, PeerKey};
-use swarmstep_trust::{Invitation, MAX_PLACES, Place};
+use swarmstep_trust::door::Rebuff;
+use swarmstep_trust::{Invitation, MAX_PLACES, Place, Revocation};
 use tokio::time::timeout;
 
-use crate::admission::{errand, invitation_id};
+use crate::admission::errand::{self, ErrandError};
+use crate::admission::invitation_id;
 use crate::net::VERSION;
 use crate::{places, transport};
 
@@ -30,6 +32,17 @@ pub struct Member {
     pub volunteer: InvitationId,
 }
 
+/// What has come of asking the swarm with an invitation.
+#[derive(Debug)]
+pub enum Scouted {
+    /// Those that have answered and are not named yet, the best first.
+    Members(Vec<Member>),
+    /// Nobody has answered.
+    Nobody,
+    /// A peer has proved that the invitation is revoked.
+    Revoked,
+}
+
 /// A member that has answered.
 pub(crate) struct Found {
     address: SocketAddr,
@@ -42,26 +55,27 @@ pub(crate) struct Found {
     is_at_home: bool,
 }
 
-/// Asks the peers that `invitation` names and those `known` before for others, and these in turn. Gives those that have
-/// answered and are not named yet, the best first, or `None` if nobody answers. The `revoked` count as nobody. Blocks for two
-/// seconds at most.
-pub fn find_members(
-    invitation: &Invitation,
-    known: &[Member],
-    revoked: &[InvitationId],
-) -> io::Result<Option<Vec<Member>>> {
+/// Asks the peers that `invitation` names and those `known` before for others, and these in turn. The `revoked` count
+/// as nobody. Blocks for two seconds at most.
+pub fn find_members(invitation: &Invitation, known: &[Member], revoked: &[InvitationId]) -> io::Result<Scouted> {
     let (known, mut found) = (known.iter().map(|it| it.address).collect::<Vec<_>>(), Vec::new());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let _ = runtime.block_on(async { timeout(TIME_LIMIT, search(invitation, &known, revoked, &mut found)).await });
-    Ok((!found.is_empty()).then(|| best(found)))
+    let outcome =
+        runtime.block_on(async { timeout(TIME_LIMIT, search(invitation, &known, revoked, &mut found)).await });
+    Ok(match outcome {
+        Ok(Some(_)) => Scouted::Revoked,
+        _ if found.is_empty() => Scouted::Nobody,
+        _ => Scouted::Members(best(found)),
+    })
 }
 
+/// Ends at once if it is given the proof that `invitation` is revoked.
 pub(crate) async fn search(
     invitation: &Invitation,
     known: &[SocketAddr],
     revoked: &[InvitationId],
     found: &mut Vec<Found>,
-) {
+) -> Option<Revocation> {
     let look_up = |place| places::resolve(std::slice::from_ref(place));
     let mut lookups: FuturesUnordered<_> = invitation.peers().iter().map(look_up).collect();
     let (mut transport, mut calls) = (transport::tcp(), FuturesUnordered::new());
@@ -89,11 +103,14 @@ pub(crate) async fn search(
                     next.extend(directory.addresses_from(address).filter(|it| !called.contains(it)).take(*credit));
                     *credit -= next.len();
                 }
+            } else if let Err(ErrandError::Rebuff(Rebuff::Expelled(proof))) = outcome {
+                return Some(proof);
             },
             else => break,
         }
         found.iter_mut().for_each(|it| it.is_named = named.contains(&it.address));
     }
+    None
 }
 
 /// Those that have run longest come first. That is only their own word, so no volunteer has a second before each has one.

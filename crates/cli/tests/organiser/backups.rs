@@ -65,7 +65,7 @@ fn a_backup_is_noticed_however_it_is_put_back_until_it_has_signed_an_order_that_
         assert!(sign(&run, "office", "").succeeded, "a backup does not disturb its original");
         shell(&run, restore);
         sign(&run, "office", "").assert_refused(WARNING);
-        run.succeed("invite organiser --dir office");
+        run.succeed("invite ada --dir office --no-vote");
         sign(&run, "office", "").assert_refused(WARNING);
         assert!(sign(&run, "office", "--force").succeeded && sign(&run, "office", "").succeeded);
     }

@@ -1,0 +1,41 @@
+# HOLE 14: from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation
+
+**Narrowed.** A copy of the organiser's folder revokes any name, guesses nobody's vote, and hands out no invitation that a peer in reach knows to be revoked.
+
+## How it showed
+
+A tester of the operator's tools found it. `init` advises a backup before anybody is invited. From that backup:
+
+1. `revoke carl` said that nobody of that name had been invited.
+2. `invite dora`, to renew her addresses, gave a vote to a volunteer who had been invited with `--no-vote`.
+3. For a name that had been revoked and invited again, `invite --out` wrote the revoked invitation over the working one, and said that no peer answered while four did.
+
+## Cause
+
+Both commands took the folder's list of volunteers to be whole. The search for members dropped the peers' proof that the invitation was revoked.
+
+## Fix
+
+The folder now [knows when it is a copy](lost-16-restored-organiser-undoes-an-order.md). Until it is claimed:
+
+1. `revoke` takes a name that is not listed, and says to check its spelling.
+2. `invite` needs `--vote` or `--no-vote` for an invitation that is not listed.
+
+And in any folder, if a peer proves that the invitation is revoked, `invite` notes that, counts the folder as a copy from then on, and goes on to the name's next
+invitation. `--out` never replaces a later invitation than the folder knows of.
+
+## Tests
+
+The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`.
+
+## Cost
+
+The option `--vote`. A copy cannot tell a misspelt name from a forgotten one.
+
+## What is left
+
+**A backup that reaches no peer can hand out an invitation that was revoked since.** It says so. That invitation lets nobody in; invite the name again once a peer answers. Nothing on
+such a machine has any trace of the revocation, and to refuse would stop every invitation from a key that is kept offline. The expected failure is
+`a_backup_that_is_offline_hands_out_no_revoked_invitation`.
+
+A folder that [cannot tell that it is out of date](lost-16-restored-organiser-undoes-an-order.md#what-is-left) still does 1 and 2.
