@@ -25,6 +25,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 14](lost-14-rollback-targets-all-recent.md) | a large model had nothing older than two hours to roll back to | fixed |
 | [LOST 15](lost-15-backed-epochs-on-slow-disks.md) | where every holder's sync is slower than an epoch, backed epochs were on no disk | fixed |
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | **narrowed** |
+| [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | **narrowed** |
 
 ## Wrong answers
 
@@ -45,6 +46,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
 | [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
+| [WRONG 16](wrong-16-interrupt-in-pytorchs-wrapper.md) | after a caught Ctrl-C, the next batch could be sealed with a wrong gradient | fixed |
 
 ## Security holes
 
@@ -91,6 +93,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
 | [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | fixed |
 | [HANG 22](hang-22-fourth-invitation-ends-saving.md) | a fourth invitation could end the saving | fixed |
+| [HANG 26](hang-26-python-peer-never-leaves.md) | a Python peer with a hung disk did not leave on SIGTERM | fixed |
+| [HANG 27](hang-27-leaving-cut-short.md) | SIGTERM to a trainer and its workers cut its leaving short | fixed |
+| [HANG 28](hang-28-sigterm-swallowed.md) | a PyTorch peer could swallow SIGTERM and train on | fixed |
+| [HANG 29](hang-29-lapsed-addresses.md) | after a blackout, waiting voters whose addresses had lapsed never made a quorum | fixed |
 
 ## Other broken promises
 
@@ -112,6 +118,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **narrowed** |
 | [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | fixed |
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
+| [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
+| [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
+| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | fixed |
 
 ## The checks themselves
 

@@ -31,7 +31,8 @@ No message or file changes. A peer keeps the keys of those members. One that is 
 
 ## Attacks
 
-Only those two tests, by the fix's author. No test has a roster that lists a dead holder for 20 s.
+A tester found that the fix lost backed epochs where the voters' states were damaged: [LOST 17](lost-17-forgotten-holder.md). A sole holder that was 45 s late, or cut off, kept its head.
+The first reproduction held when it was played again. No test has a roster that lists a dead holder for 20 s.
 
 ## What is left
 

@@ -55,6 +55,8 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 - **A peer that restarted with a full disk answered up to an epoch after it had room** (seed 249). It had a quorum, could not write its mark, lost its seat for that, and so waited for a seat again.
   That quorum now still counts, until the peer sleeps or is cut off. Its first answer then has the floor, and is not backed until it is seated. The test is `a_peer_that_only_its_full_disk_kept…`.
 - **A peer that was told of a mark still answered below it**, in seed 5 of `nor_if_it_starts_together…` once the fix of LOST 15 had shifted its timing. A delegate went by its last brief alone, and dropped the higher mark in a later notice. It now takes the higher.
+- **That peer could answer just after a cut**, 24 to 29 epochs below what was saved, if its disk got room before it had noticed the cut. A tester found it on real processes. Its round must now have
+  answered in the last 3.5 s, and the answer is still not backed. The test is `nor_if_the_cut_began_only_seconds_before`.
 - The README's helper waits for a quorum if it is started after the only trainer has ended, as does a second volunteer after the first has quit. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md#what-is-left), which
   now stops training as well as saving. The README says so.
 - These held in the simulator: epochs of 45 to 750 s (a first answer within 28 s), a peer that restarts every 12 s, and restarts of all, of most, and of the only dialable peer. On real processes: a sole voter,

@@ -1,7 +1,9 @@
 """What `Peer` and `Optimizer` share: a running node, from joining to leaving."""
 
 import json
+import multiprocessing.util
 import os
+import sys
 import time
 import warnings
 import weakref
@@ -26,7 +28,7 @@ MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
 
-_UNANCHORED_S = 5.0
+_UNANCHORED_S = 1.5
 _ANCHOR_WAIT_S = 2.0
 """See `Member.backed`."""
 
@@ -76,8 +78,12 @@ class Member:
             )
         self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
         # This runs when the interpreter exits, too.
-        self._leave = leave = weakref.finalize(self, self._node.close)
-        signals.leave_on_sigterm(lambda: leave.alive)
+        self._finalizer = finalizer = weakref.finalize(self, _leave, self._node)
+        if multiprocessing.parent_process() is not None:
+            # Such a child ends without the interpreter's exit.
+            multiprocessing.util.Finalize(None, finalizer, exitpriority=0)
+        node = weakref.ref(self._node)
+        signals.leave_on_sigterm(lambda: (it := node()) is not None and it.is_open())
         forks.guard(self._node)
         self.run = _run(self._node.run())
         self._turn: _core.Turn | None = None
@@ -99,6 +105,7 @@ class Member:
 
     def _take_turn(self, reload: bool = False) -> None:
         """Waits until a batch is wanted, and loads the state that it must be computed on."""
+        signals.heed_sigterm()
         turn = self._node.wait()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
@@ -160,7 +167,7 @@ class Member:
         """Whether a quorum of the voters has reached `epoch`, and has been on its branch since this peer was there.
 
         It is false for about a second after each new epoch. A loop whose epochs are quicker than that would never see
-        it true. So after five seconds of that, one read waits for up to two.
+        it true. So after a second and a half of that, one read waits for up to two.
         """
         now = time.monotonic()
         if not self._awaits_anchor():
@@ -233,14 +240,25 @@ class Member:
         return Batch(self.rows_of(sample for run in ids for sample in run), ids)
 
     def close(self) -> None:
-        """Stores the state and leaves the swarm. This also happens when the interpreter exits."""
-        self._leave()
+        """Stores the state and leaves the swarm. This also happens when the interpreter exits.
+
+        After SIGTERM or Ctrl-C it waits 8 s at most for the disk.
+        """
+        _leave(self._node)
+        # Only now, so that the interpreter's exit goes on with a wait that was interrupted.
+        self._finalizer.detach()
 
     def __enter__(self: _Member) -> _Member:
         return self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
         self.close()
+
+
+def _leave(node: _core.Node) -> None:
+    # The second is the exception with which the interpreter is exiting.
+    errors = sys.exc_info()[1], None if sys.flags.interactive or hasattr(sys, "ps1") else vars(sys).get("last_value")
+    node.close(signals.is_terminated() or any(isinstance(error, KeyboardInterrupt) for error in errors))
 
 
 def read(plane: _core.Plane, size: int) -> Values:

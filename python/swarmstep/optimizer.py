@@ -1,10 +1,11 @@
 """The PyTorch optimizer whose steps are the swarm's epochs."""
 
+import functools
 import math
 import operator
 import warnings
 from collections.abc import Callable, Sequence, Sized
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar, cast
 
 import torch
 from torch import nn
@@ -22,6 +23,29 @@ DROPS_BEFORE_WARNING = 5
 # A GradScaler halves its scale at each overflow, and may need a few dozen to find one that fits.
 OVERFLOWS_BEFORE_WARNING = 50
 
+_Method = TypeVar("_Method", bound=Callable[..., Any])
+
+
+def _leaving_nothing_behind(method: _Method) -> _Method:
+    """If `method` raises, its gradients are cleared: it may have taken their batch, and the next step has other rows."""
+
+    @functools.wraps(method)
+    def guarded(self: "Optimizer", *arguments: Any, **keywords: Any) -> Any:
+        try:
+            return method(self, *arguments, **keywords)
+        except BaseException:
+            # GradScaler removes these only after a step that returns.
+            del self.grad_scale
+            vars(self).pop("found_inf", None)
+            self.zero_grad()
+            if self._sampler is not None:
+                self._sampler.spoil()
+            raise
+
+    # Or PyTorch would wrap `step` once more, and an interrupt in its wrapper would pass the guard by.
+    vars(guarded)["hooked"] = True
+    return cast(_Method, guarded)
+
 
 class Optimizer(Member, torch.optim.Optimizer):
     """Joins a run from a PyTorch loop.
@@ -38,8 +62,9 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     # GradScaler then calls `step` even after an overflow, so that the batch can be struck off.
     _step_supports_amp_scaling = True
-    # PyTorch wraps `step`, which calls `_step`.
+    # `step` has two wrappers.
     _STEP_DEPTH = 3
+    _grad_scale: torch.Tensor | None = None
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -65,6 +90,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             for index, group in enumerate(run.groups)
         ]
         torch.optim.Optimizer.__init__(self, groups, {})
+        # Schedulers that cycle the momentum look for this key.
+        self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
@@ -97,6 +124,21 @@ class Optimizer(Member, torch.optim.Optimizer):
             replaced.abandon()
         return self._sampler
 
+    @property
+    def grad_scale(self) -> torch.Tensor | None:
+        """GradScaler multiplies its scale by what it finds here. It must not find one that an interrupt left behind."""
+        raise AttributeError("grad_scale can only be set")
+
+    @grad_scale.setter
+    def grad_scale(self, scale: torch.Tensor | None) -> None:
+        self._grad_scale = scale
+
+    @grad_scale.deleter
+    def grad_scale(self) -> None:
+        self._grad_scale = None
+
+    @_leaving_nothing_behind
+    @torch.optim.Optimizer.profile_hook_step
     def step(  # type: ignore[override]
         self,
         closure: Callable[[], torch.Tensor | float] | None = None,
@@ -111,25 +153,6 @@ class Optimizer(Member, torch.optim.Optimizer):
         `batches` of them if they were accumulated. A loop without the sampler gives their number as `samples`.
         `loss` is that mean, for the run's loss curve.
         """
-        try:
-            return self._step(closure, loss, batches, samples)
-        except BaseException:
-            # GradScaler removes these only after a step that returns, and would multiply the next scale by this one.
-            for name in ("found_inf", "grad_scale"):
-                vars(self).pop(name, None)
-            # The step may have taken its batch, and the next would hand its gradient in with other rows.
-            self.zero_grad()
-            if self._sampler is not None:
-                self._sampler.spoil()
-            raise
-
-    def _step(
-        self,
-        closure: Callable[[], torch.Tensor | float] | None,
-        loss: torch.Tensor | float | None,
-        batches: int,
-        samples: int | None,
-    ) -> torch.Tensor | float | None:
         if closure is not None:
             if not callable(closure):
                 raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
@@ -139,7 +162,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
         used = self._used(batches, samples)
         # These two are GradScaler's.
-        overflowed, scale = getattr(self, "found_inf", None), getattr(self, "grad_scale", None)
+        overflowed, scale = getattr(self, "found_inf", None), self._grad_scale
         parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
         edited = self._is_edited()
         if edited:
@@ -164,6 +187,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._take_turn(reload=edited)
         return loss
 
+    @_leaving_nothing_behind
     def skip(self, batches: int = 1) -> None:
         """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
         self._check_parameters()

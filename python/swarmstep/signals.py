@@ -8,6 +8,8 @@ from collections.abc import Callable
 from types import FrameType
 
 _open_peers: list[Callable[[], bool]] = []
+_terminated: list[Callable[[], bool]] = []
+"""Those that were open when a SIGTERM came."""
 
 
 def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
@@ -17,10 +19,22 @@ def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
         signal.signal(signal.SIGTERM, _exit)
 
 
+def is_terminated() -> bool:
+    """Whether a peer that SIGTERM told to leave is still open."""
+    return any(is_open() for is_open in _terminated)
+
+
+def heed_sigterm() -> None:
+    """Python ignores what a handler raises during a fork or a `__del__`, so the loop is told again."""
+    if is_terminated():
+        raise SystemExit(128 + signal.SIGTERM)
+
+
 def _exit(number: int, _frame: FrameType | None) -> None:
     # A second one ends the process at once.
     _let_go()
-    if not any(is_open() for is_open in _open_peers):
+    _terminated[:] = _open_peers
+    if not is_terminated():
         signal.raise_signal(number)
     raise SystemExit(128 + number)
 
@@ -32,3 +46,4 @@ def _let_go() -> None:
 
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_let_go)
+    os.register_at_fork(after_in_child=_terminated.clear)

@@ -4,8 +4,10 @@ import signal
 import socket
 import subprocess
 import time
+from types import SimpleNamespace
 
-from runs import PATIENCE_S, wait_until
+from runs import PATIENCE_S, command, wait_until
+from swarmstep import member
 
 
 def train(peer, until):
@@ -68,6 +70,18 @@ def test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed(
     assert first.status()["backed_epoch"] >= first.epoch
 
 
+def test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most(office, monkeypatch):
+    office.init(1)
+    first = office.first()
+    clock = SimpleNamespace(now=0.0, sleep=lambda seconds: setattr(clock, "now", clock.now + seconds))
+    clock.monotonic = lambda: clock.now
+    monkeypatch.setattr(member, "time", clock)
+    monkeypatch.setattr(first, "_awaits_anchor", lambda: clock.now < 2.5)
+    for clock.now in (0.0, 2.0):
+        _ = first.backed
+    assert clock.now >= 2.5
+
+
 def test_an_epoch_from_before_a_freeze_is_not_backed_after_it(office):
     office.init(1)
     first = office.first()
@@ -109,3 +123,19 @@ def test_a_constructor_that_waits_says_what_for_even_if_it_shows_no_progress(off
     assert "swarmstep recover" in said
     office.first(listen=address, public_address=address)
     assert int(waiter.stdout.readline()) >= ben.epoch
+
+
+def test_a_peer_that_waits_for_a_quorum_is_not_told_that_its_batches_are_too_slow(office):
+    office.init(1)
+    first = office.first()
+    ben = office.join("ben", first.address, vote=False)
+    train(ben, lambda: ben.epoch >= 2 and ben.backed)
+    invitation, folder = office.invite("carl", ben.address, vote=False), office.folder / "carl"
+    first.close()
+    office.keep_busy(ben, pause_s=0.5)
+    code = f"swarmstep.Peer({invitation!r}, **first | {{'folder': {str(folder)!r}}})"
+    waiter = office.script(code, stderr=subprocess.PIPE)
+    assert any("waiting for a quorum" in line for line in waiter.stderr)
+    since = ben.epoch
+    wait_until(lambda: ben.epoch > since + 20)
+    assert "not being counted" not in command("status", "--dir", folder)

@@ -1,5 +1,7 @@
 """What a loop hands in is handled rightly or refused at once, and the model is the state that `epoch` names."""
 
+import signal
+
 import numpy as np
 import pytest
 import swarmstep
@@ -397,3 +399,55 @@ def test_an_interrupted_step_of_a_grad_scaler_does_not_scale_the_next_twice(offi
     while optimizer.epoch < 3:
         train()
     assert model["first"].item() == -3
+
+
+def interrupt_once(optimizer):
+    """The next step is interrupted in PyTorch's wrapper, before any code of the Optimizer's has run."""
+
+    def be_interrupted(*_):
+        hook.remove()
+        raise KeyboardInterrupt
+
+    hook = optimizer.register_step_pre_hook(be_interrupted)
+
+
+def test_a_step_that_is_interrupted_in_pytorchs_wrapper_clears_its_gradient(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    interrupt_once(optimizer)
+    model["second"].sum().backward()
+    with pytest.raises(KeyboardInterrupt):
+        optimizer.step(samples=16)
+    model["first"].sum().backward()
+    optimizer.step(samples=16)
+    assert (model["first"].item(), model["second"].item()) == (-1, 0)
+
+
+def test_an_interrupted_skip_clears_its_gradient(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    monkeypatch.setattr(optimizer, "_check_parameters", lambda: signal.default_int_handler(signal.SIGINT, None))
+    model["second"].sum().backward()
+    with pytest.raises(KeyboardInterrupt):
+        optimizer.skip()
+    assert model["second"].grad is None
+
+
+def test_a_grad_scaler_that_is_interrupted_just_before_the_step_does_not_scale_the_next_twice(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    scaler = torch.amp.GradScaler("cpu")
+    scaler.scale(model["first"].sum()).backward()
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(optimizer, "step", lambda **_: signal.default_int_handler(signal.SIGINT, None))
+        scaler.step(optimizer, samples=16)
+    optimizer.zero_grad()
+    scaler.scale(model["first"].sum()).backward()
+    scaler.step(optimizer, samples=16)
+    assert model["first"].item() == -1
+
+
+def test_a_scheduler_that_cycles_the_momentum_only_warns(office):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.5, total_steps=10)
+    model["first"].sum().backward()
+    with pytest.warns(UserWarning, match="no effect"):
+        optimizer.step(samples=16)
+    assert model["first"].item() == -1

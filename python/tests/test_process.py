@@ -123,6 +123,91 @@ def test_sigterm_is_the_programs_own_if_it_has_a_handler_and_kills_as_ever_once_
     assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == ("mine\n", -signal.SIGTERM)
 
 
+def with_faults(office) -> dict[str, str]:
+    """An environment in which disks obey the rules in the file `faults`. See outside/bugs/faults.c."""
+    shim = office.folder / "faults.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-w", "-o", shim, ROOT / "outside/bugs/faults.c", "-ldl"], check=True)
+    return os.environ | {"LD_PRELOAD": str(shim), "FAULTS": str(office.folder / "faults")}
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("scope", ["with swarmstep.Peer(**first) as peer:", "if peer := swarmstep.Peer(**first):"])
+def test_a_peer_that_is_told_to_stop_leaves_although_its_disk_hangs(office, ending, scope):
+    office.init(1)
+    code = f"""
+        {scope}
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            print("trained")
+            while True:
+                peer.skip()
+    """
+    process = office.script(code, env=with_faults(office))
+    assert process.stdout.readline() == "trained\n"
+    (office.folder / "faults").write_text("sync first-peer hang 0 0 -1\n")
+    process.send_signal(ending)
+    assert process.wait(PATIENCE_S) == {signal.SIGINT: -signal.SIGINT, signal.SIGTERM: 143}[ending]
+
+
+def test_an_error_from_a_signal_handler_does_not_cut_the_leaving_short(office):
+    office.init(1)
+    code = f"""
+        def complain(*_):
+            raise RuntimeError("a loader's worker has died")
+
+        peer = swarmstep.Peer(**first)
+        while peer.epoch < 3:
+            peer.step([1], 16)
+        with open({str(office.folder / "faults")!r}, "w") as rules:
+            print("sync first-peer slow 500 0 -1", file=rules)
+        signal.signal(signal.SIGALRM, complain)
+        signal.setitimer(signal.ITIMER_REAL, 0.2)
+        peer.close()
+    """
+    assert office.script(code, env=with_faults(office)).wait(PATIENCE_S) == 1
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
+    office.init(1)
+    process = office.script("""
+        class Signals:
+            def __del__(self):
+                signal.raise_signal(signal.SIGTERM)
+
+        peer = swarmstep.Peer(**first)
+        Signals()
+        while peer.epoch < 3:
+            peer.step([1], 16)
+    """)
+    assert process.wait(PATIENCE_S) == 143
+
+
+def test_a_peer_in_a_child_of_multiprocessing_speaks_and_leaves_in_good_order(office):
+    office.init(1)
+    process = office.script(
+        """
+        import multiprocessing
+
+        def train(until):
+            global peer
+            peer = swarmstep.Peer(**first | {"show_progress": True})
+            while peer.epoch < until:
+                peer.step([1], 16)
+
+        train(1)
+        peer.close()
+        print("in the child:", file=sys.stderr)
+        child = multiprocessing.get_context("fork").Process(target=train, args=[3])
+        child.start()
+        child.join()
+        """,
+        stderr=subprocess.PIPE,
+    )
+    assert "samples" in process.communicate(timeout=PATIENCE_S)[1].split("in the child:")[1]
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
 def test_workers_hold_neither_the_folder_nor_the_port_nor_connections_of_a_parent_that_was_killed(office):
     import torch
 

@@ -26,7 +26,7 @@ use crate::Failure;
 /// How often the wish to leave is looked for.
 const POLL: Duration = Duration::from_millis(50);
 /// A peer that has not stored its state by now is cut short. That is as safe as a power cut, and costs a download.
-const LEAVING_LIMIT: Duration = Duration::from_secs(8);
+pub const LEAVING_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Args)]
 pub struct Command {

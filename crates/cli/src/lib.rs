@@ -20,7 +20,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-pub use join::{Limits, print_warnings};
+pub use join::{LEAVING_LIMIT, Limits, print_warnings};
 use swarmstep_watch::AboveBar;
 
 /// Trains one model on a swarm of volunteers' machines, with no central server.

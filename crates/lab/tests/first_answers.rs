@@ -146,6 +146,13 @@ fn but_not_if_it_has_been_cut_off_meanwhile() {
     }
 }
 
+#[test]
+fn nor_if_the_cut_began_only_seconds_before() {
+    for played in restarts_with_a_full_disk("{ at_s = 112, do = 'partition', class = 'full' }") {
+        assert_eq!(told(&played, "full").find(|told| told.0 > 35.0), None);
+    }
+}
+
 /// Two fast peers get far ahead of five slow ones behind a cut, from 60 s until 150 s. One of them loses its disk.
 fn ahead_behind_a_cut(events: &str) -> impl Iterator<Item = Played> + use<> {
     let fast = |name| class(name, 1, 0).replace("samples_per_s = 6", "samples_per_s = 40");

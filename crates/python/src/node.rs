@@ -3,12 +3,13 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU64;
 use std::path::{self, Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use numpy::PyReadonlyArray1;
-use pyo3::exceptions::PyValueError;
+use pyo3::exceptions::{PyException, PyValueError};
 use pyo3::prelude::*;
-use swarmstep::Limits;
+use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::Phase;
 use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation, look_up};
 use swarmstep_protocol::{Computed, Rows, Unsound};
@@ -29,6 +30,8 @@ pub struct PyNode {
     life: Life,
     search_patience: Duration,
     no_route: JoinError,
+    /// When it was first told to leave in a hurry.
+    hurried_at: OnceLock<Instant>,
 }
 
 #[pymethods]
@@ -80,7 +83,7 @@ impl PyNode {
         let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
         let life = life.map_err(|error| errors::of_start(&error))?;
         caps.keep_in(&life.folder).map_err(errors::of_folder)?;
-        Ok(Self { life, search_patience, no_route })
+        Ok(Self { life, search_patience, no_route, hurried_at: OnceLock::new() })
     }
 
     #[getter]
@@ -212,15 +215,34 @@ impl PyNode {
         Ok(self.life()?.desk.take_seals())
     }
 
-    /// Leaves, and waits until the folder and the port are free.
-    fn close(&self, py: Python<'_>) -> PyResult<()> {
+    fn is_open(&self) -> bool {
+        self.running().is_ok() && !self.is_out_of_time()
+    }
+
+    /// Leaves, and waits until the folder and the port are free, or in a hurry for [`LEAVING_LIMIT`] at most.
+    fn close(&self, py: Python<'_>, is_hurried: bool) -> PyResult<()> {
         let Ok(life) = self.life() else { return Ok(()) };
         life.handle.leave();
-        patience::until(py, || life.desk.papers_when(|papers| papers.ending.is_some()).ending.as_ref().map(drop))
+        if is_hurried {
+            self.hurried_at.get_or_init(Instant::now);
+        }
+        let has_ended = || life.desk.papers_when(|papers| papers.ending.is_some()).ending.is_some();
+        let mut outcome = Ok(());
+        loop {
+            match patience::until(py, || (has_ended() || self.is_out_of_time()).then_some(())) {
+                // PyTorch's handler raises when a loader's worker dies. Unlike Ctrl-C, that is no wish to stop waiting.
+                Err(error) if error.is_instance_of::<PyException>(py) => outcome = outcome.and(Err(error)),
+                waited => return waited.and(outcome),
+            }
+        }
     }
 }
 
 impl PyNode {
+    fn is_out_of_time(&self) -> bool {
+        self.hurried_at.get().is_some_and(|at| at.elapsed() >= LEAVING_LIMIT)
+    }
+
     fn life(&self) -> PyResult<&Life> {
         let forked = || StoppedError::new_err("the peer belongs to the process that this one was forked from");
         self.life.is_here().then_some(&self.life).ok_or_else(forked)

@@ -1,11 +1,11 @@
 //! Standard error, written by a thread of its own. So a peer goes on even if nobody reads what it says.
 
 use std::io::{self, Write};
-use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender, SyncSender};
-use std::thread;
+use std::sync::{LazyLock, Mutex, PoisonError};
 use std::time::Duration;
+use std::{process, thread};
 
 use indicatif::MultiProgress;
 
@@ -22,7 +22,15 @@ static IS_STUCK: AtomicBool = AtomicBool::new(false);
 /// Some lines, and whom to tell when they are out.
 type Job = (Vec<u8>, Sender<()>);
 
-static WRITER: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
+/// The way to this process's writer. A forked child does not have its parent's thread, and starts its own.
+fn writer() -> SyncSender<Job> {
+    static WRITER: Mutex<Option<(u32, SyncSender<Job>)>> = Mutex::new(None);
+    let mut writer = WRITER.lock().unwrap_or_else(PoisonError::into_inner);
+    std::mem::forget(writer.take_if(|(owner, _)| *owner != process::id()));
+    writer.get_or_insert_with(|| (process::id(), start_writer())).1.clone()
+}
+
+fn start_writer() -> SyncSender<Job> {
     let (sender, jobs) = mpsc::sync_channel::<Job>(MAX_WAITING);
     let write = move || {
         for (lines, done) in jobs {
@@ -34,7 +42,7 @@ static WRITER: LazyLock<SyncSender<Job>> = LazyLock::new(|| {
     // Without a thread nothing is said.
     let _ = thread::Builder::new().name("stderr".into()).spawn(write);
     sender
-});
+}
 
 /// Standard error, for whole lines that must not tear a bar. It waits for them to be written only while somebody reads.
 pub struct AboveBar;
@@ -42,7 +50,7 @@ pub struct AboveBar;
 impl Write for AboveBar {
     fn write(&mut self, lines: &[u8]) -> io::Result<usize> {
         let (done, is_done) = mpsc::channel();
-        if WRITER.try_send((lines.into(), done)).is_ok()
+        if writer().try_send((lines.into(), done)).is_ok()
             && !IS_STUCK.load(Relaxed)
             && is_done.recv_timeout(PATIENCE).is_err()
         {

@@ -23,7 +23,7 @@ struct Beat {
     seal: Hash,
     took: Duration,
     moved_bytes: u64,
-    /// Whether the peer had a seat and a state in it, and whether it was counted.
+    /// Whether the peer had a seat and a state in it and was not held back, and whether it was counted.
     seated: bool,
     counted: bool,
 }
@@ -68,7 +68,8 @@ impl Rhythm {
         }
         if let (Some(round), Some(current)) = (peer.round, &mut self.current) {
             self.in_round_at = Some(now);
-            current.seated |= round.seated && peer.held.as_ref().is_some_and(|held| held.closed + 1 >= tip.closed);
+            let is_in_step = peer.held.as_ref().is_some_and(|held| held.closed + 1 >= tip.closed);
+            current.seated |= round.seated && is_in_step && !peer.is_held_back;
         }
     }
 

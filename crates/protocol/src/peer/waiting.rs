@@ -60,6 +60,8 @@ pub(super) struct Clearance {
     astray_since: Option<Time>,
     /// Until its first answer, the members of every tip that it has had, and the round of the last such tip.
     expected: (BTreeSet<PeerKey>, Option<RoundId>),
+    /// The anchored head, if one of those tips was near enough to it to list the peers who may hold it.
+    was_near: Option<Rank>,
     /// Since when it has been astray with all of those, and every voter, in its roster.
     complete_since: Option<Time>,
     /// Whether it has seen a running round work, and has been in none since that waits for an anchor.
@@ -129,7 +131,7 @@ impl Peer {
             self.clearance.unmarked_in = Some(self.cx.wakes);
         }
         let had_quorum = self.clearance.unmarked_in == Some(self.cx.wakes)
-            && self.tier(true) == Tier::Vouched
+            && self.tier(self.turnout().is_some_and(|it| it.lively)) == Tier::Vouched
             && told.is_some_and(|it| it.has_behind_it(anchor.floor.rank));
         // A seat may be an epoch and an update away. A guest that answers without one is not backed until it has it.
         let is_named = self.anchoring.challenge.head(&self.cx).is_some_and(|head| {
@@ -268,9 +270,15 @@ impl Peer {
         if noted.replace(last.id) != Some(last.id) {
             expected.extend(last.elders().map(|card| card.contact.id.key));
         }
+        let anchor = self.cx.anchors.newest();
+        if anchor.tier(self.replica.tip()) > Tier::LacksBacked {
+            self.clearance.was_near = Some(anchor.head);
+        }
         let plan = self.round.as_ref().map_or(last, |round| &round.plan);
         let mut all = expected.iter().chain(self.cx.anchors.voters().list().iter().map(|voter| &voter.peer));
-        self.clearance.astray_since.is_some() && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed))
+        self.clearance.astray_since.is_some()
+            && self.clearance.was_near == Some(anchor.head)
+            && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed))
     }
 
     pub(super) fn is_voter(&self) -> bool {

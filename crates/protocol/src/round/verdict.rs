@@ -140,7 +140,10 @@ fn is_gathered(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
 /// Whether the roster of a round that waits for an anchor no longer says who is there, or how they stand.
 pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
     let others = || plan.roster.0.iter().map(|member| member.card.contact.id).filter(|&id| id != cx.me.id);
-    let has_changed = |card: &Card| plan.card_of(&card.contact.id.key).is_none_or(|it| it.started != card.started);
+    let has_changed = |card: &Card| {
+        plan.card_of(&card.contact.id.key)
+            .is_none_or(|it| it.started != card.started || it.contact.address != card.contact.address)
+    };
     host.age(cx) > YOUNG
         && is_gathered(cx, host, plan)
         && (others().any(|id| !host.register.has(id)) || host.register.cards().any(|card| has_changed(&card)))

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{Charter, Peer, Seal, Work};
@@ -9,6 +10,7 @@ use swarmstep_protocol::{Charter, Peer, Seal, Work};
 use crate::RECOVERY;
 use crate::forger::kind;
 use crate::histories::{Paced, descends};
+use crate::sieges::NoVote;
 use crate::swarm::{Letter, Mishap, PEERS, Steady, Swarm, charter};
 
 const SLEEPER: usize = 3;
@@ -247,6 +249,54 @@ fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_its_disk_is_sl
     for seed in 0..3 {
         assert!(keeps_the_head_of_a_late_holder(seed, slow_down), "seed {seed}");
     }
+}
+
+/// Only `HOLDER` has what came after the start. It has no vote, joined late, and is back late after the blackout.
+fn keeps_the_head_of_a_holder_that_the_voters_have_forgotten(has_sleeper: bool) -> bool {
+    let passes = Arc::new(NoVote(&[HOLDER, SLEEPER]));
+    let mut swarm = Swarm::of(0, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
+        .with_passes(passes.clone());
+    (0..5).for_each(|index| swarm.disk(index).passes = Some(passes.clone()));
+    swarm.freeze(HOLDER, NAP);
+    swarm.run(NAP - Duration::from_secs(1), |_| false, |_, _| {});
+    let first_states = swarm.disk(0).states.clone();
+    swarm.freeze(SLEEPER, if has_sleeper { NAP } else { Duration::ZERO });
+    swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+    let head = lose_the_heads_update(&mut swarm, &[]);
+    let damaged: &[usize] = if has_sleeper { &[0, 1, 4] } else { &[0, 1, SLEEPER, 4] };
+    let restart = |swarm: &mut Swarm| {
+        for &index in damaged {
+            swarm.disk(index).updates.clear();
+            swarm.disk(index).states = first_states.clone();
+            swarm.reboot(index);
+        }
+    };
+    restart(&mut swarm);
+    swarm.reboot(HOLDER);
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
+    swarm.run(NAP, |_| false, |_, _| {});
+
+    swarm.freeze(HOLDER, LATE);
+    swarm.reboot(HOLDER);
+    restart(&mut swarm);
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    descends(&swarm, &swarm.peer(0).snapshot().tip, &head)
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 17")]
+fn a_holder_without_a_vote_has_its_minute_though_the_voters_know_no_roster_that_lists_it() {
+    assert!(
+        keeps_the_head_of_a_holder_that_the_voters_have_forgotten(false),
+        "known issue LOST 17: backed epochs are lost"
+    );
+}
+
+#[test]
+fn a_holder_without_a_vote_has_its_minute_beside_a_sleeper() {
+    assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(true));
 }
 
 /// Lets the others reach an anchored head, and takes its update off these disks.

@@ -154,6 +154,29 @@ fn a_round_whose_host_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_di
     }
 }
 
+#[test]
+fn voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed() {
+    for seed in 0..4 {
+        let mut swarm = Swarm::of(seed, charter(), 3, |_| Box::new(Paced(ms(200))));
+        let all_vote = |swarm: &Swarm| swarm.peers().all(|peer| peer.anchors().voters().list().len() == 3);
+        assert!(swarm.run(MINUTE, all_vote, |_, _| {}) && swarm.closes(3, MINUTE));
+        swarm.freeze(0, MINUTE);
+        (0..3).for_each(|peer| swarm.reboot(peer));
+        wait(&mut swarm, MINUTE / 3);
+        // Their routers restart, and forget the forwarded ports.
+        let mut has_called = BTreeSet::from([0]);
+        swarm.tamper = Box::new(move |letter| {
+            has_called.extend((letter.to == 0).then_some(letter.from));
+            Some(letter).filter(|it| it.from == it.to || it.to == 0 || it.from == 0 && has_called.contains(&it.to))
+        });
+        // They find that out only once the third is back, and tries to dial them.
+        wait(&mut swarm, 2 * MINUTE / 3 + ms(10_000));
+        (1..3).for_each(|peer| swarm.hide(peer));
+        let has_quorum = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+        assert!(swarm.run(MINUTE, has_quorum, |_, _| {}), "seed {seed}");
+    }
+}
+
 /// Among five peers everybody owns in both rounds and decides, and soon hosts each key. Three hold the checkpoints.
 #[test]
 fn epochs_close_whichever_kind_of_work_hangs_at_whichever_peer() {

@@ -150,7 +150,7 @@ enum Forgery {
 }
 
 /// The invitations of these peers may not vote.
-struct NoVote(&'static [usize]);
+pub struct NoVote(pub &'static [usize]);
 
 impl Passes for NoVote {
     fn own(&self) -> Vec<u8> {

@@ -1,0 +1,24 @@
+# HANG 29: after a blackout, waiting voters whose addresses had lapsed never made a quorum
+
+**Fixed.**
+
+## How it showed
+
+A tester of the operator's tools found it at 3e1efd7, on real processes. Two of three voters started after a blackout and waited. Their routers forgot the forwarded ports, and then the third started,
+which both could dial. All three were still waiting after 150 s, in four runs of four.
+
+## Cause
+
+A round that waits for an anchor was begun again when its members changed, but not when their addresses did. No seal renews such a roster, so its hosts stayed peers whom nobody could dial.
+
+## Fix
+
+A changed address makes that roster outdated too (`verdict::is_outdated`).
+
+## Tests
+
+`voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed`, in `crates/protocol/tests/hostile/roles.rs`, failed before. In the tester's case all three now train within 20 s.
+
+## Cost
+
+One more roster for each change of address, in a waiting round only.

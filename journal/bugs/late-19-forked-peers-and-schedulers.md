@@ -1,0 +1,26 @@
+# LATE 19: a peer in a forked child was mute and did not leave in good order, and two schedulers raised
+
+**Fixed.**
+
+## How it showed
+
+A tester of the Python client found it at 3e1efd7, on real processes. A peer in a forked child printed nothing if its parent's peer had. One in a `multiprocessing.Process` that returned did not store its state or hand over its vote.
+`OneCycleLR` and `CyclicLR` raised, where the guide says that a scheduler has no effect and is warned of.
+
+## Cause
+
+The thread that writes to standard error does not exist in a child. Such a child ends without the interpreter's exit. Those schedulers look for a momentum among the optimizer's defaults.
+
+## Fix
+
+Each process starts its own writer, `multiprocessing` closes the peer as its child ends, and the defaults have that key.
+
+## Tests
+
+`test_a_peer_in_a_child_of_multiprocessing_speaks_and_leaves_in_good_order`, in `python/tests/test_process.py`, and `test_a_scheduler_that_cycles_the_momentum_only_warns`, in
+`python/tests/test_inputs.py`. Both failed before.
+
+## Cost
+
+None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:
+it looks the same as a loop that moves the weights, computes a gradient there, and moves them back.
