@@ -271,3 +271,35 @@ The checker judged 86,282 answers and 443 saved checkpoints, and recomputed all 
 - **Held, and had failed at cc74701:** `old-disk-behind-a-cut`, `half-leave`, `first-peer-wiped`, `named-peer-gone`, `storm` and `small-storm`. The storms drew other faults.
 - **Held again:** `exports-in-a-storm`, `first-peer-restored-late`, `recovered-too-soon`, `two-old-disks-of-four`, `most-disks-old`, `deciders-cut-off`, `export-behind-a-cut`, `fork-holds-up-the-quorum`,
   `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.
+
+## With the second anchor, at 3e1efd7
+
+On 2027-01-06, on a release build, by somebody who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 6401, ten more cases with 6402 and 6403, and 24 runs of new fault mixes
+with 6411 to 6438: each once, up to eleven at a time. Later commits were not checked. The load average was 17 to 124 on 32 cores, with a median of 62.
+**Of 63 runs 46 held and 17 failed; of `after-fixes`, 22 of 29 held. Two lost backed epochs with no blackout. None lost a saved checkpoint, told a lower epoch, or applied a wrong update.**
+The checker judged 238,058 answers and 1,645 saved checkpoints, and recomputed all 10,481 updates. A second checker, written for this pass, read the same records and found no other loss.
+It also held `backed_epoch` against the final history in the new mixes. Neither it nor the mixes are in this repository.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| Holders cut off, 6431 and 6435 | [What is left of WRONG 5](bugs/wrong-05-backed-epoch-discarded.md#what-is-left), which is listed as fixed | 31 and 32 backed epochs are lost, with every disk whole and the holders running | B17, D10 |
+| `small-storm`, `half-leave` and `named-peer-gone` 6401; `moving-storm` and `flapping` 6402; `crowd-churn` 6403; mixes 6418, 6419 and 6422 to 6424 | New: the newest epoch is seldom backed where epochs take under a second | In a calm a peer tells nothing as backed for 3 to 6 s, while all are in step and saving | B13 and D7, as the checker reads them |
+| `blinks` 6401 | WRONG 9 | After pauses of 0.8 to 1.5 s, eleven answers are backed and one epoch below what is saved | B17, D11 |
+| `one-empty-disk-of-three`, `early-quitter`, both 6401 | HANG 4 | Nothing is saved again, and those who start give no answer. New: those seven are also told, falsely, to use smaller batches | B2, B17, B18, D18, D19 |
+| `one-bad-pair` 6401 | LATE 3 | A minute into a calm, two peers are two epochs behind, and nothing is told as backed for up to 15 s | B13, D7 |
+
+- **The holders cut off.** Of fifteen peers, one holder is killed at checkpoint 50. Some thirty epochs later the holders are cut off for 85 s, the others are restarted, and the first is started again.
+  After their minute those go on from update 50, and at the healing the holders yield to them. Both sides warn. With cuts of 30, 50, 57 and 64 s (6433, 6436 to 6438) nothing was lost.
+- **The gaps in `backed` need no fault.** 6419 is four peers left alone, with epochs of 0.8 s. Its twin 6420 held, with such gaps earlier in its calm. In both, `backed_epoch` was never more than two behind.
+  A new head is anchored once a second, and the next seal often comes before the second anchor. The rule allows 3 s, the documents say "about a second", and a read in Python waits only after 5 s.
+  To see whether the gaps hid anything, the eleven records were judged again with 7 s allowed, and showed no other flaw. They still count as failed.
+- **Held with 6401:** `storm`, `home-storm`, `exports-in-a-storm`, `first-peer-restored-late`, `recovered-too-soon`, `two-old-disks-of-four`, `most-disks-old`, `sleeper-and-last-update`, `deciders-cut-off`, `old-disk-behind-a-cut`,
+  `export-behind-a-cut`, `first-peer-wiped`, `fork-holds-up-the-quorum`, `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.
+- **Held with 6402:** `sleeper`, `sleeper-since-the-checkpoint`, `crash-loop`, `early-storm`, `generations` and `alone-storm`. **With 6403:** `slow-storm`.
+- **The other mixes held, but for those gaps:** a majority that shifts every few seconds (6411, 6426); voters who resign and come back behind cuts (6412, 6421); rolling restarts (6413, 6424); a folder that goes back in place or loses
+  some files (6414, 6422, 6425); a cut and then a blackout (6415, 6423); full disks among cuts and pauses (6416); leavers and wipes with two dialable peers (6417); six rollbacks among cuts, pauses and blackouts (6418); and a fault every 0.7 s (6432, 6434).
+- **Backed is not newest.** With no pause, a peer that was cut off told an epoch as backed 15 s into the cut, 20 updates below what was saved (6415). That is L7, and within the 24 s.
+- **Of the 39 reproductions of lost data and wrong answers, 35 passed.** `blinks` showed WRONG 9, and `first-peer-restored-in-blackout` failed on the gaps alone, both with seed 1. The two scripts of LOST 10 fail for other reasons than their bug.
+  In one a newcomer tells no epoch without a quorum, as the fix of WRONG 6 has it. The other never saw `backed` in the status of a trainer without pauses, in 180 s, and so did not reach its fault. That is probably the gaps again, but it keeps no record.
+
+The rows that were "not checked" after the fixes were not checked here, and nor were the reproductions of holes, hangs and lateness run.
