@@ -13,12 +13,14 @@ A round that waits for an anchor was begun again when its members changed, but n
 
 ## Fix
 
-A changed address makes that roster outdated too (`verdict::is_outdated`).
+A changed address makes that roster outdated too (`verdict::is_outdated`). That was not enough where an anchor came first and nobody in the round trained. So a running round
+whose close is far off also begins again once a member can no longer be dialled (`verdict::needs_new_cards`).
 
 ## Tests
 
-`voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed`, in `crates/protocol/tests/hostile/roles.rs`, failed before. In the tester's case all three now train within 20 s.
+`voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed` and `a_round_with_no_close_in_sight_leaves_hosts_whose_addresses_have_lapsed`,
+in `crates/protocol/tests/hostile/roles.rs`, failed before.
 
 ## Cost
 
-One more roster for each change of address, in a waiting round only.
+One more roster for each change of address, in a round that waits or is far from its close.

@@ -27,7 +27,7 @@ _Method = TypeVar("_Method", bound=Callable[..., Any])
 
 
 def _leaving_nothing_behind(method: _Method) -> _Method:
-    """If `method` raises, its gradients are cleared: it may have taken their batch, and the next step has other rows."""
+    """If `method` raises, its gradients are cleared: it may have taken their batch, and the next has other rows."""
 
     @functools.wraps(method)
     def guarded(self: "Optimizer", *arguments: Any, **keywords: Any) -> Any:

@@ -85,7 +85,7 @@ pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: 
 
 /// Whether the round should begin again for a guest, or a peer that has woken since its roster was made. Neither is
 /// backed until there is another. That is so only if no seal will soon bring one. For one that has woken there must also
-/// be a quorum to anchor it.
+/// be a quorum to anchor it. A member that can no longer be dialled needs a new card too.
 pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
     let gap = if host.offered() == Samples(0) { UPKEEP_GAP } else { WAKING_GAP };
     let has_woken = |card: &Card| {
@@ -93,9 +93,14 @@ pub(super) fn needs_new_cards(cx: &Context, host: &SwarmHost, plan: &Plan, uploa
     };
     // One that has started may have given its first answer already, and then its card no longer says so.
     let is_guest = |card: &Card| plan.seat_of(card.contact.id).is_none();
+    // Its roles would stay with a peer on whom nobody new can call.
+    let has_lapsed = |card: &Card| {
+        card.contact.address.is_none()
+            && plan.card_of(&card.contact.id.key).is_some_and(|it| it.contact.address.is_some())
+    };
     host.age(cx) >= gap
         && is_time_for_upkeep(cx, host, plan, upload)
-        && (host.register.present().any(is_guest)
+        && (host.register.present().any(|card| is_guest(card) || has_lapsed(card))
             || host.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
 }
 

@@ -154,6 +154,28 @@ fn a_round_whose_host_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_di
     }
 }
 
+/// Only `open` can be dialled, and it can answer those who have called it.
+fn close_all_ports_but(swarm: &mut Swarm, open: usize) {
+    let mut has_called = BTreeSet::new();
+    swarm.tamper = Box::new(move |letter| {
+        has_called.extend((letter.to == open).then_some(letter.from));
+        Some(letter).filter(|it| it.from == it.to || it.to == open || it.from == open && has_called.contains(&it.to))
+    });
+}
+
+#[test]
+fn a_round_with_no_close_in_sight_leaves_hosts_whose_addresses_have_lapsed() {
+    for open in 0..3 {
+        let mut swarm = Swarm::of(0, charter(), 3, |_| Box::new(Paced(1000 * MINUTE)));
+        wait(&mut swarm, MINUTE);
+        (0..3).filter(|&peer| peer != open).for_each(|peer| swarm.hide(peer));
+        wait(&mut swarm, MINUTE / 2);
+        let mut hosts = BTreeSet::new();
+        swarm.run(ms(5000), |_| false, |_, it| hosts.extend((kind(&it.message) == "Round.Notice").then_some(it.from)));
+        assert_eq!(hosts, [open].into(), "a peer that restarts could not call on the others");
+    }
+}
+
 #[test]
 fn voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed() {
     for seed in 0..4 {
@@ -164,11 +186,7 @@ fn voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_l
         (0..3).for_each(|peer| swarm.reboot(peer));
         wait(&mut swarm, MINUTE / 3);
         // Their routers restart, and forget the forwarded ports.
-        let mut has_called = BTreeSet::from([0]);
-        swarm.tamper = Box::new(move |letter| {
-            has_called.extend((letter.to == 0).then_some(letter.from));
-            Some(letter).filter(|it| it.from == it.to || it.to == 0 || it.from == 0 && has_called.contains(&it.to))
-        });
+        close_all_ports_but(&mut swarm, 0);
         // They find that out only once the third is back, and tries to dial them.
         wait(&mut swarm, 2 * MINUTE / 3 + ms(10_000));
         (1..3).for_each(|peer| swarm.hide(peer));
