@@ -130,13 +130,15 @@ impl Peer {
         if has_quorum && replica.mark.is_failing(&self.cx) {
             self.clearance.unmarked_in = Some(self.cx.wakes);
         }
+        // A guest that is cut off keeps its old roster and anchor for a while. Only its round's silence shows the cut.
+        let is_in_touch = self.tier(self.turnout().is_some_and(|it| it.lively)) == Tier::Vouched;
         let had_quorum = self.clearance.unmarked_in == Some(self.cx.wakes)
-            && self.tier(self.turnout().is_some_and(|it| it.lively)) == Tier::Vouched
+            && is_in_touch
             && told.is_some_and(|it| it.has_behind_it(anchor.floor.rank));
         // A seat may be an epoch and an update away. A guest that answers without one is not backed until it has it.
         let is_named = self.anchoring.challenge.head(&self.cx).is_some_and(|head| {
             let has_all = |it: &Seal| it.has_behind_it(head) && it.has_behind_it(anchor.floor.rank);
-            is_quorate && self.tier(true) == Tier::Vouched && self.is_ready() && told.is_some_and(has_all)
+            is_quorate && is_in_touch && self.is_ready() && told.is_some_and(has_all)
         });
         let waits = self.hold_first_answer(has_quorum || had_quorum || is_named, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
