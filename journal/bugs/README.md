@@ -47,6 +47,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
 | [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
 | [WRONG 16](wrong-16-interrupt-in-pytorchs-wrapper.md) | after a caught Ctrl-C, the next batch could be sealed with a wrong gradient | fixed |
+| [WRONG 20](wrong-20-export-calls-given-up-saved.md) | `export --offline` calls a checkpoint saved that an order on the same disk has given up | fixed |
 
 ## Security holes
 

@@ -283,10 +283,13 @@ impl Drop for Visit {
 fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
     let mut errors = Vec::new();
     let (file, mut anchors) = disk::read_votes(folder).map_err(|error| errors.push(error)).unwrap_or_default();
-    anchors.extend(file.as_ref().and_then(|file| file.newest()).cloned());
+    let newest = file.as_ref().and_then(|file| file.newest());
+    // An order is in the log before it is in the vote file, and may have given up what that calls saved.
+    let is_overruled = anchors.iter().any(|it| it.body.id.era > newest.map_or(0, |newest| newest.body.id.era));
+    anchors.extend(newest.cloned());
     let seals = disk::stored_seals(folder, charter).into_iter();
     let states = seals.filter_map(|seal| seal.map_err(|error| errors.push(error)).ok()).collect();
-    (OwnDisk { anchors, saved: file.and_then(|file| file.saved()), states }, errors)
+    (OwnDisk { anchors, saved: file.and_then(|file| file.saved()).filter(|_| !is_overruled), states }, errors)
 }
 
 async fn undialable_network(

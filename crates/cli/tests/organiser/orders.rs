@@ -310,3 +310,18 @@ fn a_rollback_that_is_in_effect_is_repeated_only_by_force() {
     assert_eq!(fs::read_to_string(run.path("office/orders")).unwrap(), format!("{era}\n"));
     run.succeed(&format!("{rollback} --force"));
 }
+
+#[test]
+fn a_checkpoint_that_was_given_up_is_not_called_saved_by_a_disk_that_has_the_order_only_in_its_log() {
+    let (run, helpers, trainer, _) = swarm("");
+    drop((helpers, trainer));
+    let saved = run.anchor("first").floor.rank.seal;
+    state_files(&run.path("first")).unwrap().into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    let first = run.start("first", "");
+    run.succeed(&format!("recover --dir office --yes --force --peer {}", first.place));
+    drop(first);
+    // As if Ada's peer had been killed between writing the log and the vote file.
+    fs::copy(run.path("first/handovers.log"), run.path("ada/handovers.log")).unwrap();
+    let said = run.succeed(&format!("export model.safetensors --dir ada --offline --seal {saved:.16}"));
+    assert!(said.contains("outside the run's history"), "{said}");
+}
