@@ -400,3 +400,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The model in `keeping.rs` lets a holder copy after an order, and overruled voters save after it has heard of that. LOST 2's third expected failure is part of it now | It left those steps out | Not yet checked. It has more steps and one more seal, and the same property |
 | In `returns.rs`, a peer that has not voted again, and whose measured uplink is under half of the best, is made a decider by hiding another, and must then vote | Yes. Of four peers such a one is never a decider, by design, and those links have no speed but by chance. The fix of LOST 15 moved one case onto that: 12,800 against 32,000 | Not yet checked. Any other peer must vote within the same limit, and nothing changes before the peer has caught up |
 | LATE 16's expected failure plays more seeds if its eight have no late save | No, but one of its two causes is mended | Not yet checked. The eight come first, as they were |
+| LATE 14's expected failure restarts its peer at seven moments, and not at two of them | It rested on two plays' timing. The probes of LATE 3's fix shifted both to be on time, while the bug is still there | Not yet checked. Both are among the seven, and the swarm and the limit are the same |

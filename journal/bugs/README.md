@@ -105,7 +105,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | --- | --- | --- |
 | [LATE 1](late-01-named-peers-are-a-server.md) | once the peers that an invitation names are gone, nobody gets in | **narrowed** |
 | [LATE 2](late-02-name-not-looked-up-again.md) | a peer with any company never looks up the invitation's name again | fixed |
-| [LATE 3](late-03-pairs-that-cannot-connect.md) | pairs that cannot connect stall rounds, start branches, and are never counted | **open** |
+| [LATE 3](late-03-pairs-that-cannot-connect.md) | pairs that cannot connect stall rounds, start branches, and are never counted | **narrowed** |
 | [LATE 4](late-04-updates-before-state.md) | stragglers fetched updates before the state that they needed first | fixed |
 | [LATE 5](late-05-lamb-newcomers.md) | with LAMB at 400M a newcomer never caught up | fixed |
 | [LATE 6](late-06-newcomer-checks-every-handover.md) | a newcomer to an old run must first check every handover | **narrowed** |

@@ -26,7 +26,7 @@ The simulator has no node, so `quota` copies the node's rule for the mark and do
 
 - `disk-new-key` in `crates/cli/tests/faults`, simulated and real, and `crates/lab/tests/harsh_faults.rs`.
 - Before those bugs were fixed, `--add failed-reads` failed 31 of 80 seeds (LOST 6), and `disk-hung` stopped for the 30 s of its stall in two seeds of three (HANG 3).
-  `broken-pairs` closes 8 epochs where an unbroken swarm closes 64, and is an expected failure for LATE 3.
+  `broken-pairs` closed 8 epochs where an unbroken swarm closes 64 (LATE 3).
 
 ## Cost
 

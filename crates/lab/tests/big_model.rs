@@ -119,5 +119,5 @@ fn nor_does_it_miss_the_minute_if_an_update_takes_longer_than_that_to_reach_ever
         assert!(only_it && report.catch_up_s.count == 1, "{report}");
         !report.passed()
     };
-    assert!(![300, 360].into_iter().any(is_late), "known issue LATE 14: it tells no epoch until it has the newest");
+    assert!(!(300..=390).step_by(15).any(is_late), "known issue LATE 14: it tells no epoch until it has the newest");
 }

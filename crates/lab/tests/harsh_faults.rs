@@ -90,10 +90,9 @@ fn one_hung_disk_stops_a_swarm_with_two_dialable_peers_for_less_than_half_a_minu
 
 /// With no broken pair, these two minutes have some 64 epochs.
 #[test]
-#[should_panic(expected = "known issue LATE 3")]
 fn pairs_that_cannot_connect_cost_a_swarm_less_than_half_of_its_epochs() {
     let fewest = play("broken-pairs").map(|played| sealed(&played, 5.0..125.0)).min().unwrap();
-    assert!(fewest >= 32, "known issue LATE 3: {fewest} epochs in two minutes");
+    assert!(fewest >= 32, "{fewest} epochs in two minutes");
 }
 
 #[test]

@@ -12,6 +12,7 @@ use swarmstep_tensor::Stage;
 use crate::action::{Action, JobId, Work};
 use crate::anchor::{AnchorLog, InvitationId, Resignations, Witnesses};
 use crate::charter::Charter;
+use crate::detour::Detours;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::keys::{Passes, Signer};
 use crate::message::{AnchorMessage, Message, RoundMessage};
@@ -64,6 +65,8 @@ struct Signs {
     asked: Option<Time>,
     /// The same, but it outlasts the connection.
     mute_since: Option<Time>,
+    /// When it was last asked, at an address, for one that it would give at once.
+    dialled: Option<Time>,
 }
 
 pub(crate) struct Context {
@@ -80,6 +83,7 @@ pub(crate) struct Context {
     /// Which of the voters have given up their places.
     pub resignations: Resignations,
     pub witnesses: Witnesses,
+    pub detours: Detours,
     /// How often this process has noticed that it was frozen, or cut off from the quorum. Checkpoints may have been saved meanwhile.
     pub wakes: u32,
     pub stutter: Stutter,
@@ -111,6 +115,7 @@ impl Context {
             anchors: AnchorLog::new(&start.charter, start.organiser),
             resignations: Resignations::default(),
             witnesses: Witnesses::default(),
+            detours: Detours::default(),
             wakes: 0,
             stutter: Stutter::default(),
             rng: ChaCha8Rng::seed_from_u64(start.seed),
@@ -189,6 +194,27 @@ impl Context {
         self.signs.get(&peer).and_then(|signs| signs.mute_since).is_some_and(|at| at > then && self.since(at) > SILENCE)
     }
 
+    /// How long `peer` has owed an answer, if it does.
+    pub fn mute_for(&self, peer: PeerId) -> Option<Duration> {
+        self.signs.get(&peer)?.mute_since.map(|at| self.since(at))
+    }
+
+    /// Whether `peer` is connected, and has owed no answer for as long as `patience`.
+    pub fn is_answering(&self, peer: PeerId, patience: Duration) -> bool {
+        self.has_heard_lately(peer) && self.mute_for(peer).is_none_or(|time| time < patience)
+    }
+
+    /// The peers that have just been asked at their addresses and owe an answer, each with how long it has.
+    pub fn awaited(&self) -> BTreeMap<PeerId, Duration> {
+        let asked = self.signs.iter().filter(|(_, signs)| signs.dialled.is_some_and(|at| self.now - at < SILENCE));
+        asked.filter_map(|(&peer, signs)| Some((peer, self.since(signs.mute_since?)))).collect()
+    }
+
+    /// The invitation with which a peer was let in, on a connection or on a detour.
+    pub fn invitation_of(&self, peer: PeerId) -> Option<InvitationId> {
+        self.detours.invitation_of(peer).or_else(|| self.passes.admitted_with(&peer.key))
+    }
+
     /// How long it is since any byte came from `peer`.
     pub fn silence_of(&self, peer: PeerId) -> Duration {
         self.since(self.signs.get(&peer).map(|signs| signs.heard).unwrap_or_default())
@@ -216,6 +242,13 @@ impl Context {
             let signs = self.signs.entry(to.id).or_default();
             signs.asked.get_or_insert(self.now);
             signs.mute_since.get_or_insert(self.now);
+            // An order for chunks may well wait in its receiver's queue, and other donors will do.
+            if to.address.is_some() && !matches!(message, Message::Request(_)) {
+                signs.dialled = Some(self.now);
+            }
+        }
+        if self.detours.lead_to(to.id) {
+            return Detours::send(self, to.id, &message, payload);
         }
         self.actions.push_back(Action::Send { to, message, payload });
     }

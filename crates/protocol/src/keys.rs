@@ -46,6 +46,11 @@ pub trait Passes: Send + Sync {
     /// The invitation that `pass` proves `peer` to have, if that may vote and is not known to be revoked.
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId>;
 
+    /// The same, whether or not that may vote.
+    fn member(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
+        self.invitation(peer, pass)
+    }
+
     /// The invitation with which a connected peer was let in, whether or not that may vote.
     fn admitted_with(&self, _peer: &PeerKey) -> Option<InvitationId> {
         None

@@ -12,6 +12,7 @@ mod charter;
 mod checkpoints;
 mod context;
 mod contribution;
+mod detour;
 mod event;
 mod fingerprints;
 #[cfg(test)]

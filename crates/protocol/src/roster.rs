@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::anchor::{FileId, InvitationId};
 use crate::branch::Checkpoint;
+use crate::context::Context;
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Seat};
-use crate::keys::Passes;
 
 /// The size that groups are kept near.
 pub const GROUP_SIZE: usize = 32;
@@ -55,8 +55,8 @@ impl Card {
     }
 
     /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.
-    pub(crate) fn is_own(&self, sender: PeerId, passes: &dyn Passes) -> bool {
-        let is_false = |claimed| passes.admitted_with(&sender.key).is_some_and(|proved| proved != claimed);
+    pub(crate) fn is_own(&self, sender: PeerId, cx: &Context) -> bool {
+        let is_false = |claimed| cx.invitation_of(sender).is_some_and(|proved| proved != claimed);
         self.contact.id == sender && self.is_well_formed() && !self.invitation.is_some_and(is_false)
     }
 

@@ -1,4 +1,4 @@
-//! A peer's own monotonic time. It is never sent: messages carry durations, so no two clocks need agree.
+//! A peer's own monotonic time. No two clocks need agree: messages carry durations, or a reading to be handed back.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;

@@ -87,6 +87,11 @@ impl Passes for Admission {
         Some(invitation_id(pass.volunteer.key)).filter(|&id| is_good && !self.knows_revoked(id))
     }
 
+    fn member(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
+        let pass: Pass = postcard::from_bytes(pass).ok()?;
+        self.judge(peer, &pass).ok().map(|()| invitation_id(pass.volunteer.key))
+    }
+
     fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
         self.present_with(peer).map(invitation_id)
     }

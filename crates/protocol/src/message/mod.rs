@@ -1,16 +1,19 @@
 //! What peers say to each other.
 
 mod anchor;
+mod detour;
 mod lobby;
 mod round;
 mod transfer;
 mod visit;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::anchor::*;
+pub use self::detour::*;
 pub use self::lobby::*;
 pub use self::round::*;
 pub use self::transfer::*;
@@ -71,10 +74,14 @@ pub enum Message {
         /// If so the answer is an `OfferCheckpoint`, and otherwise a `CopyCheckpoint`.
         has_seal: bool,
     },
+    /// Between two peers that cannot connect: on its way to their carrier, or from it.
+    Envelope(Box<Envelope>),
+    /// The sender has read the receiver's envelopes up to this [count](Envelope::running_bytes).
+    Taken(u64),
 }
 
 /// What a message's bytes are spent on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Traffic {
     /// A request to the host of a key.
     Dht,
@@ -110,8 +117,34 @@ impl Message {
             Self::Chunk(_, Label::Part(_) | Label::Filler) => Traffic::Gradient,
             Self::Chunk(_, Label::Piece { catching_up: false, .. }) => Traffic::Update,
             Self::Chunk(_, Label::Piece { catching_up: true, .. }) => Traffic::State,
+            Self::Envelope(envelope) => match envelope.body.contents {
+                Enclosure::Message { traffic, .. } => traffic,
+                _ => Traffic::Control,
+            },
             _ => Traffic::Control,
         }
+    }
+
+    /// Whether it belongs to one hop of a detour, and so never goes inside an envelope.
+    pub(crate) fn is_of_one_hop(&self) -> bool {
+        matches!(self, Self::Envelope(_) | Self::Taken(_))
+    }
+
+    /// Adds the time that it may have spent on its way to any age that it tells.
+    pub(crate) fn make_older(&mut self, by: Duration) {
+        let age = match self {
+            Self::Papers(papers) => papers.round.as_mut().map(|(_, age)| age),
+            Self::Round(_, inner) => match &mut **inner {
+                RoundMessage::Notice(notice) => notice.working.as_mut().map(|(age, _)| age),
+                _ => None,
+            },
+            Self::Anchoring(inner) => match &mut **inner {
+                AnchorMessage::News(news) => news.age.as_mut(),
+                _ => None,
+            },
+            _ => None,
+        };
+        age.into_iter().for_each(|age| *age = (age.get() + by).into());
     }
 
     /// Whether a live receiver always says something in return, so that silence means a dead connection.

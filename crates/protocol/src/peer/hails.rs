@@ -56,7 +56,7 @@ impl Peer {
 
     pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
         let Standing { card, tip, anchor, held, round, .. } = &hail.standing;
-        if !card.is_own(from, &*self.cx.passes) {
+        if !card.is_own(from, &self.cx) {
             return self.cx.refuse(Some(from), Refusal::Malformed);
         }
         self.lobby.on_hail(&mut self.cx, from, &hail);

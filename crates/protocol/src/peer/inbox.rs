@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Peer;
+use crate::detour::Detours;
 use crate::ids::{PeerId, RoundId};
 use crate::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, encoded_len};
 use crate::note::Refusal;
@@ -21,6 +22,24 @@ const MAX_STRAY_BYTES: usize = 16 << 10;
 const BUSY: Duration = ms(400);
 
 impl Peer {
+    /// Takes what has come over the connection to `from`.
+    pub(super) fn on_received(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
+        let (from, message, payload) = match message {
+            Message::Taken(running_bytes) => return self.cx.detours.on_taken(from, running_bytes),
+            Message::Envelope(envelope) => {
+                let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
+                let Some(inner) = Detours::on_envelope(&mut self.cx, plan, from, *envelope, payload) else { return };
+                inner
+            }
+            _ => (from, message, payload),
+        };
+        // Gossip alone must not keep two peers talking.
+        if !matches!(message, Message::Addresses(_) | Message::Untested(_)) {
+            self.lobby.gossip.on_heard(&mut self.cx, from);
+        }
+        self.on_message(from, message, payload);
+    }
+
     pub(super) fn on_message(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
         let cx = &mut self.cx;
         if matches!(message, Message::Hail(_) | Message::Round(..)) {
@@ -38,7 +57,7 @@ impl Peer {
             (Message::Untested(list), None) => {
                 list.into_iter().for_each(|(peer, address)| self.lobby.on_untested(cx, peer, address));
             }
-            (Message::Knock, None) => {}
+            (Message::Knock | Message::Envelope(_) | Message::Taken(_), None) => {}
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
                 let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);

@@ -27,11 +27,12 @@ use crate::action::{Action, JobId};
 use crate::anchor::Anchoring;
 use crate::checkpoints::Checkpoints;
 use crate::context::{Context, HEARTBEAT};
+use crate::detour::Detours;
 use crate::event::Event;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::lobby::Lobby;
 use crate::mark::Mark;
-use crate::message::{Label, Message, RoundMessage};
+use crate::message::{Label, RoundMessage};
 use crate::note::{Activity, Note};
 use crate::payload::{Manifest, Payload};
 use crate::plan::Plan;
@@ -148,16 +149,14 @@ impl Peer {
             Event::Finished { job, output } => self.on_finished(job, output.as_deref()),
             _ if !self.life.takes_part() => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
-                self.cx.heard(from);
-                // Gossip alone must not keep two peers talking.
-                if !matches!(message, Message::Addresses(_) | Message::Untested(_)) {
-                    self.lobby.gossip.on_heard(&mut self.cx, from);
-                }
-                self.on_message(from, message, payload);
+                self.on_heard(from);
+                self.on_received(from, message, payload);
             }
             Event::Received { .. } => {}
-            Event::Heard(peer) => self.cx.heard(peer),
+            Event::Heard(peer) => self.on_heard(peer),
             Event::Met(contact) => self.on_met(contact),
+            // That is the direct way, which was known to be broken.
+            Event::Lost(peer) if self.cx.detours.lead_to(peer) => {}
             Event::Lost(peer) => self.on_lost(peer),
             Event::Reachable(address) => {
                 self.cx.me.address = address;
@@ -237,8 +236,29 @@ impl Peer {
         cx.wake_soon();
     }
 
+    /// Bytes have come from `peer` over a connection.
+    fn on_heard(&mut self, peer: PeerId) {
+        self.cx.heard(peer);
+        Detours::on_direct(&mut self.cx, peer);
+        self.mend_interruptions();
+    }
+
     fn on_lost(&mut self, peer: PeerId) {
         self.cx.lost(peer);
+        Detours::on_lost(&mut self.cx, peer);
+        self.on_interrupted(peer);
+        self.mend_interruptions();
+    }
+
+    /// Where a detour has begun or ended, the peer is not taken for gone.
+    fn mend_interruptions(&mut self) {
+        while let Some(peer) = self.cx.detours.interrupted.pop() {
+            self.on_interrupted(peer);
+        }
+    }
+
+    /// Messages that were under way, to `peer` or from it, may be gone.
+    fn on_interrupted(&mut self, peer: PeerId) {
         self.uplink.lost(&self.cx, peer);
         self.exchange.lost(peer);
         self.lender.lost(peer);
@@ -298,6 +318,7 @@ impl Peer {
         self.checkpoints.lent = self.lender.lent().collect();
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
+        Detours::advance(cx, plan, tip.closed);
         self.checkpoints.advance(cx, &self.replica, plan, self.anchoring.pinned(), &mut self.exchange);
         self.anchoring.set_records(cx, self.checkpoints.records());
         // After a blackout or a cut, it may be that nobody who can be dialled has the state.
@@ -375,6 +396,7 @@ impl Peer {
             self.cx.act(Action::Stop);
         }
         while self.life.takes_part() {
+            self.mend_interruptions();
             while self.uplink.has_room(&self.cx) && self.send_chunk() {}
             let Some((message, payload)) = self.cx.loopback.pop_front() else { break };
             self.on_message(self.cx.me.id, message, payload);
@@ -414,7 +436,7 @@ impl Peer {
         let needs_speed = |round: &Round| round.seat.is_some() || round.plan.roster.0.len() == 1;
         let round = self.round.as_ref().filter(|round| needs_speed(round) && self.uplink.wants_filler(&self.cx))?;
         let chunk = self.replica.held()?.state.first()?.clone();
-        let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id));
+        let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
         let loads = heard.filter_map(|mate| Some((self.uplink.load_on(&self.cx, mate.id)?, *mate)));
         let (_, mate) = loads.min_by_key(|(load, mate)| (*load, mate.id.incarnation ^ self.cx.me.id.incarnation))?;
         self.uplink.send(&mut self.cx, mate, Label::Filler, chunk);

@@ -19,8 +19,7 @@ impl<const MOST: usize> Allowance<MOST> {
             self.0.remove(&peer);
             return true;
         }
-        let (invitation, before) =
-            self.0.get(&peer).copied().unwrap_or_else(|| (cx.passes.admitted_with(&peer.key), 0));
+        let (invitation, before) = self.0.get(&peer).copied().unwrap_or_else(|| (cx.invitation_of(peer), 0));
         let taken = || self.0.values().filter(|(other, _)| *other == invitation).map(|(_, count)| count).sum::<usize>();
         let fits = count <= before || taken() - before + count <= MOST;
         if fits {

@@ -97,10 +97,7 @@ impl GroupHost {
 
     pub fn on_check_in(&mut self, cx: &mut Context, plan: &Plan, terms: Terms, from: PeerId, mut check_in: CheckIn) {
         let entry = &mut check_in.entry;
-        if entry.offered.len() > MAX_CONTRIBUTIONS
-            || !entry.card.is_own(from, &*cx.passes)
-            || check_in.group != self.group
-        {
+        if entry.offered.len() > MAX_CONTRIBUTIONS || !entry.card.is_own(from, cx) || check_in.group != self.group {
             return cx.refuse(Some(from), Refusal::Malformed);
         }
         if self.entries.len() >= MAX_ENTRIES && !self.entries.contains_key(&from) {

@@ -12,6 +12,7 @@ use super::breadth::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
 use crate::context::Context;
+use crate::detour::CHUNKS_UNDER_WAY;
 use crate::ids::{BytesPerSecond, Contact, PeerId};
 use crate::message::{Label, Level, Message, Part, Ticket};
 use crate::payload::Payload;
@@ -224,7 +225,8 @@ impl Uplink {
     /// Whether `peer` may be sent another chunk.
     pub fn is_open_to(&self, cx: &Context, peer: PeerId) -> bool {
         let is_each_slow = self.breadth.is_wide() && self.expected(cx) > self.window_time();
-        self.load_on(cx, peer).is_some_and(|load| !is_each_slow || load < CHUNKS_PER_SLOW_CONNECTION)
+        let fits = |load| load < CHUNKS_UNDER_WAY || !cx.detours.lead_to(peer);
+        self.load_on(cx, peer).is_some_and(|load| (!is_each_slow || load < CHUNKS_PER_SLOW_CONNECTION) && fits(load))
     }
 
     pub fn send(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload) {
@@ -238,6 +240,8 @@ impl Uplink {
 
     fn launch(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload, telling: bool) {
         self.tickets += 1;
+        // A delay on a detour may be the carrier's.
+        let telling = telling && !cx.detours.lead_to(to.id);
         let (ticket, bytes) = (Ticket(self.tickets), payload.bytes());
         if to.id != cx.me.id {
             let stalled_before = self.stalled_before(cx);

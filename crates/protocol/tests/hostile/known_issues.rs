@@ -100,12 +100,15 @@ fn an_owners_false_sum_within_the_limit_is_never_applied() {
     assert!(!(0..PEERS).any(succeeds), "known issue HOLE 11: honest peers have applied a false sum");
 }
 
+/// Peer 2 reaches only peer 0, and peer 0 everybody but peer 5. So the way from 2 to 5 has two peers on it.
 #[test]
 #[should_panic(expected = "known issue LATE 3")]
-fn one_pair_that_cannot_connect_leaves_everybody_backed() {
+fn a_pair_that_no_one_peer_can_join_leaves_everybody_backed() {
+    let is_broken = |one, other| one == 2 && other != 0 || (one, other) == (0, 5);
     let is_unbacked = |seed| {
         let mut swarm = crowd(seed, charter(), 8, ms(500));
-        swarm.tamper = Box::new(|it| Some(it).filter(|it| ![(2, 5), (5, 2)].contains(&(it.from, it.to))));
+        swarm.tamper =
+            Box::new(move |it| Some(it).filter(|it| !is_broken(it.from, it.to) && !is_broken(it.to, it.from)));
         wait(&mut swarm, MINUTE);
         (0..480).any(|_| {
             wait(&mut swarm, ms(500));

@@ -49,6 +49,19 @@ fn a_revoked_invitation_proves_no_right_to_vote() {
     assert!(proof().is_none() && ada.knows_revoked(invitation));
 }
 
+#[test]
+fn a_pass_opens_a_detour_only_for_its_own_peer_and_until_it_is_revoked() {
+    use swarmstep_protocol::Passes;
+    let (ada, mal) = (member("ada").admission, member("mal"));
+    let stranger = Identity::generate();
+    let foreign = postcard::to_stdvec(&invitation("theirs", "eve").pass(stranger.key(), &stranger)).unwrap();
+    assert_eq!([foreign, mal.admission.own(), Vec::new()].map(|pass| ada.member(&stranger.key(), &pass)), [None; 3]);
+    let proof = || ada.member(&mal.identity.key(), &mal.admission.own());
+    assert!(proof().is_some());
+    ada.revoke(revocation("ours", "mal")).unwrap();
+    assert!(proof().is_none());
+}
+
 #[tokio::test]
 async fn a_stranger_gets_a_refusal_and_not_one_byte_more() {
     let (host, stranger) = (Host::with(member("ada")).await, Identity::generate());

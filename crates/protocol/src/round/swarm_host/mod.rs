@@ -125,7 +125,7 @@ impl SwarmHost {
 
     pub fn on_tally(&mut self, cx: &mut Context, plan: &Plan, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
         let Tally { card, may_own, holding, mut group } = tally;
-        if !card.is_own(from, &*cx.passes) || !group.as_ref().is_none_or(is_well_formed) {
+        if !card.is_own(from, cx) || !group.as_ref().is_none_or(is_well_formed) {
             return cx.refuse(Some(from), Refusal::Malformed);
         }
         self.tenure.on_report(seat);

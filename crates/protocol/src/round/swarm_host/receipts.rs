@@ -59,7 +59,7 @@ impl Receipts {
         if theirs.len() >= RECEIPTS_PER_GROUP {
             self.0.remove(theirs[0]);
         }
-        let invitation = cx.passes.admitted_with(&from.key);
+        let invitation = cx.invitation_of(from);
         let spans = receipt.contributions.iter().map(|contribution| contribution.spans.len()).sum();
         let mut kept = spans + self.0.iter().filter(|it| it.invitation == invitation).map(|it| it.spans).sum::<usize>();
         self.0.retain(|filed| {
