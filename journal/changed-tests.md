@@ -401,3 +401,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | In `returns.rs`, a peer that has not voted again, and whose measured uplink is under half of the best, is made a decider by hiding another, and must then vote | Yes. Of four peers such a one is never a decider, by design, and those links have no speed but by chance. The fix of LOST 15 moved one case onto that: 12,800 against 32,000 | Not yet checked. Any other peer must vote within the same limit, and nothing changes before the peer has caught up |
 | LATE 16's expected failure plays more seeds if its eight have no late save | No, but one of its two causes is mended | Not yet checked. The eight come first, as they were |
 | LATE 14's expected failure restarts its peer at seven moments, and not at two of them | It rested on two plays' timing. The probes of LATE 3's fix shifted both to be on time, while the bug is still there | Not yet checked. Both are among the seven, and the swarm and the limit are the same |
+| In the model `succession`, "no invitation goes if that leaves fewer than four" becomes "four invitations never become fewer" (HANG 24) | Yes. Among fewer than four it required an absent invitation to keep a place for ever, which was the bug | Not yet checked. From four on it is the same, and one in touch must still keep a place. The model has a seventh machine and three more properties |

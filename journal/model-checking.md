@@ -68,7 +68,7 @@ The rules of anchors were modelled before their code was finished, and the model
 | One value is decided, and one more ballot would always decide | `Votes`, `Voters::suffice` | any leader, any loss, repetition and order; each entry of the next table, with 2 or 3 ballots (some †) | up to 1,201,916 |
 | There is one log, though voters change and peers skip anchors | `AnchorLog` | 5 peers; 1, 3 or 4 voters; one old disk or liar; 3 anchors, or 4 † | up to 178,187, or 2,002,073 |
 | The last saved checkpoint is on three disks, less those that failed | `Checkpoints`, `AnchorLog` | 3 voters, or 4 †; 2 or 3 anchors; a failed disk, or a recovery or rollback that races with the old voters | up to 251,219 |
-| Voters never shrink below four, and each invitation in touch keeps one place | `Voters::succeed` | 6 machines of 5 invitations, coming and going in any way | 14,176 |
+| Voters never shrink below four, each invitation in touch keeps one place, and the absent only make up four | `Voters::succeed` | 7 machines of 5 invitations, coming and going in any way | 69,779 |
 | Resignations leave a quorum that can go on, and never a sole voter | `Voters::succeed_without`, `AnchorLog` | the same machines, any of which resign; 5 voters who become 3 or 2, with one old disk or liar | |
 | A backed peer has every head that was anchored before it woke | none | 4 voters, 3 anchors that arrive however late, 2 wakings | 946,179 |
 | No series of cuts loses a backed epoch | `AnchorLog::next`, `AnchorBody::tier` | 3 voters and 3 anchors, or one more of either †; 6 seals; no restart or handover | 1,995,752 with 4 voters |

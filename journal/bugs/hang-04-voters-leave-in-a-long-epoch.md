@@ -20,7 +20,7 @@ A voter kept its place while it was in the round's roster, and a round was begun
   quorum, that takes a quarter of a second. If not, it stays to vote for a handover to the rest and to any other peers that may vote.
 - That handover is made only if those who stay are a quorum of the next voters (`Voters::succeed_without`), and the leader has just heard from them. So with fewer than three staying, or if all resign
   within 1.5 s of each other, the voters stay as they are. Three voters may become two, since all three were needed anyway. They never become one.
-- A voter whose writes have failed or hung for 15 s resigns too, and is seated again once its disk works.
+- A voter whose writes have failed or hung for 15 s resigns too, and is seated again once its disk works, or [withdraws](hang-25-resignation-never-withdrawn.md) if it still has its place.
 
 A resignation is no vote, and makes no quorum smaller. The handover is an ordinary anchor, so it does not matter on what disk a leaver comes back.
 A signed leave that a successor could use *later* would be unsound: four of twelve could use eight leaves, while those eight start again behind a cut.

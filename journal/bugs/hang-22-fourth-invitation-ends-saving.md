@@ -1,6 +1,6 @@
 # HANG 22: a fourth invitation could end the saving
 
-**Fixed.** Unless resignations or a revocation force it, a handover waits until a quorum of the next voters is able to vote.
+**Fixed.** Only invitations that are there count towards the four, and the other machines keep their places until all four can vote.
 
 ## How it showed
 
@@ -11,20 +11,32 @@ Ten peers in memory voted under three invitations, eight of them under one. A pe
 
 ## Cause
 
-The leader proposed a handover whenever the voters should change, without asking whether the next ones could anchor.
+The leader proposed a handover whenever the voters should change, without asking whether the next ones could anchor. And invitations that had long gone counted towards the four: [HANG 24](hang-24-absent-invitations-keep-seats.md).
 
 ## Fix
 
-`Leader::could_anchor`. Until it holds, the present voters go on with ordinary anchors. What voters accept is unchanged.
+- `Leader::could_anchor`: a handover waits until a quorum of the next voters is able to vote, and one more if it takes the places of voters who are able to.
+  Until then the present voters go on, and their machines still replace each other (`Leader::handover`).
+- A handover that resignations force is made only if a quorum of the next voters stays, and has just reported.
+- The absent do not count towards the four.
 
 ## Tests
 
-Both cases are in `crates/protocol/tests/hostile/fourth_invitation.rs`, and failed without the fix.
+`crates/protocol/tests/hostile/fourth_invitation.rs` has both cases, which failed without the first fix, and one for the waiting.
+`invitations_that_have_gone_do_not_make_a_newcomer_the_fourth` in `crates/lab/tests/shared_invitations.rs` has the attacks, and failed before the second.
+From outside they are `fourth-invitation-and-restarts` and `fourth-invitation-visits`.
 
 ## Cost
 
-Until then the shared invitation keeps its many votes, and no other change of voters is made, unless resignations or a revocation force one.
+The shared invitation keeps its many votes for as long as one of just four cannot vote, and until then the newest invitation has none.
 
 ## Attacks
 
-None yet. A fourth invitation that comes together with a revocation, or with so many resignations that the rest are no quorum, was not tried, and is not covered.
+**The first fix did not hold,** though this page called the bug fixed. It was only the wait for a bare quorum. A tester broke it on real processes, with no fault, where six machines shared an invitation beside the first peer and a friend:
+
+- Those two had quit, a fourth invitation came, and two of the six restarted. Their resignations forced the handover that had been put off, to four voters of whom two had long gone.
+- Only the friend had quit, and a fourth invitation came for 20 s. Eight voters became four, of whom one had gone, and then the visitor left too.
+- While the handover was put off, no voter that had died was replaced.
+
+A handover that a revocation forces is still made at once, whoever can vote. That was not tried together with a fourth invitation.
+If four invitations really have met and then two quit, saving ends: that is [what is left of HANG 24](hang-24-absent-invitations-keep-seats.md#what-is-left).

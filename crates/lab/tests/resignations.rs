@@ -67,6 +67,19 @@ fn one_of_three_voters_quits_and_those_who_come_later_are_seated() {
     }
 }
 
+/// One of nine is too few for a handover, and so nothing else ends its resignation.
+#[test]
+fn a_voter_whose_disk_was_full_for_a_while_counts_among_those_who_stay() {
+    for (seed, quit_s) in [(1, 90), (2, 54)] {
+        let events = format!(
+            "{{ at_s = 25, do = 'fill', class = 'full', for_s = 26 }},
+            {{ at_s = {quit_s}, do = 'quit', class = 'go', share = 1.0 }}"
+        );
+        let played = play(seed, &[("stay", 2, 0), ("full", 1, 0), ("go", 6, 0)], &events, 160);
+        assert!(saves_after(&played, 110.0), "seed {seed}: the voters are {:?}", voters(&played, 160.0));
+    }
+}
+
 #[test]
 fn one_of_two_voters_quits_and_leaves_no_sole_voter() {
     let played = play(1, &[("stay", 1, 0), ("go", 1, 0)], "{ at_s = 40, do = 'quit', class = 'go' }", 80);

@@ -31,7 +31,7 @@ pub struct Invitation {
     pub one_state: bool,
 }
 
-/// Each machine has an invitation of its own, which follows from its first key. A later key shows that one as its pass.
+/// An invitation follows from the first key of its first machine. Any other key shows that one as its pass.
 #[derive(Clone, Copy, Default)]
 struct Pass {
     first_key: Option<PeerKey>,
@@ -115,6 +115,11 @@ impl Machine {
         let trainer = Trainer::new(self.enrolled.batch, conditions.samples_per_s, conditions.poisoned);
         self.process = Some(Process::new(now, id, Peer::new(start, Time::default()), trainer));
         id
+    }
+
+    /// Gives it the invitation of the machine that began with this key.
+    pub fn share_invitation(&mut self, first_key: PeerKey) {
+        self.pass.first_key = Some(first_key);
     }
 
     /// The key goes with everything else. The volunteer still has the invitation.

@@ -64,6 +64,8 @@ pub struct Options {
     pub talks: bool,
     /// What else to print.
     pub trace: Option<Trace>,
+    /// For each peer in turn, the index of the one whose invitation it has. Those beyond the end have their own.
+    pub invitations: Vec<usize>,
     /// How many threads run the machines. The result is the same with any number. A trace takes one.
     pub threads: usize,
 }
@@ -79,6 +81,7 @@ impl Default for Options {
             calm: None,
             talks: false,
             trace: None,
+            invitations: Vec::new(),
             threads: 1,
         }
     }

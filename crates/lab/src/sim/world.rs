@@ -69,6 +69,7 @@ impl<'a> World<'a> {
         let enrolled = scenario.enrol();
         let mut machines: Vec<_> = enrolled.iter().map(|enrolled| Machine::new(scenario, enrolled.clone())).collect();
         let keys: Vec<_> = machines.iter().map(|machine| machine.key).collect();
+        machines.iter_mut().zip(&options.invitations).for_each(|(machine, &of)| machine.share_invitation(keys[of]));
         let founder = &mut machines[Enrolled::founder(&enrolled).index];
         founder.disk.votes = Some(VoteFile::founders());
         let (charter, initial_state) = charter(scenario, founder.key);

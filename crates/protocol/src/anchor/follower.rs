@@ -124,9 +124,9 @@ impl Follower {
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
         let synced = position.checkpoints.synced(position.replica.tip()).map(|synced| synced.end);
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.
-        // One that stays only to serve its last update must not be seated.
-        let may_join = listed.is_some() || !position.is_leaving && has_reached(position, cx.anchors.newest().head);
-        let offered = file.voter(cx).filter(|_| may_join && !file.is_out_of_order(cx));
+        let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
+        // One that stays only to vote, or to serve its last update, must not be seated.
+        let offered = file.voter(cx).filter(|_| may_join && !position.is_leaving && !file.is_out_of_order(cx));
         let gist = (
             cx.anchors.id(),
             file.synced_votes().cloned(),
@@ -144,13 +144,14 @@ impl Follower {
                 sign(Phase::Precommit, lock.certificate.ballot, lock.body.hash(), holds)
             };
             let votes = file.synced_votes().filter(|_| able);
+            let is_news = |own: &Voter| listed != Some(*own) || cx.resignations.has(&own.peer);
             let report = Report {
                 after: cx.anchors.id(),
                 able,
                 forgot,
                 holds,
                 synced,
-                consent: offered.filter(|own| listed != Some(*own)).map(|own| Consent::sign(cx, own)),
+                consent: offered.filter(is_news).map(|own| Consent::sign(cx, own)),
                 ballot: file.votes().ballot(),
                 lock: file.votes().lock().filter(|lock| Some(lock.certificate.ballot) > following.has_lock).cloned(),
                 prevote: votes.and_then(Votes::prevoted).map(|(ballot, it)| sign(Phase::Prevote, ballot, it, false)),

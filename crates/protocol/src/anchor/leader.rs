@@ -139,10 +139,15 @@ impl Leader {
         None
     }
 
+    /// Whether a voter has resigned, and has not consented to vote after all.
+    fn has_resigned(&self, cx: &Context, peer: &PeerKey) -> bool {
+        cx.resignations.has(peer) && self.reporters.get(peer).is_none_or(|it| it.report.consent.is_none())
+    }
+
     /// Notes whether the voters who have not resigned are a quorum, and tells the nominees if they are not.
     fn count_remaining(&mut self, cx: &mut Context, position: &Position) {
         let (voters, resigned) = (cx.anchors.voters(), cx.resignations.list().len());
-        let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !cx.resignations.has(&it.peer));
+        let remaining = voters.list().iter().zip(self.voting(cx)).filter(|(it, _)| !self.has_resigned(cx, &it.peer));
         let is_short = !voters.suffice(remaining.filter_map(|(_, it)| Some(it?.forgot))) && resigned > 0;
         self.short_since = is_short.then(|| self.short_since.unwrap_or(cx.now));
         if is_short && self.recruiting.is_due(cx, HEARTBEAT, resigned, false) {
@@ -163,7 +168,7 @@ impl Leader {
 
     /// Whether those who have resigned may go: the rest are a quorum, or no handover could make them one.
     fn releases(&self, cx: &Context, position: &Position) -> bool {
-        let (voters, resigned) = (cx.anchors.voters(), |voter: &Voter| cx.resignations.has(&voter.peer));
+        let (voters, resigned) = (cx.anchors.voters(), |voter: &Voter| self.has_resigned(cx, &voter.peer));
         let is_lost = |peer: &PeerKey| position.plan.card_of(peer).is_none_or(|card| cx.was_lost(card.contact.id));
         self.short_since.is_none()
             || voters.unrevoked(cx).succeed_without(resigned, |voter| self.stays(voter, position), &[]).is_none()
@@ -175,30 +180,49 @@ impl Leader {
     fn can_go_on(&self, cx: &Context, next: &Voters) -> bool {
         let has_reported = |peer| self.reporters.get(peer).is_some_and(|reporter| cx.since(reporter.at) < SWITCH_OFF);
         let peers = next.list().iter().map(|voter| &voter.peer);
-        peers.filter(|peer| has_reported(*peer) && !cx.resignations.has(peer)).count() >= next.quorum()
+        peers.filter(|peer| has_reported(*peer) && !self.has_resigned(cx, peer)).count() >= next.quorum()
     }
 
     /// Whether a quorum of these voters is new, or able to vote now. It may not be when a fourth invitation takes the
-    /// places of the other machines, and then the present voters had better go on anchoring.
+    /// places of the other machines, and then the present voters had better go on. So that takes one more than a quorum.
     fn could_anchor(&self, cx: &Context, next: &Voters) -> bool {
-        let old = cx.anchors.voters().list().iter().zip(self.voting(cx));
-        let unable = old.filter(|(voter, report)| report.is_none() && next.get(&voter.peer).is_some());
-        next.list().len() - unable.count() >= next.quorum()
+        let (mut unable, mut unseats) = (0, false);
+        for (voter, report) in cx.anchors.voters().list().iter().zip(self.voting(cx)) {
+            let is_able = report.is_some() && !self.has_resigned(cx, &voter.peer);
+            let is_kept = next.get(&voter.peer).is_some();
+            unable += usize::from(is_kept && !is_able);
+            unseats |= is_able && !is_kept;
+        }
+        next.list().len() - unable >= next.quorum() + usize::from(unseats)
+    }
+
+    /// The next voters and the consents that they take, if a handover is due. While one that brings in an invitation has
+    /// to wait, the machines of the others still replace each other.
+    fn handover(&self, cx: &Context, position: &Position) -> Option<(Voters, Vec<Consent>)> {
+        let with = |consents: Vec<Consent>| Some((self.next_voters(cx, position, &consenting(&consents))?, consents));
+        let (consents, old) = (self.consents(cx, position), cx.anchors.voters().list());
+        let is_listed = |consent: &&Consent| old.iter().any(|voter| voter.invitation == consent.voter.invitation);
+        let of_listed = Vec::from_iter(consents.iter().filter(is_listed).cloned());
+        with(consents).or_else(|| with(of_listed))
     }
 
     /// Who should vote next, if that is worth a handover.
     fn next_voters(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
         let (old, stays) = (cx.anchors.voters(), |voter: &Voter| self.stays(voter, position));
         let without_those_older = |wait: Duration| {
-            let resigned = |voter: &Voter| cx.resignations.age(cx.now, &voter.peer).is_some_and(|age| age >= wait);
+            let is_older = |peer: &PeerKey| cx.resignations.age(cx.now, peer).is_some_and(|age| age >= wait);
+            let resigned = |voter: &Voter| self.has_resigned(cx, &voter.peer) && is_older(&voter.peer);
             let old = old.unrevoked(cx);
             let next = old.succeed_without(resigned, stays, consenting).filter(|next| self.can_go_on(cx, next));
             next.unwrap_or_else(|| old.succeed(stays, consenting))
         };
         let next = without_those_older(Duration::ZERO);
+        // Only a handover voids a resignation, so that is worth one even if it changes nobody.
+        let withdraws = consenting.iter().any(|voter| cx.resignations.has(&voter.peer));
+        let is_worth_it = || withdraws || old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS));
         let is_due = match self.short_since {
-            Some(since) => cx.since(since) > SWITCH_OFF && next != *old,
-            None => old.should_hand_over_to(&without_those_older(RESIGNATION_WAITS)) && self.could_anchor(cx, &next),
+            Some(since) => cx.since(since) > SWITCH_OFF && next != *old && self.can_go_on(cx, &next),
+            None => is_worth_it() && self.could_anchor(cx, &next),
         };
         (is_due || old.has_revoked(cx)).then_some(next)
     }
@@ -270,8 +294,7 @@ impl Leader {
         if !is_settled(cx, position, rounds) {
             return None;
         }
-        let consents = self.consents(cx, position);
-        let voters = self.next_voters(cx, position, &consenting(&consents));
+        let (voters, consents) = self.handover(cx, position).unzip();
         let (newest, head) = (log.newest(), position.head);
         let body = log.next(head, plan.id, floor, voters).with_synced(head, self.synced(cx));
         let is_news = is_prompt
@@ -280,7 +303,7 @@ impl Leader {
             || newest.backed != head.rank()
             || newest.lasting != head.rank() && (body.synced, body.lasting) != (newest.synced, newest.lasting);
         (is_news || age.is_none_or(|age| age >= ANCHOR_EVERY)).then(|| {
-            let consents = if body.voters.is_some() { consents } else { Vec::new() };
+            let consents = consents.unwrap_or_default();
             AnchorProposal { ballot, body: Arc::new(body.naming(self.nonces.list())), consents }
         })
     }

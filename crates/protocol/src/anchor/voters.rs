@@ -59,7 +59,7 @@ impl Voter {
     }
 }
 
-/// A peer's signed word that it will vote, or that it has a new vote file.
+/// A peer's signed word that it will vote: as a newcomer, with a new vote file, or though it has resigned.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Consent {
     /// As whom.
@@ -169,8 +169,9 @@ impl Voters {
 
     /// The next voters, given which of these stay, and the new or changed voters who have consented.
     ///
-    /// Each invitation has one place. The absent keep theirs rather than leave fewer than four invitations. A run that
-    /// has never had four gives every machine a place, or it would hang on one of them.
+    /// Until four invitations are there at once, every machine that is there has a place, or the run would hang on one of
+    /// them. From then on each invitation has one, so that none gains by the absence of others. The absent keep their
+    /// places only rather than leave fewer than four voters.
     pub(super) fn succeed(&self, stays: impl Fn(&Voter) -> bool, consenting: &[Voter]) -> Self {
         let renewed = |old: &Voter| *consenting.iter().find(|voter| voter.peer == old.peer).unwrap_or(old);
         let (staying, absent): (Vec<Voter>, Vec<Voter>) = self.0.iter().map(renewed).partition(stays);
@@ -178,12 +179,14 @@ impl Voters {
         let mut invitations = BTreeSet::new();
         let mut is_first = |voter: &Voter| invitations.insert(voter.invitation);
         let (mut next, further): (Vec<Voter>, Vec<Voter>) = staying.into_iter().chain(joining).partition(&mut is_first);
-        let (absent, absent_further): (Vec<Voter>, Vec<Voter>) = absent.into_iter().partition(&mut is_first);
-        next.extend(absent.into_iter().take(MIN_VOTERS.saturating_sub(next.len())));
-        if next.len() < MIN_VOTERS {
+        let (mut absent, absent_further): (Vec<Voter>, Vec<Voter>) = absent.into_iter().partition(&mut is_first);
+        let listed: BTreeSet<InvitationId> = self.0.iter().map(|old| renewed(old).invitation).collect();
+        if next.len().max(listed.len()) < MIN_VOTERS {
             next.extend(further);
-            next.extend(absent_further.into_iter().take(MIN_VOTERS.saturating_sub(next.len())));
+            // These are kept first, so that an absent invitation does not make up the four.
+            absent.splice(..0, absent_further);
         }
+        next.extend(absent.into_iter().take(MIN_VOTERS.saturating_sub(next.len())));
         Self::new(next)
     }
 

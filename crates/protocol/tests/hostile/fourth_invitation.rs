@@ -63,6 +63,20 @@ fn a_fourth_invitation_does_not_hand_the_votes_to_four_of_whom_two_are_away() {
 }
 
 #[test]
+fn a_fourth_invitation_waits_until_all_four_can_vote_and_the_absent_are_replaced_meanwhile() {
+    let mut swarm = of_three_invitations();
+    let is_bulk = |it: &Letter| matches!(it.message.traffic(), Traffic::State | Traffic::Update);
+    swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(it.to == SHARED && is_bulk(it))));
+    wait(&mut swarm, Duration::from_secs(50));
+    assert_eq!(voters(&swarm), FOURTH, "four, of whom one is behind, would have none to spare");
+    (4..6).for_each(|index| swarm.freeze(index, AWAY));
+    wait(&mut swarm, Duration::from_secs(60));
+    assert_eq!(voters(&swarm), FOURTH - 2);
+    swarm.tamper = Box::new(Some);
+    assert!(swarm.run(RECOVERY, |swarm| voters(swarm) == 4, |_, _| {}), "the handover is only put off");
+}
+
+#[test]
 fn a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchors() {
     let mut swarm = of_three_invitations();
     let first = (0..SHARED).min_by_key(|&index| id(index).key).expect("there are some");

@@ -1,6 +1,7 @@
-//! Who votes next: the real [`Voters::succeed`], from the founder on, for every coming and going of six machines.
+//! Who votes next: the real [`Voters::succeed`], from the founder on, for every coming and going of seven machines.
 
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 use stateright::{Model, Property};
 
@@ -8,8 +9,11 @@ use super::voter;
 use crate::anchor::{FileId, InvitationId, Voter, Voters};
 use crate::fixtures::explore;
 
-/// The invitation of each machine. The first has two.
-const INVITATIONS: [u64; 6] = [0, 0, 1, 2, 3, 4];
+/// The invitation of each machine. The first has three.
+const INVITATIONS: [u64; 7] = [0, 0, 0, 1, 2, 3, 4];
+static MACHINES: LazyLock<[Voter; INVITATIONS.len()]> = LazyLock::new(|| {
+    std::array::from_fn(|index| Voter { invitation: InvitationId(INVITATIONS[index]), ..voter(index) })
+});
 
 /// A handover, with the machines that were in touch and those that consented, as bits.
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -28,8 +32,7 @@ struct HandOver {
 struct Succession;
 
 fn machines(bits: u8) -> impl Iterator<Item = Voter> {
-    let machine = |index: usize| Voter { invitation: InvitationId(INVITATIONS[index]), ..voter(index) };
-    (0..INVITATIONS.len()).filter(move |index| bits >> index & 1 == 1).map(machine)
+    (0..INVITATIONS.len()).filter(move |index| bits >> index & 1 == 1).map(|index| MACHINES[index])
 }
 
 fn invitations<'a>(voters: impl IntoIterator<Item = &'a Voter>) -> BTreeSet<InvitationId> {
@@ -42,12 +45,12 @@ impl Model for Succession {
 
     fn init_states(&self) -> Vec<State> {
         let founder = Voters::new(machines(1).map(|voter| Voter { file: FileId::FOUNDER, ..voter }));
-        vec![State { before: founder.clone(), after: founder, in_touch: 1 }]
+        vec![State { before: founder.clone(), after: founder, in_touch: u8::MAX }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<HandOver>) {
         // What follows depends on `after` alone, so one state with each will do.
-        if state.before == state.after {
+        if state.before == state.after && state.in_touch == u8::MAX {
             let all = (0..1 << INVITATIONS.len()).flat_map(|in_touch| (0..=in_touch).map(move |it| (in_touch, it)));
             let possible = all.filter(|(in_touch, consenting)| consenting & !in_touch == 0);
             steps.extend(possible.map(|(in_touch, consenting)| HandOver { in_touch, consenting }));
@@ -67,8 +70,17 @@ impl Model for Succession {
             Property::always("the voters are a list that a log accepts", |_, state: &State| {
                 state.after.is_well_formed()
             }),
-            Property::always("no invitation goes if that leaves fewer than four", |_, State { before, after, .. }| {
-                invitations(after.list()).len() >= invitations(before.list()).len().min(4)
+            Property::always("four invitations never become fewer", |_, State { before, after, .. }| {
+                invitations(before.list()).len() < 4 || invitations(after.list()).len() >= 4
+            }),
+            Property::always("the absent only make up four voters", |_, State { after, in_touch, .. }| {
+                after.list().len() <= 4
+                    || after.list().iter().all(|voter| machines(*in_touch).any(|it| it.peer == voter.peer))
+            }),
+            Property::always("the absent cost no machine its place", |_, State { before, after, in_touch }| {
+                let there = Vec::from_iter(machines(*in_touch));
+                let is_dropped = |it: &Voter| before.get(&it.peer).is_some() && after.get(&it.peer).is_none();
+                invitations(&there).len() >= 4 || !there.iter().any(is_dropped)
             }),
             Property::always("no voter goes if that leaves fewer than four", |_, State { before, after, .. }| {
                 after.list().len() >= before.list().len().min(4)
@@ -118,8 +130,10 @@ impl Model for Resigning {
             return steps.push((HandOver { in_touch: u8::MAX, consenting: 0 }, 0));
         }
         let mut handovers = Vec::new();
-        Succession
-            .actions(&State { before: state.after.clone(), after: state.after.clone(), in_touch: 0 }, &mut handovers);
+        Succession.actions(
+            &State { before: state.after.clone(), after: state.after.clone(), in_touch: u8::MAX },
+            &mut handovers,
+        );
         let are_voters = |bits: &u8| machines(*bits).all(|machine| state.after.get(&machine.peer).is_some());
         for resigned in (0..1 << INVITATIONS.len()).filter(are_voters) {
             // One that has resigned does not stay, whether or not it is in touch.
@@ -144,6 +158,12 @@ impl Model for Resigning {
             Property::always("four or more never become fewer than four", |_, Resigned { before, after, .. }| {
                 before.are_few() || !after.are_few()
             }),
+            Property::always(
+                "once there are four invitations each has one place",
+                |_, Resigned { before, after, .. }| {
+                    invitations(before.list()).len() < 4 || invitations(after.list()).len() == after.list().len()
+                },
+            ),
             Property::always("those who have not resigned are a quorum", |_, Resigned { after, resigned, .. }| {
                 let listed = machines(*resigned).filter(|machine| after.get(&machine.peer).is_some()).count();
                 after.list().len() - listed >= after.quorum()
