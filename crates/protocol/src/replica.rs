@@ -102,6 +102,8 @@ pub(crate) struct Replica {
     /// The last few tips that could not be reached, and when each may be tried again. With room for only one, two such would take turns for ever.
     abandoned: VecDeque<(Rank, Time)>,
     has_abandoned: bool,
+    /// Its tip when it last declined seals that went further along the same branch.
+    outrun_at: Option<Hash>,
 }
 
 impl Replica {
@@ -128,6 +130,7 @@ impl Replica {
             current_at: Time::default(),
             abandoned: VecDeque::new(),
             has_abandoned: false,
+            outrun_at: None,
         }
     }
 
@@ -181,6 +184,19 @@ impl Replica {
     /// Lets a tip that was given up be followed again.
     pub fn forgive(&mut self, rank: Rank) {
         self.abandoned.retain(|(abandoned, _)| *abandoned != rank);
+    }
+
+    /// Notes that it will not follow to `theirs`.
+    pub fn decline(&mut self, cx: &Context, theirs: &Seal) {
+        let (ours, rank) = (self.tip().rank(), theirs.rank());
+        if rank.branch == ours.branch && rank > ours && cx.anchors.newest().tier(theirs) > Tier::BelowFloor {
+            self.outrun_at = Some(ours.seal);
+        }
+    }
+
+    /// Whether others have gone on from its tip along the same branch, by seals that it has declined.
+    pub fn is_outrun(&self) -> bool {
+        self.outrun_at == Some(self.tip().hash())
     }
 
     /// Gives up the tip, and goes back to the seal of its own state.

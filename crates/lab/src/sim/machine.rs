@@ -35,15 +35,22 @@ pub struct Invitation {
 #[derive(Clone, Copy, Default)]
 struct Pass {
     first_key: Option<PeerKey>,
+    is_voteless: bool,
 }
+
+/// The pass of an invitation that may not vote.
+const VOTELESS: &[u8] = b"no vote";
 
 impl Passes for Pass {
     fn own(&self) -> Vec<u8> {
+        if self.is_voteless {
+            return VOTELESS.to_vec();
+        }
         self.first_key.map_or_else(Vec::new, |key| key.0.to_vec())
     }
 
     fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
-        FakePasses.invitation(&pass.try_into().map_or(*peer, PeerKey), &[])
+        FakePasses.invitation(&pass.try_into().map_or(*peer, PeerKey), &[]).filter(|_| pass != VOTELESS)
     }
 }
 
@@ -120,6 +127,11 @@ impl Machine {
     /// Gives it the invitation of the machine that began with this key.
     pub fn share_invitation(&mut self, first_key: PeerKey) {
         self.pass.first_key = Some(first_key);
+    }
+
+    /// Gives it an invitation that may not vote.
+    pub fn withhold_vote(&mut self) {
+        self.pass.is_voteless = true;
     }
 
     /// The key goes with everything else. The volunteer still has the invitation.

@@ -47,6 +47,8 @@ pub struct Options {
     pub mischief: Vec<Mischief>,
     /// What the organiser does, in order, each with its time on the scenario's clock.
     pub interventions: Vec<(f64, Intervention)>,
+    /// The classes whose invitations may not vote, as with `swarmstep invite --no-vote`.
+    pub voteless: Vec<String>,
     /// Whether messages are encoded and decoded, and so share nothing with their sender. It is much slower.
     // Gains: a run also tests the wire format. Off because it is slower; neither the gain nor the cost was measured.
     // Turn it on after changing a message. The fuzzer draws it for three in ten small swarms. It has no journal entry.
@@ -75,6 +77,7 @@ impl Default for Options {
         Self {
             mischief: Vec::new(),
             interventions: Vec::new(),
+            voteless: Vec::new(),
             encodes: false,
             one_state: false,
             notice_lag: Duration::from_millis(2),

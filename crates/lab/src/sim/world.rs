@@ -68,9 +68,12 @@ impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, options: &'a Options) -> Self {
         let enrolled = scenario.enrol();
         let mut machines: Vec<_> = enrolled.iter().map(|enrolled| Machine::new(scenario, enrolled.clone())).collect();
+        let is_voteless = |peer: &Enrolled| options.voteless.contains(&scenario.classes[peer.class].name);
+        let (voteless, voting): (Vec<_>, Vec<_>) = enrolled.iter().cloned().partition(is_voteless);
+        voteless.iter().for_each(|peer| machines[peer.index].withhold_vote());
         let keys: Vec<_> = machines.iter().map(|machine| machine.key).collect();
         machines.iter_mut().zip(&options.invitations).for_each(|(machine, &of)| machine.share_invitation(keys[of]));
-        let founder = &mut machines[Enrolled::founder(&enrolled).index];
+        let founder = &mut machines[Enrolled::founder(&voting).index];
         founder.disk.votes = Some(VoteFile::founders());
         let (charter, initial_state) = charter(scenario, founder.key);
         let net = Network::new(&enrolled, &keys, charter.model.state_values() * size_of::<f32>() as u64);

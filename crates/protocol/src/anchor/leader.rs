@@ -16,6 +16,7 @@ use super::resignations;
 use super::rounds::Rounds;
 use super::voters::{Consent, MAX_VOTERS, Voter, Voters};
 use super::votes::{Cast, Certificate, Lock, Phase};
+use super::witnesses::Guard;
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::context::{Context, HEARTBEAT, SILENCE};
 use crate::ids::{PeerId, PeerKey};
@@ -392,5 +393,7 @@ fn is_settled(cx: &Context, position: &Position, rounds: &Rounds) -> bool {
     let is_sealing = position.plan.term == 0 && position.head.update.is_some();
     let patience = if position.plan.elders().any(|card| card.started.is_some()) { ANCHOR_EVERY } else { PATROL };
     let is_old = rounds.get(position.plan.id).is_some_and(|round| cx.since(round.at) > patience);
-    position.at_rest || cx.anchors.age(cx.now).is_some() || cx.anchors.newest().is_order() || is_sealing || is_old
+    // A quorum that has stayed on one state has not been away, and would take no state that only others have.
+    let has_stayed = cx.anchors.age(cx.now).is_some() || cx.witnesses.own_guard(cx) == Guard::Two;
+    position.at_rest || has_stayed || cx.anchors.newest().is_order() || is_sealing || is_old
 }

@@ -36,6 +36,14 @@ impl Rounds {
         self.0.iter().rfind(|entered| entered.plan.id == round)
     }
 
+    /// Whether the newest anchor is fresh, and names a round that this peer is in or has only lately left. A quorum that
+    /// cannot train stays in one round, and goes on naming it long after the others have gone their own way.
+    pub fn was_lately_anchored(&self, cx: &Context) -> bool {
+        let named = cx.anchors.newest().round;
+        let next = self.0.iter().rev().take_while(|entered| entered.plan.id != named).last();
+        self.anchored(cx).is_some() && next.is_none_or(|next| cx.now - next.at <= KEPT_FOR)
+    }
+
     /// The round that the newest anchor names, if that is fresh and this peer has been in it.
     pub fn anchored(&self, cx: &Context) -> Option<&Entered> {
         cx.anchors.age(cx.now).and_then(|_| self.get(cx.anchors.newest().round))

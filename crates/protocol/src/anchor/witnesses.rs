@@ -116,11 +116,16 @@ impl Witnesses {
         }
     }
 
-    /// Its own guard, or a higher one that two voters have. `None` until they have had time to answer.
-    pub fn guard(&self, cx: &Context) -> Option<Guard> {
+    /// Its own guard, or a higher one that two voters have. One that cannot be dialled may never see a quorum for itself.
+    pub fn known_guard(&self, cx: &Context) -> Guard {
         let theirs = || self.testimonies(cx).filter(|(is_recent, _)| *is_recent).map(|(_, it)| it.guard);
         let told = [Guard::Two, Guard::One].into_iter().find(|&guard| theirs().filter(|&it| it >= guard).count() >= 2);
-        let guard = self.own_guard(cx).max(told.unwrap_or(Guard::Off));
+        self.own_guard(cx).max(told.unwrap_or(Guard::Off))
+    }
+
+    /// The same, but `None` until they have had time to answer.
+    pub fn guard(&self, cx: &Context) -> Option<Guard> {
+        let guard = self.known_guard(cx);
         let has_asked = |(began, last)| {
             let has_answered =
                 |peer: &PeerId| self.said.get(&peer.key).is_some_and(|(at, it)| *at >= began && it.guard == Guard::Off);
@@ -151,8 +156,8 @@ impl Witnesses {
         }
         let (is_voter, age) = (voters.get(&cx.me.id.key).is_some(), cx.anchors.age(cx.now));
         let is_overdue = age.is_none_or(|age| age > ANCHOR_EVERY + ANCHOR_DELAY);
-        let is_guarding = is_voter && own.guard > Guard::Off && is_overdue;
-        if is_guarding {
+        let is_guarding = is_voter && is_overdue && cx.witnesses.known_guard(cx) > Guard::Off;
+        if is_guarding && own.guard > Guard::Off {
             Self::count(cx, replica, own);
         }
         let rostered = |peer: &PeerKey| plan.card_of(peer).map(|it| it.contact).filter(|it| it.address.is_some());

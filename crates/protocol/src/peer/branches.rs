@@ -4,7 +4,7 @@
 use super::Peer;
 use crate::anchor::Tier;
 use crate::chain::Chain;
-use crate::ids::Contact;
+use crate::ids::{Contact, RoundId};
 use crate::message::Standing;
 use crate::round::Round;
 
@@ -47,9 +47,16 @@ impl Peer {
             && self.anchoring.rounds.anchored(&self.cx).is_some()
     }
 
+    /// Whether a quorum has anchored this round since this peer entered its own, and [stays](Self::stays_in_round) there
+    /// however many are elsewhere.
+    pub(super) fn is_held_by_quorum(&self, round: RoundId) -> bool {
+        let anchor = self.cx.anchors.newest();
+        anchor.round == round && round == self.replica.tip().plan().id && anchor.id > self.desk.anchor_on_entry
+    }
+
     /// The tier of its own branch. A branch is vouched for to others only while it `is_alive`.
     pub(super) fn tier(&self, is_alive: bool) -> Tier {
-        let was_there = self.anchoring.rounds.anchored(&self.cx).is_some();
+        let was_there = self.anchoring.rounds.was_lately_anchored(&self.cx);
         match self.tier_of(&self.replica.chain, is_alive) {
             Tier::HasHead if is_alive && was_there => Tier::Vouched,
             tier => tier,
@@ -79,6 +86,13 @@ impl Peer {
             false => (their_tier, theirs.tip) > (our_tier, ours),
         };
         their_tier > Tier::BelowFloor && is_credible && is_better
+    }
+
+    /// Whether its round must seal, if only a skip, because others have gone on along its branch by seals that it cannot
+    /// follow. They never go back along a branch, so they yield to the quorum only once that has a branch of its own.
+    pub(super) fn must_fork(&self) -> bool {
+        let is_quorums = |round: &Round| round.plan.term > 0 && round.plan.id == self.cx.anchors.newest().round;
+        self.replica.is_outrun() && self.round.as_ref().is_some_and(is_quorums)
     }
 
     /// Whether to take `theirs` in place of its own chain.

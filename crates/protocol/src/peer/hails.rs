@@ -24,7 +24,10 @@ impl Peer {
         match self.turnout() {
             Some(_) if self.stays_in_round() => false,
             // Just after a regrouping, the round that it replaced still looks lively.
-            Some(ours) => theirs.draws_from(ours) && self.cx.now - self.desk.mustered_at > LIVELY_FOR,
+            Some(_) if self.cx.now - self.desk.mustered_at <= LIVELY_FOR => false,
+            Some(ours) => {
+                theirs.draws_from(ours) || theirs.lively && theirs.id != ours.id && self.is_held_by_quorum(theirs.id)
+            }
             None => theirs.lively && self.round.as_ref().is_none_or(|round| round.plan.id != theirs.id),
         }
     }
@@ -72,7 +75,9 @@ impl Peer {
         let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
         if (ahead || greater) && !self.has_refused(from, *anchor) {
             self.replica.forgive(*tip);
-            self.lobby.hope(now);
+            if self.desk.shunned != Some(tip.branch) {
+                self.lobby.hope(now);
+            }
             if hail.busy {
                 self.desk.asked.take_if(|(_, whom)| *whom == from);
                 self.lobby.hold_off(now);

@@ -354,7 +354,7 @@ impl Peer {
     }
 
     fn advance_round(&mut self) -> Option<Outcome> {
-        let has_missed_straggler = self.has_missed_straggler();
+        let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let (card, upload, ready) = (self.card(), self.upload_time(self.round.as_ref()?), self.is_ready());
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
@@ -367,6 +367,8 @@ impl Peer {
         let behind_for = self.replica.behind_for(&self.cx).or(syncing_for);
         let behind_for = behind_for.filter(|_| !self.replica.mark.is_failing(&self.cx) && !self.cx.is_step_overdue());
         let announced = self.replica.has_announced();
+        // The round skips for this as it would for a real mark.
+        let mark = if must_fork { mark.max(round.parent.epoch.next()) } else { mark };
         let status = Status {
             card,
             ready,

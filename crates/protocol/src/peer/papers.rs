@@ -45,6 +45,8 @@ pub(super) struct Desk {
     pub mustered_at: Time,
     /// Whether it has had a seat in this life. It takes its first only if it has caught up.
     has_sat: bool,
+    /// The branch that it has last stayed away from for want of witnesses, if it has entered no round since.
+    pub shunned: Option<RoundId>,
     /// The highest term that it has seen.
     term: u32,
 }
@@ -153,9 +155,12 @@ impl Peer {
         let mut theirs = ours.clone();
         theirs.extend(seals, cx.charter.staleness)?;
         if !self.is_better(&theirs, lively) || self.replica.has_given_up(cx.now, theirs.tip().rank(), false) {
+            self.replica.decline(cx, theirs.tip());
             return Ok(false);
         }
         if self.is_voter() && self.replica.shuns(cx, &theirs) {
+            self.desk.shunned = Some(theirs.tip().rank().branch);
+            self.replica.decline(cx, theirs.tip());
             return Ok(false);
         }
         let (before, ready) = (self.replica.tip().hash(), self.replica.is_ready());
@@ -183,7 +188,7 @@ impl Peer {
             if plan.term > 0 {
                 self.desk.mustered_at = self.cx.now;
             }
-            self.desk.anchor_on_entry = self.cx.anchors.id();
+            (self.desk.anchor_on_entry, self.desk.shunned) = (self.cx.anchors.id(), None);
             self.lobby.share(&mut self.cx, &plan);
             self.anchoring.rounds.enter(self.cx.now, tip.clone(), plan.clone());
             let mut round =

@@ -128,7 +128,9 @@ impl Replica {
         let refuses = self.carry.is_none() && self.origin.doubted_since.take_if(is_late).is_some();
         if refuses {
             self.origin.refused = self.target.as_ref().map(|target| target.hash());
+            let tip = self.tip().clone();
             self.abandon(cx);
+            self.decline(cx, &tip);
         }
         refuses
     }
@@ -136,7 +138,7 @@ impl Replica {
     /// Whether a voter should stay away from a branch, since it could neither step to its tip nor take that state. The
     /// voters must make an anchor without it, and it would draw them out of their round again and again.
     pub fn shuns(&self, cx: &Context, theirs: &Chain) -> bool {
-        let (guard, tip) = (cx.witnesses.own_guard(cx), theirs.tip());
+        let (guard, tip) = (cx.witnesses.known_guard(cx), theirs.tip());
         let Some(own) = self.position().filter(|_| guard > Guard::Off && cx.anchors.age(cx.now).is_none()) else {
             return false;
         };

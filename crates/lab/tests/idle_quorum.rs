@@ -1,0 +1,112 @@
+//! The voters do not train, and the trainers do not vote. After a time apart the two must come together again.
+
+use std::collections::BTreeSet;
+
+use swarmstep_lab::record::{Entry, Line};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options};
+
+const STRIKE_S: f64 = 60.0;
+/// Promise 4's minute, less a margin for real machines.
+const MENDED_WITHIN_S: f64 = 50.0;
+const SAMPLES_PER_S: u32 = 30;
+
+const CUT: &str = "do = 'partition', class = 'trainer'";
+const HELPERS_MUTE: &str = "do = 'partition', class = 'helper', one_way = true";
+const TRAINERS_MUTE: &str = "do = 'partition', class = 'trainer', one_way = true";
+const HELPERS_SLEEP: &str = "do = 'sleep', class = 'helper'";
+
+#[derive(Clone, Copy, Debug)]
+struct Story {
+    /// Voters that can be dialled, and voters that cannot.
+    helpers: (u32, u32),
+    trainers: u32,
+    epoch_s: u32,
+    fault: &'static str,
+    for_s: f64,
+}
+
+impl Story {
+    fn scenario(&self, seed: u64) -> Scenario {
+        let class = |name, count: u32, speed: f64, reachable: bool| {
+            let link = format!("up_mbit = 50, latency_ms = 10, reachable = {reachable}");
+            (count > 0).then(|| format!("{{ name = '{name}', count = {count}, samples_per_s = {speed}, {link} }}"))
+        };
+        let classes = [
+            class("helper", self.helpers.0, 0.001, true),
+            class("trainer", self.trainers, f64::from(SAMPLES_PER_S) / f64::from(self.trainers), true),
+            class("hidden", self.helpers.1, 0.001, false),
+        ];
+        let (classes, Self { fault, for_s, .. }) = (Vec::from_iter(classes.into_iter().flatten()).join(", "), self);
+        let text = format!(
+            "seed = {seed}\nduration_s = {}\nclass = [{classes}]\n\
+             event = [{{ at_s = {STRIKE_S}, {fault}, share = 1.0, for_s = {for_s} }}]\n\
+             run = {{ target_samples = {}, padding_mb = 0.1, checkpoint_every = 2 }}",
+            STRIKE_S + for_s + 2.0 * MENDED_WITHIN_S,
+            self.epoch_s * SAMPLES_PER_S,
+        );
+        Scenario::parse(&text, &[]).unwrap()
+    }
+
+    /// Insists that every peer is soon backed, at an epoch no lower than any had reached during the fault.
+    fn assert_mends(self) {
+        for seed in 1..=4 {
+            let options = Options { voteless: vec!["trainer".into()], ..Options::default() };
+            let played = sim::play(&self.scenario(seed), &options);
+            assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
+            let healed_s = STRIKE_S + self.for_s;
+            let told = |line: &Line| match line.entry {
+                Entry::Applied { epoch, .. } | Entry::CaughtUp { epoch, .. } => Some(epoch),
+                _ => None,
+            };
+            let highest = played.lines.iter().filter(|line| line.t < healed_s).filter_map(told).max().unwrap();
+            let mut backed = BTreeSet::new();
+            for line in played.lines.iter().filter(|line| line.t < healed_s + MENDED_WITHIN_S) {
+                _ = match line.entry {
+                    Entry::ToldBacked { epoch, .. } if epoch >= highest => backed.insert(&line.peer),
+                    Entry::Backed { on: false } => backed.remove(&line.peer),
+                    _ => false,
+                };
+            }
+            let backed = backed.len() as u32;
+            assert_eq!(backed, self.helpers.0 + self.helpers.1 + self.trainers, "seed {seed} of {self:?}");
+            assert!(played.report.passed(), "seed {seed} of {self:?}: {}", played.report);
+        }
+    }
+}
+
+#[test]
+fn trainers_that_have_gone_far_along_the_branch_of_an_idle_quorum_yield_to_it() {
+    for (fault, for_s) in [(CUT, 20.0), (CUT, 30.0), (CUT, 300.0), (HELPERS_MUTE, 30.0), (TRAINERS_MUTE, 30.0)] {
+        Story { helpers: (3, 0), trainers: 5, epoch_s: 1, fault, for_s }.assert_mends();
+    }
+}
+
+#[test]
+fn trainers_that_left_an_idle_quorums_round_long_ago_do_not_take_its_anchors_for_their_own() {
+    Story { helpers: (5, 0), trainers: 2, epoch_s: 80, fault: CUT, for_s: 40.0 }.assert_mends();
+}
+
+#[test]
+fn trainers_that_have_mustered_go_back_to_an_idle_quorums_round_however_many_they_are() {
+    for (trainers, for_s) in [(9, 14.0), (9, 40.0), (2, 22.0)] {
+        Story { helpers: (5, 0), trainers, epoch_s: 400, fault: CUT, for_s }.assert_mends();
+    }
+}
+
+#[test]
+fn a_quorum_that_has_stayed_together_does_not_wait_for_a_branch_that_it_would_refuse() {
+    for fault in [HELPERS_SLEEP, HELPERS_MUTE] {
+        Story { helpers: (5, 0), trainers: 9, epoch_s: 10, fault, for_s: 14.0 }.assert_mends();
+    }
+}
+
+#[test]
+fn voters_that_cannot_be_dialled_are_not_drawn_again_and_again_to_a_state_without_witnesses() {
+    Story { helpers: (2, 3), trainers: 7, epoch_s: 4, fault: CUT, for_s: 35.0 }.assert_mends();
+}
+
+#[test]
+fn voters_that_have_refused_the_trainers_state_do_not_follow_their_seals_again() {
+    Story { helpers: (2, 3), trainers: 7, epoch_s: 30, fault: CUT, for_s: 130.0 }.assert_mends();
+}
