@@ -94,6 +94,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 20](hang-20-no-wait-before-the-first-save.md) | before the first save, a waiting peer blames the network or gives up | fixed |
 | [HANG 21](hang-21-hung-mark-stops-the-host.md) | one hung disk stopped a swarm with few dialable peers | fixed |
 | [HANG 22](hang-22-fourth-invitation-ends-saving.md) | a fourth invitation could end the saving | fixed |
+| [HANG 23](hang-23-idle-quorum-and-trainers-stay-apart.md) | after one cut, voters that do not train and the trainers never met again | fixed |
 | [HANG 24](hang-24-absent-invitations-keep-seats.md) | where machines shared an invitation, two quits in good order ended the saving | **narrowed** |
 | [HANG 25](hang-25-resignation-never-withdrawn.md) | a resignation for a full disk was never withdrawn | fixed |
 | [HANG 26](hang-26-python-peer-never-leaves.md) | a Python peer with a hung disk did not leave on SIGTERM | fixed |
