@@ -392,13 +392,16 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of HOLE 5 and HOLE 10 become ordinary tests | No | Yes, as a reviewer found: each fails without its fix. HOLE 5's no longer catches panics, so it now fails on a stall too. HOLE 10's has moved to `roles.rs`, with `inflate` lifted out of it |
 | The tests of a silent second-round owner and of a group's host that hands on no receipt (`roles.rs`) | Yes. Both passed without their fixes | Yes, checked: the old cases are kept or made harder. The first tries every peer as the liar, its old one among them. In the second the liar's own sums hang too. The limits are the same, and both now fail without their fixes, as their author found |
 | `lose_the_heads_update` in `blackouts.rs` is told which disks lose the update, `settled` has a form for five peers, and LATE 15's expected failure is an ordinary test | No | Yes, checked. That test takes it off the same three disks, and has the same seed, four peers, timing and limit of 60 s. Only its marker and message changed. The form for five is used by new tests alone |
-| `the_original_does_not_leave_for_a_copy_that_somebody_has_met_first` becomes `the_original_takes_the_place_of_a_copy…` (LATE 10) | Yes. It required the original to be hung up on, which was the bug | Not yet checked. The original must still warn and not leave. It must now get through too, and the copy must leave |
-| LATE 10's expected failure of a leaving trainer has uplinks of 2 Mbit/s for 4 | No: its old play passes now | Not yet checked. The old play is an ordinary test in `last_update.rs` |
-| Word of a move takes its time of flight (CHECK 5) | Yes: it blamed a peer for not knowing an address that could not have reached it | Not yet checked. Only the mover's latency and the run's least are allowed, and the word arrives even if the mover stops. A new test holds that to 10 ms |
-| `holders_whose_syncs_are_slow_hold_every_seal_back` counts the updates that two anchors have reached, and not those called backed | No, but since the fix of LOST 15 what is called backed waits for a disk, so it would pass with no seal held back | Not yet checked. That is what backed meant before. The swarm, the timing and the limit are the same |
-| The forged handovers in `handovers.rs` name a lasting seal | No: the anchor has a new field | Not yet checked. The control, in which the same leader's handover is accepted, still passes |
-| The model in `keeping.rs` lets a holder copy after an order, and overruled voters save after it has heard of that. LOST 2's third expected failure is part of it now | It left those steps out | Not yet checked. It has more steps and one more seal, and the same property |
-| In `returns.rs`, a peer that has not voted again, and whose measured uplink is under half of the best, is made a decider by hiding another, and must then vote | Yes. Of four peers such a one is never a decider, by design, and those links have no speed but by chance. The fix of LOST 15 moved one case onto that: 12,800 against 32,000 | Not yet checked. Any other peer must vote within the same limit, and nothing changes before the peer has caught up |
-| LATE 16's expected failure plays more seeds if its eight have no late save | No, but one of its two causes is mended | Not yet checked. The eight come first, as they were |
-| LATE 14's expected failure restarts its peer at seven moments, and not at two of them | It rested on two plays' timing. The probes of LATE 3's fix shifted both to be on time, while the bug is still there | Not yet checked. Both are among the seven, and the swarm and the limit are the same |
-| In the model `succession`, "no invitation goes if that leaves fewer than four" becomes "four invitations never become fewer" (HANG 24) | Yes. Among fewer than four it required an absent invitation to keep a place for ever, which was the bug | Not yet checked. From four on it is the same, and one in touch must still keep a place. The model has a seventh machine and three more properties |
+| `the_original_does_not_leave_for_a_copy_that_somebody_has_met_first` becomes `the_original_takes_the_place_of_a_copy…` (LATE 10) | Yes. It required the original to be hung up on, which was the bug | Checked: stricter. The original must still warn and not leave. It must now get through too, and the copy must leave |
+| LATE 10's expected failure of a leaving trainer has uplinks of 2 Mbit/s for 4 | No: its old play passes now | Yes, checked. The old play is an ordinary test in `last_update.rs`, with the same links, 20 seeds and assertion |
+| Word of a move takes its time of flight (CHECK 5) | Yes: it blamed a peer for not knowing an address that could not have reached it | Checked: looser only by that flight, which no protocol could beat. Only the mover's latency and the run's least are allowed, and the word arrives even if the mover stops. A new test holds that to 10 ms |
+| `holders_whose_syncs_are_slow_hold_every_seal_back` counts the updates that two anchors have reached, and not those called backed | No, but since the fix of LOST 15 what is called backed waits for a disk, so it would pass with no seal held back | Yes, checked against the old rule: it counts all that was called backed before. The swarm, the timing and the limit are the same |
+| The forged handovers in `handovers.rs` name a lasting seal | No: the anchor has a new field | Yes, checked. The control, in which the same leader's handover is accepted, still passes |
+| The model in `keeping.rs` lets a holder copy after an order, and overruled voters save after it has heard of that. LOST 2's third expected failure is part of it now | It left those steps out | Yes, checked. It has every old step, more steps and one more seal, and the same property. That no receipt is signed for a later era is assumed there, and a unit test holds the code to it |
+| In `returns.rs`, a peer that has not voted again, and whose measured uplink is under half of the best, is made a decider by hiding another, and must then vote | Yes. Of four peers such a one is never a decider, by design, and those links have no speed but by chance. The fix of LOST 15 moved one case onto that: 12,800 against 32,000 | It was not, a reviewer found: such a peer had 360 s to vote, for 180. Now every peer has 180 s in all, and the other is hidden halfway. What it must not do before it has caught up is unchanged |
+| LATE 16's expected failure plays more seeds if its eight have no late save | No, but one of its two causes is mended | Yes, checked. The eight come first, as they were. More plays can only find more, and any other violation still fails it |
+| LATE 14's expected failure restarts its peer at seven moments, and not at two of them | It rested on two plays' timing. The probes of LATE 3's fix shifted both to be on time, while the bug is still there | Yes, checked. Both are among the seven, and the swarm and the limit are the same. It asks more of the system |
+| In the model `succession`, "no invitation goes if that leaves fewer than four" becomes "four invitations never become fewer" (HANG 24) | Yes. Among fewer than four it required an absent invitation to keep a place for ever, which was the bug | Checked: looser below four invitations, by just what the bug required. From four on it is the same, and one in touch must still keep a place. The model has a seventh machine and three more properties. It now goes on from fewer states, so the reviewer has it assert that this leaves out no set of voters |
+| The expected failures of LOST 15, CHECK 5, LATE 3 (two), LATE 6, LATE 10's stutter and LATE 14 become tests, some in other files | No | Yes, checked: the same swarms, seeds and limits. LATE 14's now allows no violation at all. LATE 3, LATE 6 and LATE 14 have new expected failures for what is left |
+| Tests and models read `seal.eras.rollback` for `seal.rollback`, the fuzzer's hello has `up_ms`, and `lost_in_a_blackout` is split | No: the fields are new | Yes, checked: no assertion has changed |
+| LATE 15's test, `with_a_liar` and `Attack::hand_over` are split, so that new expected failures can use them | No | Not yet checked. The old tests take the same steps, with the same seeds and limits |

@@ -46,15 +46,14 @@ fn come_back(peer: usize, behind: Option<usize>) -> Wait {
     swarm.starved = None;
     let voted = std::cell::Cell::new(false);
     let await_vote = |swarm: &mut Swarm| {
-        swarm.run(RECOVERY, |_| voted.get(), |_, letter| voted.set(voted.get() || is_vote_of(peer, letter)))
+        swarm.run(RECOVERY / 2, |_| voted.get(), |_, letter| voted.set(voted.get() || is_vote_of(peer, letter)))
     };
     // Of four peers three decide, and never one with under half of the best uplink. These links have no speed to measure,
     // so that is a matter of chance. Of three that can be dialled, all decide.
     if !await_vote(&mut swarm) && is_weak(&swarm, peer) {
         swarm.hide((peer + 1) % PEERS);
-        await_vote(&mut swarm);
     }
-    assert!(voted.get(), "peer {peer} never voted again");
+    assert!(await_vote(&mut swarm), "peer {peer} never voted again");
     wait
 }
 

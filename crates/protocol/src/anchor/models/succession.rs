@@ -55,6 +55,7 @@ impl Model for Succession {
             let possible = all.filter(|(in_touch, consenting)| consenting & !in_touch == 0);
             steps.extend(possible.map(|(in_touch, consenting)| HandOver { in_touch, consenting }));
         } else {
+            assert!(state.after.succeed(|_| true, &[]) == state.after, "what follows these voters is not explored");
             steps.push(HandOver { in_touch: u8::MAX, consenting: 0 });
         }
     }
