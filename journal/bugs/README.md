@@ -33,7 +33,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | --- | --- | --- |
 | [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | fixed |
 | [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
-| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | fixed |
+| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | **narrowed** |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
 | [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | fixed |
 | [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | **narrowed** |
@@ -42,7 +42,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | **narrowed** |
 | [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
 | [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
-| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
+| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | **narrowed** |
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
 | [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
@@ -64,7 +64,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HOLE 9](hole-09-newcomers-kept-out.md) | a stranger, or a revoked volunteer, keeps newcomers out | fixed |
 | [HOLE 10](hole-10-claimed-uplinks-stall-the-run.md) | two keys that claim a huge uplink stall the run | **narrowed** |
 | [HOLE 11](hole-11-lies-within-the-limits.md) | a member may lie within the limits | **open** |
-| [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | fixed |
+| [HOLE 12](hole-12-false-guests-put-off-the-seal.md) | one member put off every seal by inventing guests | **narrowed** |
 | [HOLE 13](hole-13-order-names-a-revoked-voter.md) | `recover`, `rollback` and `sign` make a revoked volunteer a voter | fixed |
 | [HOLE 14](hole-14-invitations-from-a-backup.md) | from a backup, `revoke` refuses, and `invite` gives a vote or a revoked invitation | **narrowed** |
 
@@ -77,7 +77,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 3](hang-03-hung-mark.md) | one trainer's hung disk stopped a small swarm | fixed |
 | [HANG 4](hang-04-voters-leave-in-a-long-epoch.md) | voters who left during a long epoch were not replaced | **narrowed** |
 | [HANG 5](hang-05-quick-peer-only-skips.md) | one quick peer that only skipped stopped everybody | fixed |
-| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | fixed |
+| [HANG 6](hang-06-named-peer-emptied.md) | the peer that invitations name never comes back from an empty disk | **narrowed** |
 | [HANG 7](hang-07-forked-peer-holds-up-the-quorum.md) | a forked peer's hails kept the true quorum from starting | fixed |
 | [HANG 8](hang-08-rounds-stall-under-dropouts.md) | while many peers keep dropping out, a round lasts for minutes | **narrowed** |
 | [HANG 9](hang-09-slow-disk-fills-memory.md) | a holder with a slow disk queued states without bound | fixed |
@@ -118,9 +118,9 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 10](late-10-stutter-copies-and-last-epochs.md) | peers that barely run, copied folders, and trainers that stop together | **narrowed** |
 | [LATE 11](late-11-hung-voters-hide-a-lost-quorum.md) | a swarm that lacks a quorum because disks hang names the wrong wait | **narrowed** |
 | [LATE 12](late-12-round-that-nobody-can-call-on.md) | a round whose host could not be dialled shut the others out | fixed |
-| [LATE 13](late-13-swamped-downlinks.md) | a swarm whose only owners have thin downlinks keeps falling apart | **open** |
+| [LATE 13](late-13-swamped-downlinks.md) | a swarm on thin links keeps falling apart | **open** |
 | [LATE 14](late-14-first-answer-waits-for-a-seat.md) | with a large model, the first answer after a start can miss the minute | **narrowed** |
-| [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | fixed |
+| [LATE 15](late-15-minute-with-nobody-away.md) | after a blackout with a sleeper, voters wait a minute though nobody is away | **narrowed** |
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |

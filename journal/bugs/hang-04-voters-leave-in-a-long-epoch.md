@@ -66,5 +66,7 @@ The peers warn in each of these cases, and the organiser can run `swarmstep reco
 
 **Three liars that stay while all the others quit become the quorum,** though 32 voters otherwise bear seven. Nothing tells them from three honest peers who stay, and who must be able to go on.
 Likewise a lying leader can hand the votes of a swarm that is being switched off to three dead voters, since only the leader checks that they are there. Both need `recover`.
+The expected failure of the second is `a_leader_cannot_hand_the_votes_of_a_swarm_that_is_being_switched_off_to_the_dead`, in `crates/protocol/tests/hostile/handovers.rs`.
 
 Voters that vanish without a word are [LIMIT 3](no-complete-fix.md). So are those who quit while they are cut off, or whose handover takes over 4 s, as it does if [most of those who stay are behind](wrong-05-backed-epoch-discarded.md#cost), and two fifths whose disks fill within half a minute, until some have room.
+The expected failures are `saving_goes_on_when_two_fifths_of_the_voters_quit_while_they_are_cut_off` and `saving_goes_on_when_the_disks_of_two_fifths_of_the_voters_fill_together`. A handover that takes too long has none.

@@ -1,6 +1,6 @@
 # HANG 6: the peer that invitations name never comes back from an empty disk
 
-**Fixed.** A peer that has no charter listens while it searches, and takes the charter from a member who calls.
+**Narrowed.** A peer that has no charter listens while it searches, and takes the charter from a member who calls. Their calls must get through.
 
 ## How it showed
 
@@ -33,4 +33,7 @@ can bring the true charter, with addresses of its own choice. The invitation's p
 ## What is left
 
 It must be started with `--listen` and its old port, and calls must get through: a router is asked to forward the port only once the peer has the charter.
-From reading: four invitations together, revoked ones too, can hold all four places for charters.
+That has no test. Otherwise give it a member's address with `--peer`.
+
+Four invitations together, revoked ones too, can hold all four places for charters, for a minute with each call. The expected failure is
+`four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer`, in `crates/node/src/net/tests/scouting.rs`. Beside three, the charter comes.

@@ -45,7 +45,7 @@ whether all shared an invitation or each had its own.
 ## What is left
 
 A host with changed code can say for ever that the close is far off, which nobody else has the totals to check. Among several groups, a group's host that hands on no receipt is not singled out.
-Any member's roll can [invent peers](hole-12-false-guests-put-off-the-seal.md#what-false-rolls-can-still-do). A liar who makes the roster, as a host or in a muster, can write any invitations and demotions into it, and four invitations together can be most of the deciders.
+Any member's roll can [invent peers](hole-12-false-guests-put-off-the-seal.md#what-is-left). A liar who makes the roster, as a host or in a muster, can write any invitations and demotions into it, and four invitations together can be most of the deciders.
 Where all share an invitation, four keys can, and so one member: `four_keys_that_claim_a_huge_uplink_and_never_vote_do_not_stop_a_run_where_all_share_an_invitation` is an expected failure. Invite each volunteer separately.
 A card may name no invitation, so a liar can also take the one place of those that may not vote, and shed a demotion once. That is read from the code.
 Nothing is lost. The organiser can revoke the member, but no warning names it. The other expected failure is `a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over`.

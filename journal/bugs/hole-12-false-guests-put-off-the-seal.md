@@ -1,6 +1,7 @@
 # HOLE 12: one member puts off every seal by inventing guests
 
-**Fixed.** No round is begun again in place of its seal, and a round with uploads under way is left for twice as long each time that its epoch has been begun again.
+**Narrowed.** No round is begun again in place of its seal, and a round with uploads under way is left for twice as long each time that its epoch has been begun again.
+Invented peers can still get seats, and then few epochs close.
 
 ## How it showed
 
@@ -30,7 +31,10 @@ Each peer counts those for itself, and no roll can lower the count. So false gue
 
 After several such restarts in one epoch, true guests and new holders wait longer for a roster: at most until the seal, or the skip of a round that cannot close.
 
-## What false rolls can still do
+## What is left
 
-These are read from the code, and are among the ways in which [a member can stall a run](hole-10-claimed-uplinks-stall-the-run.md#what-is-left). Until something is offered they can cost a new roster every 3 s. They can put invented peers into the next roster.
-After a blackout they can have a round that waits for its anchor begun again every 3 s (`verdict::is_outdated`), which matters if an anchor takes longer than that.
+**False rolls can put invented peers into the next roster.** One member of eight, with one invitation, names sixteen that it says are ready and can be dialled. On four seeds 6 to 18 epochs closed in two minutes, and about 100 in the two
+after it had stopped. No state was wrong. No fix was tried. The expected failure is `nor_by_having_peers_that_it_has_invented_seated`. As with [the other ways to stall a run](hole-10-claimed-uplinks-stall-the-run.md#what-is-left), the remedy is `revoke`.
+
+From reading, until something is offered they can cost a new roster every 3 s. After a blackout they can have a round that waits for its anchor begun again as often (`verdict::is_outdated`).
+That was tried on three seeds, with votes that take 2 s to sync, and cost 6 s at most.

@@ -52,5 +52,6 @@ From reading: no wall clock is used, the two lives cannot each find itself the y
 ## What is left
 
 1. A seal waits for a stuttering peer as for any straggler, so epochs that are no longer than its pauses take up to twice as long. One whose link is over eight times as fast as the others' may keep its roles.
+   That was tried in the simulator, with two such peers of eight or twelve on links 20 to 200 times as fast. In 16 plays about as many epochs closed as with ordinary links, and no promise was broken. The longest took 19 s, for 11.
 2. Two copies that share no peer do not notice each other.
 3. An update that takes longer than 4 s to hand over still goes with its last holder, since leaving must be bounded. End a training loop on `saved`, as [the guide](../../docs/python.md#what-you-can-rely-on) shows, or take the final model with `swarmstep export`.

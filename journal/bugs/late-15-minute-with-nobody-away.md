@@ -1,6 +1,6 @@
 # LATE 15: after a blackout with a sleeper, voters wait a minute though nobody is away
 
-**Fixed.** It cost time only. The history was right, and lost the one epoch that a blackout may.
+**Narrowed** to swarms whose epochs are long. It costs time only. The history was right, and lost the one epoch that a blackout may.
 
 ## How it showed
 
@@ -37,3 +37,6 @@ The first reproduction held when it was played again. No test has a roster that 
 ## What is left
 
 The wait is as long as before if one of those members is away, if the quorum needs a sleeper's vote, or if epochs are so long that no round begins in time. The minute still begins anew after a try for the head.
+
+With nobody away and epochs of 20 s or 80 s, all waited 63 to 64 s on four seeds of four. With epochs of under two seconds they waited 24 to 25 s. So the fix helps only where epochs are short.
+The expected failure is `so_they_are_if_an_epoch_takes_twenty_seconds`. A quorum that needs a sleeper's vote has no test.

@@ -30,3 +30,5 @@ A swarm that shrinks below three just at a checkpoint keeps that one on its disk
 
 The second cause, for which no fix was tried. No voter signs for a state that it has not reached, so the save waits for the links. The first remains where fewer than three peers can be dialled, since a round then has one decider. Go by `saved`.
 The expected failure is `two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute`, in `crates/lab/tests/round_endings.rs`.
+
+A reviewer also saw late saves where all links are alike, at 1096be3: eight peers of whom three can be dialled, with 40 MB on uplinks of 8 Mbit/s and no faults, had one on each of four seeds. Those were not traced.

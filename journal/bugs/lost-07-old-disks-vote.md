@@ -63,7 +63,7 @@ every voter would not even do, since all of them may be snapshots, and the only 
 
 After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover` makes it one again.
 
-These leave no more trace than a snapshot does. The first three have expected failures in `crates/node/src/disk/tests/votes.rs`.
+These leave no more trace than a snapshot does. The first four have expected failures in `crates/node/src/disk/tests/votes.rs`.
 
 - A false claim.
 - The only voter's original, left behind by a move that recorded no read: by reflink, by `cp` within one overlayfs, from a read-only

@@ -1,6 +1,6 @@
 # WRONG 3: after one `continue` the seals name the wrong rows
 
-**Fixed.** The very next `step()` raises, wherever in a pass the batch was left out.
+**Narrowed.** The very next `step()` raises, wherever in a pass the batch was left out. A loop that computes on another batch than the one that it drew is not noticed.
 
 ## How it showed
 
@@ -53,4 +53,8 @@ Those mends made a sound loop lose steps in silence. With persistent workers, on
 The sampler cannot tell that from a look at the loader, so the third such pass in a row now brings a warning: `test_a_loop_that_loses_the_first_step_of_pass_after_pass_is_told`, which failed before.
 Seven habits of a loop, under four kinds of loader, named no wrong rows, and each that lost steps was warned. With persistent workers and a pass so short that they have drawn all of it, a `break` loses the next step too.
 
+## What is left
+
 The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.
+The seal then names other rows than were trained on, and a row can count several times in an epoch. No fix was tried, since a gradient does not show its rows.
+The expected failure is `test_no_row_counts_twice_though_the_loop_computes_on_a_batch_that_it_has_kept`, in which four rows count four times each.

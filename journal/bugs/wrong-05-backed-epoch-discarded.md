@@ -62,7 +62,8 @@ That rule refuses only a handover of whose voters a quorum has not prevoted. But
 
 The series of cuts was played again, on 50 to 70 seeds each, with disks that fill, with old disks, with a blackout, with an order, and with voters who quit and come back. No backed epoch was lost.
 With quits, 4 of 52 seeds did not save again. In two, resignations outlived a restart, because the hostile swarm restarts a peer under its old id, as no real one does.
-In the other two one peer stayed alone, which is not traced. An idle swarm of eight is backed again after a restart, and after a blackout.
+In the other two one peer stayed alone, which was not traced. A reviewer wrote that attack anew at 1096be3, with up to most of the peers quitting at once. With the old ids 2 of 52 seeds did not save again.
+With a new id at each restart all of 380 did, those two among them, and none lost a backed epoch. No peer stayed alone. An idle swarm of eight is backed again after a restart, and after a blackout.
 
 ## What is left
 

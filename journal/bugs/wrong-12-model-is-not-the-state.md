@@ -1,6 +1,6 @@
 # WRONG 12: the model or the gradient is not the one that is named
 
-**Fixed.** A replaced parameter is refused, a changed one is restored, an interrupted load is finished, and an interrupted step leaves no scale behind.
+**Narrowed.** A replaced parameter is refused, a changed one is restored, an interrupted load is finished, and an interrupted step leaves no scale behind. A load that is interrupted twice is not finished.
 
 ## How it showed
 
@@ -24,10 +24,14 @@ One for each way in `python/tests/test_inputs.py`, which failed before.
 
 Each step and each `skip` walks the model's modules and reads all its parameters once, and a load does so twice more: 0.24 s a pass for 400 million, on one core of a busy machine.
 On another device they are copied to the CPU for that, which was not timed. A change to a narrower float type costs one batch and a warning.
-A second Ctrl-C within the same load still cuts it short, until the next step.
 
 ## Attacks
 
 Not refused, rightly: `torch.compile` of the model, of one layer and of `step`, before or after the `Optimizer` is made, and a change of type.
 The hash brought no warning for a model that joined as `bfloat16`, `float16` or `float64`, with buffers, a frozen tensor and an empty one. It shows the parameters as they are at the step:
 a loop that changes them through `.data` and puts the same bits back before then, as sharpness-aware training does, hands in the gradient that it chose to.
+
+## What is left
+
+A second Ctrl-C within the same load still cuts it short. The model then has half of each state until the next `step` or `skip`, so a handler that saves it saves a model that no epoch names.
+Nothing that is computed on it counts. No fix was tried. The expected failure is `test_so_does_a_second_interrupt_in_the_same_load`.

@@ -24,6 +24,10 @@ ON_LOOPBACK = {"listen": "127.0.0.1:0", "public_address": "127.0.0.1:0", "show_p
 SGD = '[optimizer]\nkind = "sgd"\nlr = 1.0\n'
 
 
+class KnownIssue(Exception):
+    """What an expected failure ends in."""
+
+
 def command(*words) -> str:
     done = subprocess.run([COMMAND, *map(str, words)], capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done.stderr

@@ -1,11 +1,13 @@
 """What a loop hands in is handled rightly or refused at once, and the model is the state that `epoch` names."""
 
 import signal
+from contextlib import suppress
 
 import numpy as np
 import pytest
 import swarmstep
 import torch
+from runs import KnownIssue
 from swarmstep import optimizer as optimizer_module
 from torch import nn
 from torch.utils.data import DataLoader
@@ -78,6 +80,21 @@ def test_the_step_after_a_batch_that_was_left_out_unsaid_is_refused_until_the_lo
     batches = iter(loader)
     while optimizer.epoch < 1:
         train(batches)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 3: the sampler cannot see what is computed on")
+def test_no_row_counts_twice_though_the_loop_computes_on_a_batch_that_it_has_kept(office):
+    # Each row has a weight of its own, which an epoch of 16 rows moves by a sixteenth each time that the row counts.
+    model, optimizer = begin(office, two_layers(torch.zeros(len(DATA)), torch.zeros(1)))
+    batches = iter(DataLoader(range(len(DATA)), batch_sampler=optimizer.sampler(DATA, 4)))
+    kept = next(batches)
+    with suppress(swarmstep.DataSetError):
+        while optimizer.epoch < 1:
+            model["first"][kept].mean().backward()
+            optimizer.step()
+            next(batches)
+    if (times := -16 * model["first"].min().item()) > 1:
+        raise KnownIssue(f"a row has counted {times} times")
 
 
 @pytest.mark.parametrize("is_refused", [True, False])
@@ -377,6 +394,24 @@ def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_
     with pytest.raises(KeyboardInterrupt):
         optimizer.step(samples=16)
     assert (model["first"].item(), model["second"].item(), optimizer.epoch) == (-1, -1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 12: a load is done again only once")
+def test_so_does_a_second_interrupt_in_the_same_load(office, monkeypatch):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    copy, interrupts = optimizer_module._copy, [KeyboardInterrupt] * 2
+
+    def copy_and_be_interrupted(*arguments):
+        copy(*arguments)
+        if interrupts:
+            raise interrupts.pop()
+
+    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_interrupted)
+    (model["first"] + model["second"]).backward()
+    with pytest.raises(KeyboardInterrupt):
+        optimizer.step(samples=16)
+    if {model["first"].item(), model["second"].item()} != {-optimizer.epoch}:
+        raise KnownIssue("the model has half of each state")
 
 
 def test_an_interrupted_step_of_a_grad_scaler_does_not_scale_the_next_twice(office, monkeypatch):

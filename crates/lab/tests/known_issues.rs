@@ -79,6 +79,29 @@ fn saving_goes_on_when_one_of_three_voters_is_back_with_an_empty_folder() {
     assert!(saves, "known issue HANG 4: all three are online, and save nothing");
 }
 
+/// Whether seven of twelve voters go on saving after these `events` have befallen the other five.
+fn saves_without_five(events: &str) -> bool {
+    plays(RUN, &[class("stay", 7, 0), class("five", 5, 0)], events, 260).all(|played| {
+        assert!(saved(&played, 60.0).0 > 0);
+        saves_after(&played, 200.0)
+    })
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn saving_goes_on_when_the_disks_of_two_fifths_of_the_voters_fill_together() {
+    let events = "{ at_s = 60, do = 'quota', class = 'five', share = 1.0 }";
+    assert!(saves_without_five(events), "known issue HANG 4: seven sound disks save nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn saving_goes_on_when_two_fifths_of_the_voters_quit_while_they_are_cut_off() {
+    let events = "{ at_s = 60, do = 'partition', class = 'five', share = 1.0, for_s = 15 },
+                  { at_s = 62, do = 'quit', class = 'five', share = 1.0 }";
+    assert!(saves_without_five(events), "known issue HANG 4: nobody has heard them resign");
+}
+
 /// Whether the other six and six newcomers save again once six of twelve voters have gone at once, in this way.
 fn saves_without_half(exit: &str) -> bool {
     let classes = [class("stay", 6, 0), class("go", 6, 0), class("later", 0, 6)];

@@ -103,6 +103,22 @@ fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
     assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
 }
 
+/// A contribution takes 160 s to upload. Nobody's downlink is thin.
+#[test]
+#[should_panic(expected = "known issue LATE 13")]
+fn a_swarm_whose_uplinks_are_all_thin_stays_in_step() {
+    let text = "duration_s = 1200
+        run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
+        class = [{ name = 'a', count = 6, samples_per_s = 3, up_mbit = 2, down_mbit = 100, latency_ms = 20 }]";
+    for seed in 1..=4 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        let report = &played.report;
+        let is_apart = report.violations.iter().any(|it| it.evidence.contains("after any churn"));
+        assert!(played.halt.is_none(), "seed {seed}: {report}");
+        assert!(!is_apart, "known issue LATE 13: seed {seed}: {report}");
+    }
+}
+
 /// Few checkpoints are late, so this plays until it finds one.
 #[test]
 #[should_panic(expected = "known issue LATE 16")]

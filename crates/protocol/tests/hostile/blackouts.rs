@@ -196,9 +196,9 @@ fn epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang
     }
 }
 
-#[test]
-fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost() {
-    let mut swarm = settled(0);
+/// How long all wait for a quorum after a blackout that has cost the head's update. `then` acts just before they are back.
+fn wait_beside_a_sleeper(seed: u64, then: impl FnOnce(&mut Swarm)) -> Duration {
+    let mut swarm = settled(seed);
     swarm.freeze(SLEEPER, NAP);
     swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
     let head = lose_the_heads_update(&mut swarm, &[0, 1, 2]);
@@ -206,12 +206,28 @@ fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_thou
     swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
 
+    then(&mut swarm);
     (0..SLEEPER).for_each(|index| swarm.reboot(index));
     swarm.tamper = Box::new(Some);
     let back_at = swarm.now;
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum), |_, _| {}));
-    let waited = swarm.now - back_at;
+    swarm.now - back_at
+}
+
+#[test]
+fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_though_the_heads_update_is_lost() {
+    let waited = wait_beside_a_sleeper(0, |_| {});
     assert!(waited < Duration::from_secs(60), "nobody is away, and all waited {waited:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 15")]
+fn so_they_are_if_an_epoch_takes_twenty_seconds() {
+    let slow_down = |swarm: &mut Swarm| (0..PEERS).for_each(|it| swarm.set_trainer(it, Paced(Duration::from_secs(5))));
+    for seed in 0..4 {
+        let waited = wait_beside_a_sleeper(seed, slow_down);
+        assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+    }
 }
 
 /// Restarts all but the sleeper, which has trained on. Only `HOLDER` has the head's update, and `delay` holds it up.

@@ -31,25 +31,31 @@ fn thin(value: &mut Value) {
 
 /// A swarm, and what makes its member send a roll with each check-in. That names one guest, who has just started, 2,000 times.
 fn with_a_liar() -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
-    let mut swarm = crowd(0, charter(), CROWD, Duration::from_millis(200));
+    let mut life = id(CROWD);
+    with_false_rolls(0, move |mut guest| {
+        life.incarnation += 1;
+        (guest["contact"]["id"], guest["contact"]["address"]) = (json!(life), Value::Null);
+        guest["started"] = json!({ "mark": 0, "file": null });
+        json!(vec![(guest, false); 2000])
+    })
+}
+
+/// The same with any `roll`, which is made from the member's own card.
+fn with_false_rolls(seed: u64, mut roll: impl FnMut(Value) -> Value) -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
+    let mut swarm = crowd(seed, charter(), CROWD, Duration::from_millis(200));
     let mut group = Value::Null;
     strike(&mut swarm, |_, sent| {
         json!(sent.message).pointer_mut("/Round/1/Tally/group").filter(|it| it.is_object()).map(|it| group = it.take())
     });
     (group["first"], group["extra"], group["receipt"]) = (json!([]), json!([]), Value::Null);
     ["offered", "complete", "named"].into_iter().for_each(|count| group["counts"][count] = json!(0));
-    let mut life = id(CROWD);
     let lie = move |swarm: &mut Swarm, sent: &Letter| {
         if sent.from != MEMBER {
             return;
         }
         let mut tally = json!(sent.message);
         let Some(card) = tally.pointer("/Round/1/CheckIn/entry/card").cloned() else { return };
-        let mut guest = card.clone();
-        life.incarnation += 1;
-        (guest["contact"]["id"], guest["contact"]["address"]) = (json!(life), Value::Null);
-        guest["started"] = json!({ "mark": 0, "file": null });
-        group["roll"] = json!(vec![(guest, false); 2000]);
+        group["roll"] = roll(card.clone());
         tally["Round"][1] = json!({ "Tally": { "card": card, "may_own": false, "group": group } });
         let message = letter(MEMBER, 0, tally).message;
         for to in (0..CROWD).filter(|&to| to != MEMBER) {
@@ -130,4 +136,29 @@ fn nor_by_having_the_round_begun_again_whenever_its_uploads_are_under_way() {
     let (honest, lied_to) = (closes_with_long_uploads(false), closes_with_long_uploads(true));
     assert!(honest >= 4, "an honest swarm closes only {honest} epochs");
     assert!(2 * lied_to >= honest, "{lied_to} epochs beside a liar, and {honest} without");
+}
+
+/// How many epochs close in two minutes, if the member's rolls have so many peers that do not exist, and are said to be ready.
+fn closes_beside_invented_peers(seed: u64, count: usize) -> u64 {
+    let (mut swarm, lie) = with_false_rolls(seed, |card| {
+        let invent = |index: usize| {
+            let mut guest = card.clone();
+            (guest["contact"]["id"], guest["invitation"]) = (json!(id(index)), json!(index));
+            (guest, true)
+        };
+        json!(Vec::from_iter((CROWD..CROWD + count).map(invent)))
+    });
+    let before = swarm.closed();
+    swarm.run(2 * MINUTE, |_| false, lie);
+    swarm.closed() - before
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 12")]
+fn nor_by_having_peers_that_it_has_invented_seated() {
+    for seed in 0..4 {
+        let [honest, lied_to] = [0, 2 * CROWD].map(|count| closes_beside_invented_peers(seed, count));
+        assert!(honest >= 60, "an honest swarm closes only {honest} epochs");
+        assert!(2 * lied_to >= honest, "known issue HOLE 12: {lied_to} epochs beside a liar, and {honest} without");
+    }
 }

@@ -88,6 +88,10 @@ impl Attack {
     /// Tries to leave only the `kept` as voters.
     fn hand_over(&mut self, term: u32, kept: &[usize]) {
         let round = self.muster(term, kept);
+        self.hand_over_in(round, kept);
+    }
+
+    fn hand_over_in(&mut self, round: RoundId, kept: &[usize]) {
         let (newest, tip) = (self.swarm.peer(0).anchors().newest().clone(), self.swarm.peer(0).snapshot().tip);
         let next = self.voters().list().iter().filter(|voter| kept.iter().any(|&index| id(index).key == voter.peer));
         let body = AnchorBody {
@@ -153,4 +157,23 @@ fn a_voter_cannot_drop_others_that_are_in_touch_and_cannot_be_dialled() {
     attack.swarm.tamper = Box::new(|sent| Some(sent).filter(|it| it.to < 9 || it.from == MEMBER));
     attack.hand_over(10, &Vec::from_iter(0..9));
     assert!(attack.voters().list().len() == PEERS, "known issue HOLE 4: three voters that are in touch were dropped");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 4")]
+fn a_leader_cannot_hand_the_votes_of_a_swarm_that_is_being_switched_off_to_the_dead() {
+    let (mut attack, mut resignations) = (Attack::new(&[9, 10, 11]), Vec::new());
+    let round = attack.muster(10, &Vec::from_iter(0..PEERS));
+    attack.victims.iter().for_each(|&index| attack.swarm.ask_to_leave(index));
+    let listen = |_: &mut Swarm, sent: &Letter| {
+        let told = &json!(sent.message)["Anchoring"]["Resigned"]["resignations"];
+        resignations.extend(told.as_array().into_iter().flatten().cloned());
+    };
+    attack.swarm.run(Duration::from_millis(100), |_| false, listen);
+    resignations.sort_by_key(Value::to_string);
+    resignations.dedup();
+    assert_eq!(resignations.len(), attack.victims.len());
+    attack.tell(&json!({ "Anchoring": { "Resigned": { "resignations": resignations, "may_leave": false } } }));
+    attack.hand_over_in(round, &[MEMBER, 9, 10, 11]);
+    assert!(attack.voters().list().len() == PEERS, "known issue HANG 4: three of the four voters are dead");
 }

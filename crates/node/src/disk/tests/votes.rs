@@ -246,3 +246,25 @@ fn a_backup_that_is_claimed_though_its_peer_has_voted_since_has_no_vote() {
     claim(&shell.0.path().join("backup")).unwrap();
     assert!(!shell.has_vote("backup"), "known issue LOST 7: a false claim is believed");
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn a_vote_file_that_was_moved_aside_and_is_moved_back_has_no_vote() {
+    let shell = Shell::new(false);
+    shell.run("mv peer/votes aside");
+    shell.vote();
+    shell.run("mv aside peer/votes");
+    assert!(!shell.has_vote("peer"), "known issue LOST 7: the old file is taken for the true one");
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue LOST 7")]
+fn nor_has_one_that_is_put_back_by_a_hard_link_and_then_touched() {
+    let shell = Shell::new(false);
+    shell.run("cp -al peer old");
+    shell.vote();
+    shell.run("ln -f old/votes peer/votes && touch peer/votes");
+    assert!(!shell.has_vote("peer"), "known issue LOST 7: the old file is taken for the true one");
+}

@@ -1,11 +1,13 @@
 //! Members who try to choose what an invitation names, or to keep its bearer out once it names them.
 
 use swarmstep_trust::MAX_ACQUAINTANCES;
+use swarmstep_trust::door::Knock;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::rig::invitation;
 use super::*;
-use crate::admission::errand;
+use crate::admission::{callers, errand};
+use crate::net::reach::Reach;
 use crate::{JoinError, join, scout, transport};
 
 async fn host_of(name: &str, public_address: SocketAddr) -> Host {
@@ -53,6 +55,19 @@ async fn a_members_relay_to_another_member_is_not_named_in_its_place() {
     assert_eq!(chosen(named.address, &[]).await, [ben.address]);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue LATE 1")]
+async fn nor_is_its_relay_to_a_member_that_has_announced_no_address() {
+    let mut named = host_of("ada", any_port()).await;
+    let mut ben = Host::with(settings_of(Identity::generate(), "ours", "ben", VERSION)).await;
+    ben.ask(|network| network.reach = Reach::declined()).await;
+    let relay = Relay::to(ben.address, FAST).await;
+    let mal = host_of("mal", relay.address).await;
+    connect(&mal, &mut ben).await;
+    connect(&mal, &mut named).await;
+    assert!(!chosen(named.address, &[]).await.contains(&relay.address), "known issue LATE 1: the relay is named");
+}
+
 /// A way to `target` that hangs up on so many calls first, and ends no later one unless it `closes`.
 async fn way_to(target: SocketAddr, missed: usize, closes: bool) -> SocketAddr {
     let listener = TcpListener::bind(any_port()).await.unwrap();
@@ -98,6 +113,19 @@ async fn a_named_member_that_claims_another_version_keeps_no_newcomer_out() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue LATE 1")]
+async fn nor_does_it_stop_a_peer_that_has_the_charter_and_has_yet_to_look_a_name_up_again() {
+    let mal = Host::with(settings_of(Identity::generate(), "ours", "mal", VERSION + 1)).await;
+    let (mut peer, honest) = (Host::new().await, Host::with(public()).await);
+    peer.send(mal.contact(), 0, None);
+    peer.until(|network| network.admission.only_other_version().is_some()).await;
+    let name = format!("localhost:{}", honest.address.port()).parse().unwrap();
+    peer.order(|network| network.look_for(vec![name]));
+    let next = peer.first(|event| matches!(event, Met(_) | NetEvent::Barred(_)).then_some(event)).await;
+    assert!(matches!(next, Met(_)), "known issue LATE 1: {next:?}");
+}
+
+#[tokio::test]
 async fn a_volunteer_with_the_oldest_connections_to_the_named_peer_keeps_no_other_out_of_an_invitation() {
     let (mut named, mut crowd) = (host_of("ada", any_port()).await, Vec::new());
     for _ in 0..16 {
@@ -140,4 +168,39 @@ async fn a_named_member_does_not_end_the_search_while_a_host_name_cannot_be_look
     let (began, patience) = (tokio::time::Instant::now(), Duration::from_secs(2));
     join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, patience).await.unwrap_err();
     assert!(began.elapsed() >= patience, "the name was not given its time");
+}
+
+/// Whether an emptied peer gets the charter from a member who makes so many `calls`, while the `stallers` send nothing.
+#[cfg(target_os = "linux")]
+async fn gets_the_charter_beside(stallers: u8, calls: usize) -> bool {
+    // No other test listens on these hosts, so the port stays free.
+    let listen =
+        std::net::TcpListener::bind((std::net::Ipv4Addr::new(127, 0, 6, stallers), 0)).unwrap().local_addr().unwrap();
+    let (own, honest) = (invitation("ours", "eve"), Host::with(public()).await);
+    let call = async {
+        let (mut tcp, mut held) = (transport::tcp(), Vec::new());
+        for staller in 0..stallers {
+            let identity = Identity::generate();
+            let knock = Knock::Enter(invitation("ours", &format!("mal{staller}")).pass(identity.key(), &identity));
+            let dialling = errand::dial(&mut tcp, listen);
+            held.push(errand::knock(dialling, &identity, VERSION, knock).await.unwrap());
+        }
+        for _ in 0..calls {
+            honest.greet(listen);
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = callers::await_charter(transport::tcp(), listen, VERSION, &own) => true,
+        () = call => false,
+    }
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")] // Elsewhere loopback may have only one address.
+#[should_panic(expected = "known issue HANG 6")]
+async fn four_members_that_call_and_send_nothing_do_not_keep_the_charter_from_an_emptied_peer() {
+    assert!(gets_the_charter_beside(3, 25).await, "three leave a place free");
+    assert!(gets_the_charter_beside(4, 5).await, "known issue HANG 6: they hold every place for a charter");
 }
