@@ -1,6 +1,6 @@
 # WRONG 1: data sets of different lengths are accepted, and rows count twice
 
-**Fixed.** Rows are drawn only in a run whose charter says how many there are.
+**Narrowed.** Rows are drawn only in a run whose charter says how many there are. Their contents and their order are not checked.
 
 ## How it showed
 
@@ -20,8 +20,13 @@ A sample's id is a place in a shuffle that depends on the count of rows. Without
 
 ## Cost
 
-A run without `rows` can be trained only by loops with data of their own. Data sets of one length but other contents still cannot be told apart.
+A run without `rows` can be trained only by loops with data of their own.
 
 ## Attacks
 
 `Peer.draw` with a count of its own is refused too, and now has a test. The examples and the README's walk-through still run.
+
+## What is left
+
+Data sets of one length but other contents, or another order, cannot be told apart. One row then has different ids at two peers, and can count twice in an epoch, with no warning.
+No fix was tried. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
