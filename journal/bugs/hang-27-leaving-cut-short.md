@@ -19,6 +19,11 @@ PyTorch's handler of SIGCHLD raises when a worker dies. That ended the wait in `
 
 `test_an_error_from_a_signal_handler_does_not_cut_the_leaving_short`, in `python/tests/test_process.py`, failed before.
 
+## Attacks
+
+A second tester sent 135 signals to process groups, and all left in good order. But a first SIGTERM during the wait at the interpreter's exit still cut that short. `SystemExit` is now kept until the peer
+has left too, for 8 s at most. The test is `test_nor_does_a_sigterm_that_comes_while_the_interpreter_exits`.
+
 ## Cost
 
 A handler of the program's own that raises, such as a timeout's, no longer ends that wait.

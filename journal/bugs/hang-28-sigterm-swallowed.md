@@ -16,7 +16,7 @@ The request is remembered. Until that peer is closed, each `step` or `skip` rais
 
 ## Tests
 
-`test_a_sigterm_that_python_swallows_still_ends_the_loop`, in `python/tests/test_process.py`, failed before.
+`test_a_sigterm_that_python_swallows_still_ends_the_loop`, in `python/tests/test_process.py`, failed before. A second tester played the first script again, and all 29 tries left.
 
 ## Cost
 

@@ -21,6 +21,10 @@ whose close is far off also begins again once a member can no longer be dialled 
 `voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_lapsed` and `a_round_with_no_close_in_sight_leaves_hosts_whose_addresses_have_lapsed`,
 in `crates/protocol/tests/hostile/roles.rs`, failed before.
 
+## Attacks
+
+A second tester played the first two cases twice each, and the swarm saved again after 31 and about 50 s. Five voters, a lapse with no cut, and an idle swarm held too.
+
 ## Cost
 
 One more roster for each change of address, in a round that waits or is far from its close.

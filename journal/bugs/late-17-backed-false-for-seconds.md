@@ -22,5 +22,5 @@ It waits after a second and a half. The check from outside is unchanged.
 
 ## Cost
 
-A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every second and a half. Its loss of samples was not measured.
+A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every second and a half. A second tester measured a fifth fewer steps with epochs of 0.4 s, and no loss with epochs of 2 s.
 `status()["backed_epoch"]` never waits.

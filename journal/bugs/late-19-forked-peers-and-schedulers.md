@@ -20,6 +20,11 @@ Each process starts its own writer, `multiprocessing` closes the peer as its chi
 `test_a_peer_in_a_child_of_multiprocessing_speaks_and_leaves_in_good_order`, in `python/tests/test_process.py`, and `test_a_scheduler_that_cycles_the_momentum_only_warns`, in
 `python/tests/test_inputs.py`. Both failed before.
 
+## Attacks
+
+A second tester found that the fix closed the peer under a thread that was still training, if the child's main function had returned. It now waits for such threads.
+The test is `test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains`.
+
 ## Cost
 
 None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:

@@ -43,6 +43,11 @@ In `crates/protocol/tests/hostile/blackouts.rs`, where a blackout drops every wr
 The model in `anchor/models/lasting.rs` has the real anchors and tiers. It finds a loss if no disk is waited for, and if the tiers ignore the disks.
 `a_former_holder_keeps_its_journal_until_the_floor_has_passed_it` is in `checkpoints/tests.rs`.
 
+## Attacks
+
+- **A swarm that stopped training while its disks lagged was never backed again.** A tester found it on real processes. A holder leaves an epoch out of its journal when it has too much to write, and closed
+  that gap only at the next epoch. It now does so once its disk is idle. The test is `the_last_epoch_is_backed_once_slow_disks_have_caught_up_though_nobody_trains_on`.
+
 ## Cost
 
 While every holder that votes lags, `backed` is false and `backed_epoch` lags as they do. A holder that is no voter does not count. A blackout still loses those epochs, but none was called backed.

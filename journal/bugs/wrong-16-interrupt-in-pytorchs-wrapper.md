@@ -21,6 +21,11 @@ The clean-up is now outside PyTorch's wrapper, and around `skip` too. `grad_scal
 In `python/tests/test_inputs.py`, each of which failed before: `test_a_step_that_is_interrupted_in_pytorchs_wrapper_clears_its_gradient`, `test_an_interrupted_skip_clears_its_gradient`,
 and `test_a_grad_scaler_that_is_interrupted_just_before_the_step_does_not_scale_the_next_twice`.
 
+## Attacks
+
+A second tester played the first scripts again. With the scaler, none of 178 seals was wrong. Without sampler or `zero_grad()`, 1 of 168 still was, where it had been 9 to 11: that interrupt came as `step` was
+entered, before its first line. No code of ours can tell that from one just before the call. With the `zero_grad()` that the guide now asks of a loop that catches Ctrl-C, none of 333 was wrong.
+
 ## Cost
 
 A loop cannot set a `grad_scale` of its own beside a `GradScaler`: the scaler's replaces it. An interrupt that comes before `step` has begun, in `backward()` or in the scaler, leaves the gradients as in

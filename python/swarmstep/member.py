@@ -4,10 +4,11 @@ import json
 import multiprocessing.util
 import os
 import sys
+import threading
 import time
 import warnings
 import weakref
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
@@ -81,7 +82,7 @@ class Member:
         self._finalizer = finalizer = weakref.finalize(self, _leave, self._node)
         if multiprocessing.parent_process() is not None:
             # Such a child ends without the interpreter's exit.
-            multiprocessing.util.Finalize(None, finalizer, exitpriority=0)
+            multiprocessing.util.Finalize(None, _after_other_threads, [finalizer], exitpriority=0)
         node = weakref.ref(self._node)
         signals.leave_on_sigterm(lambda: (it := node()) is not None and it.is_open())
         forks.guard(self._node)
@@ -259,6 +260,19 @@ def _leave(node: _core.Node) -> None:
     # The second is the exception with which the interpreter is exiting.
     errors = sys.exc_info()[1], None if sys.flags.interactive or hasattr(sys, "ps1") else vars(sys).get("last_value")
     node.close(signals.is_terminated() or any(isinstance(error, KeyboardInterrupt) for error in errors))
+
+
+def _after_other_threads(leave: Callable[[], object]) -> None:
+    """`multiprocessing` runs its finalizers before it waits for threads, which may be training still."""
+    others = [it for it in threading.enumerate() if not it.daemon and it is not threading.current_thread()]
+
+    def wait_and_leave() -> None:
+        for thread in others:
+            thread.join()
+        leave()
+
+    # Some, such as a pool's workers, end only once this thread has moved on.
+    threading.Thread(target=wait_and_leave).start() if others else leave()
 
 
 def read(plane: _core.Plane, size: int) -> Values:

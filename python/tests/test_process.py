@@ -168,6 +168,62 @@ def test_an_error_from_a_signal_handler_does_not_cut_the_leaving_short(office):
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
+def test_nor_does_a_sigterm_that_comes_while_the_interpreter_exits(office):
+    office.init(1)
+    code = f"""
+        import atexit
+        peer = swarmstep.Peer(**first)
+        while peer.epoch < 3:
+            peer.step([1], 16)
+        with open({str(office.folder / "faults")!r}, "w") as rules:
+            print("sync first-peer slow 300 0 -1", file=rules)
+        signal.signal(signal.SIGALRM, lambda *_: signal.raise_signal(signal.SIGTERM))
+        atexit.register(signal.setitimer, signal.ITIMER_REAL, 0.1)
+    """
+    office.script(code, env=with_faults(office)).wait(PATIENCE_S)
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+def test_a_peer_leaves_although_its_disk_hangs_if_the_loop_has_caught_ctrl_c(office):
+    office.init(1)
+    code = f"""
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        with swarmstep.Peer(**first) as peer:
+            with open({str(office.folder / "faults")!r}, "w") as rules:
+                print("sync first-peer hang 0 0 -1", file=rules)
+            try:
+                while True:
+                    signal.setitimer(signal.ITIMER_REAL, 2)
+                    peer.step([1], 16)
+            except KeyboardInterrupt:
+                pass
+    """
+    assert office.script(code, env=with_faults(office)).wait(PATIENCE_S) == 0
+
+
+def test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains(office):
+    office.init(1)
+    process = office.script("""
+        import multiprocessing, threading
+        from concurrent.futures import ThreadPoolExecutor
+
+        def train():
+            threading.main_thread().join()
+            while peer.epoch < 3:
+                peer.step([1], 16)
+
+        def begin():
+            global peer, idle
+            peer, idle = swarmstep.Peer(**first), ThreadPoolExecutor()
+            idle.submit(int)
+            threading.Thread(target=train).start()
+
+        multiprocessing.get_context("fork").Process(target=begin).start()
+    """)
+    process.wait(PATIENCE_S)
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
     office.init(1)
     process = office.script("""

@@ -4,10 +4,11 @@ use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU64;
 use std::path::{self, Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use numpy::PyReadonlyArray1;
-use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit, PyValueError};
 use pyo3::prelude::*;
 use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::Phase;
@@ -32,6 +33,8 @@ pub struct PyNode {
     no_route: JoinError,
     /// When it was first told to leave in a hurry.
     hurried_at: OnceLock<Instant>,
+    /// Whether Ctrl-C ended its last wait. A loop that catches that and leaves is in a hurry too.
+    was_interrupted: AtomicBool,
 }
 
 #[pymethods]
@@ -83,7 +86,13 @@ impl PyNode {
         let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
         let life = life.map_err(|error| errors::of_start(&error))?;
         caps.keep_in(&life.folder).map_err(errors::of_folder)?;
-        Ok(Self { life, search_patience, no_route, hurried_at: OnceLock::new() })
+        Ok(Self {
+            life,
+            search_patience,
+            no_route,
+            hurried_at: OnceLock::new(),
+            was_interrupted: AtomicBool::new(false),
+        })
     }
 
     #[getter]
@@ -131,7 +140,7 @@ impl PyNode {
     /// Waits until the node wants a batch.
     fn wait(&self, py: Python<'_>) -> PyResult<Turn> {
         let (life, mut found_at) = (self.life()?, Instant::now());
-        patience::until(py, || {
+        let waited = patience::until(py, || {
             if let Some(outcome) = self.running().map(|life| life.desk.take_turn()).transpose() {
                 return Some(outcome);
             }
@@ -141,7 +150,10 @@ impl PyNode {
             }
             (found_at.elapsed() > self.search_patience.max(patience::SLICE))
                 .then(|| Err(errors::of_join(&self.no_route)))
-        })?
+        });
+        let is_interrupted = waited.as_ref().is_err_and(|error| error.is_instance_of::<PyKeyboardInterrupt>(py));
+        self.was_interrupted.store(is_interrupted, Relaxed);
+        waited?
     }
 
     /// Answers the turn with a mean gradient: `scale` times the parts, each at its offset, and zero elsewhere.
@@ -223,15 +235,20 @@ impl PyNode {
     fn close(&self, py: Python<'_>, is_hurried: bool) -> PyResult<()> {
         let Ok(life) = self.life() else { return Ok(()) };
         life.handle.leave();
-        if is_hurried {
+        if is_hurried || self.was_interrupted.load(Relaxed) {
             self.hurried_at.get_or_init(Instant::now);
         }
         let has_ended = || life.desk.papers_when(|papers| papers.ending.is_some()).ending.is_some();
         let mut outcome = Ok(());
         loop {
             match patience::until(py, || (has_ended() || self.is_out_of_time()).then_some(())) {
-                // PyTorch's handler raises when a loader's worker dies. Unlike Ctrl-C, that is no wish to stop waiting.
-                Err(error) if error.is_instance_of::<PyException>(py) => outcome = outcome.and(Err(error)),
+                // Handlers raise on SIGTERM, and when a loader's worker dies. Only Ctrl-C is a wish to stop waiting.
+                Err(error) if !error.is_instance_of::<PyKeyboardInterrupt>(py) => {
+                    if error.is_instance_of::<PySystemExit>(py) {
+                        self.hurried_at.get_or_init(Instant::now);
+                    }
+                    outcome = outcome.and(Err(error));
+                }
                 waited => return waited.and(outcome),
             }
         }

@@ -20,6 +20,8 @@ use crate::transfer::Exchange;
 const MAX_UPDATES: u64 = 16;
 /// A disk that has so many still to write has fallen behind.
 const MAX_BACKLOG: usize = 3;
+/// A gap in the journal is closed no sooner than this after a write has failed or was left out.
+const MEND_AFTER: Duration = Duration::from_secs(10);
 
 struct Entry {
     seal: Seal,
@@ -140,6 +142,14 @@ impl Checkpoints {
         let is_long = journal.updates.range(journal.base.unwrap_or_default()..).count() as u64 > MAX_UPDATES;
         // Each state that waits to be written stays in memory.
         if is_stored || (journal.end.is_none() || is_long) && !self.is_writing() {
+            self.rebase(cx, held);
+        }
+    }
+
+    /// Closes a gap once the disk is idle. The next epoch would too, but none may come, and until then this one is not backed.
+    pub(super) fn mend_journal(&mut self, cx: &mut Context, held: &Held) {
+        let is_idle = !self.is_writing() && self.journal.backlog().next().is_none();
+        if self.journal.end.is_none() && is_idle && self.disk_failed_at.is_none_or(|at| cx.since(at) >= MEND_AFTER) {
             self.rebase(cx, held);
         }
     }

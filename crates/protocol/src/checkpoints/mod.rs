@@ -243,6 +243,8 @@ impl Checkpoints {
                     self.make_room(cx, &held.seal, pinned);
                 }
                 self.keep(cx, held, exchange);
+            } else if is_holder {
+                self.mend_journal(cx, held);
             }
         }
         if has_new_holders {

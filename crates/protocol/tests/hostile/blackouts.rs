@@ -169,6 +169,20 @@ fn a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow() {
 }
 
 #[test]
+fn the_last_epoch_is_backed_once_slow_disks_have_caught_up_though_nobody_trains_on() {
+    for seconds in [20, 25, 33] {
+        let mut swarm = settled(seconds);
+        slow_down(&mut swarm, 0..PEERS, 15);
+        swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
+        (0..PEERS).for_each(|index| swarm.set_trainer(index, Paced(1000 * LATE)));
+        swarm.run(NAP, |_| false, |_, _| {});
+        slow_down(&mut swarm, 0..0, 0);
+        swarm.run(LATE, |_| false, |_, _| {});
+        assert!(swarm.peers().all(|peer| peer.snapshot().is_backed()), "after {seconds} s");
+    }
+}
+
+#[test]
 fn a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_head() {
     for seed in 0..3 {
         let mut swarm = settled(seed);
