@@ -169,16 +169,17 @@ fn a_blackout_loses_one_backed_epoch_at_most_though_every_sync_is_slow() {
 }
 
 #[test]
-fn the_last_epoch_is_backed_once_slow_disks_have_caught_up_though_nobody_trains_on() {
-    for seconds in [20, 25, 33] {
-        let mut swarm = settled(seconds);
-        slow_down(&mut swarm, 0..PEERS, 15);
-        swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
+fn the_last_epoch_is_backed_once_the_disks_work_again_though_nobody_trains_on() {
+    for seed in 0..3 {
+        let mut swarm = settled(seed);
+        let is_write = |work: &Work| matches!(work, Work::Store { .. } | Work::StoreUpdate { .. });
+        swarm.meddle = Box::new(move |_, work| is_write(work).then_some(Mishap::Gives(None)));
+        assert!(swarm.closes(3, RECOVERY));
         (0..PEERS).for_each(|index| swarm.set_trainer(index, Paced(1000 * LATE)));
+        swarm.run(Duration::from_secs(3), |_| false, |_, _| {});
+        swarm.meddle = Box::new(|_, _| None);
         swarm.run(NAP, |_| false, |_, _| {});
-        slow_down(&mut swarm, 0..0, 0);
-        swarm.run(LATE, |_| false, |_, _| {});
-        assert!(swarm.peers().all(|peer| peer.snapshot().is_backed()), "after {seconds} s");
+        assert!(swarm.peers().all(|peer| peer.snapshot().is_backed()), "seed {seed}");
     }
 }
 
