@@ -72,7 +72,7 @@ The rules of anchors were modelled before their code was finished, and the model
 | Resignations leave a quorum that can go on, and never a sole voter | `Voters::succeed_without`, `AnchorLog` | the same machines, any of which resign; 5 voters who become 3 or 2, with one old disk or liar | |
 | A backed peer has every head that was anchored before it woke | none | 4 voters, 3 anchors that arrive however late, 2 wakings | 946,179 |
 | No series of cuts loses a backed epoch | `AnchorLog::next`, `AnchorBody::tier` | 3 voters and 3 anchors, or one more of either †; 6 seals; no restart or handover | 1,995,752 with 4 voters |
-| A blackout loses one backed update at most, however the disks lag | `AnchorLog::next`, `AnchorBody::tier` | 3 anchors, or 4 †; 9 seals; any report of what is synced; one blackout | |
+| A blackout loses one backed update at most, however the disks lag, and voters know each branch that would lose more | `AnchorLog::next`, `AnchorBody::tier`, `AnchorBody::lacks_lasting` | 3 anchors, or 4 †; 9 seals; any report of what is synced; one blackout | |
 
 ### What the voters bear
 

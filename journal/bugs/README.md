@@ -25,7 +25,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 14](lost-14-rollback-targets-all-recent.md) | a large model had nothing older than two hours to roll back to | fixed |
 | [LOST 15](lost-15-backed-epochs-on-slow-disks.md) | where every holder's sync is slower than an epoch, backed epochs were on no disk | fixed |
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | **narrowed** |
-| [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | **narrowed** |
+| [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
+| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
 
 ## Wrong answers
 

@@ -46,8 +46,7 @@ A run still passes, with a line that says "known issue", if
 
 Neither of the two losses has a fix that keeps the other promises.
 
-- Epochs that only harmed disks had exist nowhere. To a quorum that has restarted, an absent disk looks like a harmed one. Voters could refuse for ever a head that lacks the backed seal. A blackout that
-  took the holders for good would then stop the run until the organiser recovers, which gives up the same epochs. So they wait a minute, and only `saved` is promised beyond that. That rule was not run.
+- Epochs that only harmed disks had exist on no disk. For absent disks voters now [wait without a limit](lost-19-backed-epochs-given-up.md) if more than one backed epoch is at stake, and a minute for the rest.
 - A copy can be lost just after its holder's last word, however many words are asked for. To the leader that is the same as a loss just after the save, and the two holders that are left make it good in the same way.
 
 Nor does any rule demand that epochs close during a storm: [HANG 21](hang-21-hung-mark-stops-the-host.md) stopped a swarm for 148 s in a run that passed.

@@ -24,7 +24,7 @@
 ## Tests
 
 `a_sleepers_branch_yields_to_holders_that_lack_only_the_anchored_heads_update` lost 12 updates before, and loses one.
-`a_sleeper_that_wakes_ten_seconds_before_the_minute_after_a_blackout_is_over_is_heard_in_time` lost all 18, and loses one at most.
+`a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_ten_seconds`, in its first form, lost all 18, and loses one at most.
 `no_backed_epochs_are_lost_to_a_sleepers_branch_though_anchors_were_held_up` holds the anchors up for 14 s, and failed before.
 From outside: `python -m outside --case sleeper-and-last-update`.
 

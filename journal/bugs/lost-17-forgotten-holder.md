@@ -1,6 +1,6 @@
 # LOST 17: voters with damaged states did not wait for a holder that has no vote
 
-**Narrowed.** Beside a sleeper they wait again. With no sleeper they still do not.
+**Fixed.** An anchor names the holders that have no vote, and voters wait for those too.
 
 ## How it showed
 
@@ -16,16 +16,14 @@ rosters, which need not list the holders. A round at rest (`lack`, in `crates/pr
 
 A running round ends the minute early only if the voter has had a tip that holds the backed seal, or is within one update of the anchored head.
 
+That did not help a round at rest. The same rule there made a sole peer with an old disk wait a minute for nobody (`lab fuzz --seeds 999990 --one-state`). So an anchor now names
+the holders in its head's roster that are not voters, and those count as away whatever roster a voter knows. If backed epochs are at stake, the wait [has no limit](lost-19-backed-epochs-given-up.md).
+
 ## Tests
 
-`a_holder_without_a_vote_has_its_minute_beside_a_sleeper`, in `crates/protocol/tests/hostile/blackouts.rs`, failed before. The tester's case now holds.
+`a_holder_without_a_vote_has_its_minute_beside_a_sleeper`, in `crates/protocol/tests/hostile/blackouts.rs`, and `a_holder_without_a_vote_has_its_minute_though_the_voters_know_no_roster_that_lists_it` failed before. The tester's case now holds.
 
 ## Cost
 
 Voters whose states are all old or damaged wait the whole minute beside a sleeper, as they did before LATE 15 was fixed.
-
-## What is left
-
-With no sleeper, voters whose newest state is from before a holder joined do not wait for it, if it has no vote. The expected failure is
-`a_holder_without_a_vote_has_its_minute_though_the_voters_know_no_roster_that_lists_it`. The same rule mends that, but then a sole peer with an old disk waits a minute for nobody,
-which breaks promise 4 (`lab fuzz --seeds 999990 --one-state`). An anchor could say who was in its head's roster.
+An anchor grows by a byte, and by 32 for each such holder, so messages and vote files have a new format.

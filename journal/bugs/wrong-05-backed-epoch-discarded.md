@@ -67,5 +67,4 @@ With a new id at each restart all of 380 did, those two among them, and none los
 
 ## What is left
 
-Nothing that cuts or pauses can do. A voter that is restarted keeps the backed state only if it is a holder. So backed epochs are still lost if a quorum meets in which every voter that had them has been
-restarted, and nobody who has them, none of the five holders either, comes within a minute. To that quorum it is a blackout with the holders away: see [CHECK 2](check-02-silent-excuses.md#what-is-left).
+Nothing that cuts or pauses can do. A voter that is restarted keeps the backed state only if it is a holder, and a quorum of those once went on without it after a minute. That is [LOST 19](lost-19-backed-epochs-given-up.md).

@@ -1,7 +1,9 @@
 //! Small simulated swarms that go on for long without a quorum, or in which a peer sleeps through a blackout. The work
 //! that was done must outlast both.
 
-use swarmstep_lab::record::{Entry, History, Line};
+use std::collections::HashMap;
+
+use swarmstep_lab::record::{Entry, History, Line, Wait};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Options, Played};
 
@@ -72,11 +74,19 @@ fn blackout_with_a_sleeper(seed: u64, wakes_at_s: f64) -> Played {
 }
 
 #[test]
-fn a_sleeper_that_wakes_ten_seconds_before_the_minute_after_a_blackout_is_over_is_heard_in_time() {
-    for seed in 1..4 {
-        let is_anchor = |line: &&Line| line.t > 81.0 && matches!(line.entry, Entry::Anchored(_));
-        let over_s = blackout_with_a_sleeper(seed, 199.0).lines.iter().find(is_anchor).expect("the swarm goes on").t;
-        let (made, lost) = made_and_lost(&blackout_with_a_sleeper(seed, over_s - 10.0), 81.0);
+fn a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_ten_seconds() {
+    for (seed, wakes_at_s) in (1..4).flat_map(|seed| [(seed, 144.0), (seed, 175.0)]) {
+        let played = blackout_with_a_sleeper(seed, wakes_at_s);
+        let (made, lost) = made_and_lost(&played, 81.0);
         assert!(made > 10 && lost <= 1, "seed {seed}: of {made} updates, {lost} are lost");
+        let is_anchor = |line: &&Line| line.t > 81.0 && matches!(line.entry, Entry::Anchored(_));
+        let over_s = played.lines.iter().find(is_anchor).expect("the swarm goes on").t;
+        assert!(over_s > wakes_at_s, "seed {seed}: it goes on at {over_s} s");
+        let lack_it = |t: f64| {
+            let waits = played.lines.iter().filter(|line| line.t < t && matches!(line.entry, Entry::Waiting { .. }));
+            let last = HashMap::<_, _>::from_iter(waits.map(|line| (&line.peer, &line.entry)));
+            last.into_values().filter(|entry| **entry == Entry::Waiting { wait: Some(Wait::Backed) }).count()
+        };
+        assert_eq!((lack_it(wakes_at_s), lack_it(wakes_at_s + 10.0)), (12, 0), "seed {seed}");
     }
 }

@@ -93,14 +93,16 @@ fn epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out
 #[test]
 #[should_panic(expected = "known issue LATE 13")]
 fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
-    let text = "seed = 1
-        duration_s = 300
+    let text = "duration_s = 300
         run = { target_samples = 1500, padding_mb = 100, checkpoint_every = 10 }
         class = [{ name = 'a', count = 2, samples_per_s = 3, up_mbit = 100, down_mbit = 10, latency_ms = 20 },
                  { name = 'n', count = 12, samples_per_s = 3, up_mbit = 100, latency_ms = 20, reachable = false }]";
-    let lines = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).lines;
-    let musters = lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count();
-    assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
+    for seed in 1..4 {
+        let scenario = Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap();
+        let lines = sim::play(&scenario, &Options::default()).lines;
+        let musters = lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count();
+        assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
+    }
 }
 
 /// A contribution takes 160 s to upload. Nobody's downlink is thin.

@@ -118,6 +118,12 @@ pub enum Wait {
         /// How many there are.
         voters: u32,
     },
+    /// The best state in reach lacks backed epochs, and a voter or a holder is away. This lasts until one is back that
+    /// has them, or all are back, or the organiser recovers.
+    Backed {
+        /// The newest of them.
+        epoch: Epoch,
+    },
     /// The run had got further than the best state in reach. This lasts a minute at most.
     NewerState {
         /// How far.

@@ -232,6 +232,7 @@ impl<'a> Swarm<'a> {
             // No lab event raises a mark above what was sealed, or keeps a file from being read twice.
             Wait::Mark | Wait::Disk => false,
             Wait::State => self.holdings.lack_state(members),
+            Wait::Backed => self.holdings.lack_backed(members),
             Wait::Quorum | Wait::Seat | Wait::Votes => self.holdings.lack_quorum(members),
             // A running branch that lacks the head gets no votes for a minute either.
             Wait::NewerState if members.iter().any(is_running) => {
@@ -318,6 +319,10 @@ impl<'a> Swarm<'a> {
                 || format!("{} peers have no quorum to save this; {}", able.len(), self.absent_voters(&able));
             return findings.excuse(excuse, t, None, epoch, evidence);
         }
+        if !lacks_quorum && self.holdings.lack_backed(&able) {
+            let evidence = || format!("{} peers lack backed epochs, and so may not save this", able.len());
+            return findings.excuse(Excuse::NoBackedState, t, None, epoch, evidence);
+        }
         let evidence = match lacks_quorum {
             true => "has no quorum to save this checkpoint, since voters have quit without handing over",
             false => "has a quorum within reach, but nothing was saved within a minute of this checkpoint",
@@ -385,6 +390,7 @@ impl<'a> Swarm<'a> {
                     let excuse = match wait {
                         Wait::Quorum | Wait::Seat | Wait::Votes | Wait::Unanchored => Excuse::NoQuorum,
                         Wait::State => Excuse::NoState,
+                        Wait::Backed => Excuse::NoBackedState,
                         _ => Excuse::BlackoutsMinute,
                     };
                     let evidence =

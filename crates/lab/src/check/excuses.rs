@@ -12,6 +12,8 @@ pub enum Excuse {
     NoQuorum,
     /// A peer says that it waits for a state, and none is in reach.
     NoState,
+    /// Peers wait or save nothing, since none in reach has the backed epochs and somebody is away.
+    NoBackedState,
     /// After a blackout a peer says that it waits for those who are away, and somebody is.
     BlackoutsMinute,
     /// A new peer has caught up and says that it waits for a seat, and no epoch has ended since, or one only just has.

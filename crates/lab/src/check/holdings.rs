@@ -61,6 +61,8 @@ pub(super) struct Holdings<'a> {
     /// The anchor with the highest era and number so far, and the one before it in that era.
     newest: Option<(&'a Anchored, Option<&'a Anchored>)>,
     newest_at_s: f64,
+    /// The newest head of this era that the next anchor's head descended from.
+    backed: Option<Digest>,
     /// When there were starts and faults, other than quits.
     troubles_s: Vec<f64>,
     /// The last anchor before an order, for as long as no peer that the organiser could dial has been online since.
@@ -78,6 +80,7 @@ impl<'a> Holdings<'a> {
             peers,
             newest,
             newest_at_s: f64::MIN,
+            backed: None,
             troubles_s: Vec::new(),
             overruled,
             keys,
@@ -96,7 +99,10 @@ impl<'a> Holdings<'a> {
                 let can_dial = |peer: &Holding| peer.can_be_ordered(self.peers.len() == 1);
                 let is_undelivered = line.peer.is_none() && !self.peers.values().any(can_dial);
                 self.overruled = self.overruled.or(self.newest()).filter(|_| is_undelivered);
-                self.newest = Some((anchor, self.newest().filter(|last| last.era == anchor.era)));
+                let last = self.newest().filter(|last| last.era == anchor.era);
+                let kept = |last: &Anchored| Some(last.head).filter(|head| self.history.descends(anchor.head, *head));
+                self.backed = last.and_then(|last| kept(last).or(self.backed));
+                self.newest = Some((anchor, last));
                 self.newest_at_s = line.t;
             }
             Entry::Sealed(sealed) => self.highest_epoch = self.highest_epoch.max(sealed.epoch),
@@ -162,11 +168,26 @@ impl<'a> Holdings<'a> {
     /// Whether somebody else could bring a state that these peers lack: one of a later epoch than any of theirs, or
     /// one with the head that the voters anchored last.
     pub fn lack_newer_state(&self, peers: &[&Name]) -> bool {
+        self.lack_somebody(peers)
+            && (self.lack_head(peers) || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
+    }
+
+    /// Nobody can tell a key that is gone from a peer that is away.
+    fn lack_somebody(&self, peers: &[&Name]) -> bool {
         let is_away = |(name, peer): (&&Name, &Holding)| peer.exit != Some(Exit::End) && !peers.contains(name);
-        let lack_head = self.lack_head(peers);
-        // Nobody can tell a key that is gone from a peer that is away.
-        (self.peers.iter().any(is_away) || self.keys.is_any_gone())
-            && (lack_head || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
+        self.peers.iter().any(is_away) || self.keys.is_any_gone()
+    }
+
+    /// Whether these peers lack the backed seal, and more than the anchored head's last update, while somebody is away.
+    /// One whose disk takes no writes is in no roster.
+    pub fn lack_backed(&self, peers: &[&Name]) -> bool {
+        let Some((newest, backed)) = self.newest().zip(self.backed) else { return false };
+        let stem = self.history.ancestry(newest.head).filter(|known| known.sealed.update.is_some()).nth(1);
+        let will_do = |seal| {
+            self.history.descends(seal, backed) || stem.is_none_or(|it| self.history.descends(seal, it.sealed.seal))
+        };
+        (self.lack_somebody(peers) || peers.iter().any(|name| self.peers[name].is_full))
+            && !self.states(peers).into_iter().any(will_do)
     }
 
     /// Whether these peers have no state with the head that the voters anchored last.

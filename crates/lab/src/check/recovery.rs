@@ -14,6 +14,8 @@ pub enum Limit {
     NoState,
     /// The peers that are online do not have a quorum's vote files.
     NoQuorum,
+    /// No peer that is online has the backed epochs, and somebody is away.
+    NoBackedState,
 }
 
 /// The limit that the swarm is at, at the end of a merged record of a run that is still going on.
@@ -27,7 +29,9 @@ pub fn limit_reached(lines: &[Line]) -> Option<Limit> {
         Some(Limit::Forked)
     } else if holdings.lack_state(&online) {
         Some(Limit::NoState)
+    } else if holdings.lack_quorum(&online) {
+        Some(Limit::NoQuorum)
     } else {
-        holdings.lack_quorum(&online).then_some(Limit::NoQuorum)
+        holdings.lack_backed(&online).then_some(Limit::NoBackedState)
     }
 }

@@ -113,7 +113,10 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
 
 /// The checker lets any order give up a saved checkpoint. One that only has to name new voters must not.
 fn judge_recovery(played: &Played, history: &History) -> Result<(), Failure> {
-    let order = history.orders(f64::MAX).last().filter(|_| played.limit == Some(Limit::NoQuorum));
+    let order = history
+        .orders(f64::MAX)
+        .last()
+        .filter(|_| matches!(played.limit, Some(Limit::NoQuorum | Limit::NoBackedState)));
     let Some((ordered_s, _)) = order else { return Ok(()) };
     let (Some(before), Some(last)) = (newest(history, ordered_s.next_down()), history.last().pop()) else {
         return Ok(());

@@ -160,6 +160,8 @@ pub enum Wait {
     State,
     /// Enough voters to back its first answer.
     Quorum,
+    /// A state that has the backed epochs, while anybody is away who may have one.
+    Backed,
     /// A newer state than the best that it can get.
     NewerState,
     /// The voters who are away, for a minute.

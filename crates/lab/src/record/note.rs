@@ -114,6 +114,7 @@ fn waiting(wait: protocol::Wait) -> Wait {
     match wait {
         protocol::Wait::State { .. } => Wait::State,
         protocol::Wait::Quorum { .. } => Wait::Quorum,
+        protocol::Wait::Backed { .. } => Wait::Backed,
         protocol::Wait::NewerState { .. } => Wait::NewerState,
         protocol::Wait::Voters { .. } => Wait::Voters,
         protocol::Wait::Seat => Wait::Seat,

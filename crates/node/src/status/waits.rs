@@ -49,6 +49,11 @@ pub enum Wait {
         /// That checkpoint's.
         epoch: u64,
     },
+    /// The best state in reach lacks backed epochs, and a voter or a holder is away.
+    Backed {
+        /// The newest of them.
+        epoch: u64,
+    },
     /// The run had got further than the best state in reach.
     NewerState {
         /// How far.
@@ -95,6 +100,7 @@ impl Wait {
             protocol::Wait::Quorum { .. } if peer.anchors().id() == AnchorId::default() => Self::FirstPeer { goes_on },
             protocol::Wait::Quorum { present, needed, voters } => Self::Quorum { present, needed, voters, goes_on },
             protocol::Wait::State { epoch } => Self::State { epoch: epoch.0 },
+            protocol::Wait::Backed { epoch } => Self::Backed { epoch: epoch.0 },
             protocol::Wait::NewerState { epoch } => Self::NewerState { epoch: epoch.0 },
             protocol::Wait::Voters { away } => Self::Voters { away },
             protocol::Wait::Seat => Self::Seat,
@@ -154,6 +160,12 @@ impl fmt::Display for Wait {
                 f,
                 "waiting for a holder of checkpoint {epoch}, as no peer in reach has it or a later state: start the \
                  peers that were online last. If their disks are gone for good, {RECOVER}"
+            ),
+            Self::Backed { epoch } => write!(
+                f,
+                "waiting for a peer that has epoch {epoch}, which was backed and which no peer in reach has: start the \
+                 peers that were online last, or check this machine's connection. If they are gone for good, \
+                 {RECOVER} --force, which gives up the epochs that only they had"
             ),
             Self::NewerState { epoch } => write!(
                 f,

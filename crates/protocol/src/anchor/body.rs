@@ -9,12 +9,12 @@ use swarmstep_tensor::Hash;
 
 use super::nonces::{MAX_NONCES, Nonce};
 use super::trail::Trail;
-use super::voters::{FileId, InvitationId, Voter, Voters};
+use super::voters::{FileId, HOLDERS, InvitationId, Voter, Voters};
 use super::votes::Certificate;
 use crate::bounded;
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::charter::Charter;
-use crate::ids::{Epoch, RoundId};
+use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::keys::Signature;
 use crate::seal::Seal;
 
@@ -67,6 +67,9 @@ pub struct AnchorBody {
     /// The backed seal, or an earlier one if the disks lag: it is at most one update beyond what the anchor before called
     /// synced. Users are told no more than this as backed.
     pub lasting: Rank,
+    /// The holders in the head's roster that are not among its voters. An older roster may not list them.
+    #[serde(deserialize_with = "bounded::list::<HOLDERS, _, _, _>")]
+    pub other_holders: Vec<PeerKey>,
     /// The round on that seal in which they were. Its id fixes its roster.
     pub round: RoundId,
     /// Every later history descends from this state, unless the organiser orders otherwise.
@@ -139,6 +142,7 @@ impl AnchorBody {
             backed: seal.rank(),
             synced: seal.rank(),
             lasting: seal.rank(),
+            other_holders: Vec::new(),
             round: RoundId::default(),
             floor: seal.checkpoint(),
             past: Vec::new(),
@@ -167,6 +171,7 @@ impl AnchorBody {
             backed: floor.rank,
             synced: floor.rank,
             lasting: floor.rank,
+            other_holders: Vec::new(),
             round: RoundId::default(),
             floor,
             past,
@@ -208,6 +213,7 @@ impl AnchorBody {
             backed: self.backed,
             synced: self.floor.rank,
             lasting: self.lasting,
+            other_holders: Vec::new(),
             round,
             floor,
             past,
@@ -327,6 +333,14 @@ impl AnchorBody {
                 (false, false) => Tier::LacksBacked,
             }
         }
+    }
+
+    /// Whether a branch that ends in `seal` may lack more than one update that users have been told is backed.
+    pub(crate) fn lacks_lasting(&self, seal: &Seal) -> bool {
+        let is_near = |it: Rank| it.closed.saturating_add(1) >= self.lasting.closed;
+        let has_near = [self.lasting, self.synced].into_iter().any(|it| is_near(it) && seal.has_behind_it(it))
+            || seal.lineage.includes_update(seal.rank(), self.lasting.branch, self.lasting.closed.saturating_sub(1));
+        self.tier(seal) < Tier::NearBacked && !is_near(self.floor.rank) && !has_near
     }
 
     /// Orders the states that a peer might go on from.

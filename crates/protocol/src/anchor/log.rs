@@ -265,8 +265,22 @@ impl AnchorLog {
         };
         // A head that has left the synced seal still has what was lasting on the way there.
         let synced = [last.synced].into_iter().chain(Some(last.lasting).filter(|it| it.epoch <= last.synced.epoch));
+        let holders = self.voters().holders(head.plan()).into_iter().map(|card| card.contact.id.key);
+        let other_holders = holders.filter(|key| self.voters().get(key).is_none()).collect();
         let body = last.next(self.handover, (head.rank(), round), floor, voters);
-        AnchorBody { stem, backed, lasting, ..body }.with_synced(head, synced)
+        AnchorBody { stem, backed, lasting, other_holders, ..body }.with_synced(head, synced)
+    }
+
+    /// The voters, and the holders in the newest anchor's head. Any of them may have the backed epochs.
+    pub(crate) fn voters_and_holders(&self) -> impl Iterator<Item = &PeerKey> {
+        self.voters().list().iter().map(|voter| &voter.peer).chain(&self.newest().other_holders)
+    }
+
+    /// Those who have ceased to vote since the floor. What is lasting may still rest on the disk of one of them.
+    pub(crate) fn former_voters(&self) -> impl Iterator<Item = &PeerKey> {
+        let floor = self.newest().floor.rank;
+        let ended = self.handovers.windows(2).rev().take_while(move |pair| pair[1].body.head.closed > floor.closed);
+        ended.flat_map(|pair| &pair[0].body.voters).flat_map(Voters::list).map(|voter| &voter.peer)
     }
 
     /// Whether `body` is fit to be the next anchor, whatever it names.

@@ -25,7 +25,7 @@ const MIN_REMAINING: usize = 2;
 /// Every newcomer checks every handover, so the voters are left as they are until one in so many would change.
 const HANDOVER_SHARE: usize = 8;
 /// How many peers should hold a checkpoint: two may leave at once, and it is still saved.
-const HOLDERS: usize = HOLDERS_TO_SAVE + 2;
+pub(super) const HOLDERS: usize = HOLDERS_TO_SAVE + 2;
 const MAX_PASS_BYTES: usize = 1024;
 
 /// Names a vote file. A peer that has lost its file draws a new one, and so is known to have forgotten its votes.

@@ -194,6 +194,7 @@ impl Peer {
         Some(match round.seat {
             None => Wait::Seat,
             Some(_) if present < needed => Wait::Quorum { present, needed, voters },
+            Some(_) if self.awaits_backed() => Wait::Backed { epoch: anchor.lasting.epoch },
             Some(_) if self.is_newly_astray() => Wait::NewerState { epoch: anchor.head.epoch },
             Some(_) if is_arriving => Wait::Seat,
             Some(_) => Wait::Votes,
@@ -237,7 +238,7 @@ impl Peer {
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of);
         let (_, lack) = self.clearance.lack.get_or_insert_with(|| (of, lack(&cx.anchors, &round.plan, &round.parent)));
-        if let Some(Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
+        if let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
             self.clearance.quorate_since.get_or_insert(cx.now);
         }
         *lack
@@ -245,6 +246,9 @@ impl Peer {
 
     /// Whether it is too soon to vote. Once its own minute is over it votes, and waits for the others to.
     pub(super) fn withholds_vote(&self) -> bool {
+        if self.awaits_backed() {
+            return true;
+        }
         match self.replica.assurance.waits.filter(|_| !self.clearance.has_joined) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
@@ -254,6 +258,11 @@ impl Peer {
             // A round that slept through a blackout is running, and still the holders have their minute to come back.
             _ => self.is_newly_astray(),
         }
+    }
+
+    /// No time makes it safe to give up backed epochs: those who have them may only be cut off.
+    fn awaits_backed(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| lacks_backed(&self.cx.anchors, &round.plan, &round.parent))
     }
 
     fn is_newly_astray(&self) -> bool {
@@ -277,7 +286,7 @@ impl Peer {
             self.clearance.was_near = Some(anchor.head);
         }
         let plan = self.round.as_ref().map_or(last, |round| &round.plan);
-        let mut all = expected.iter().chain(self.cx.anchors.voters().list().iter().map(|voter| &voter.peer));
+        let mut all = expected.iter().chain(self.cx.anchors.voters_and_holders());
         self.clearance.astray_since.is_some()
             && self.clearance.was_near == Some(anchor.head)
             && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed))
@@ -289,6 +298,12 @@ impl Peer {
     }
 }
 
+/// Whether to anchor a round on `head` would give up backed epochs that somebody who is not in it may still have.
+fn lacks_backed(log: &AnchorLog, plan: &Plan, head: &Seal) -> bool {
+    log.newest().lacks_lasting(head)
+        && log.voters_and_holders().chain(log.former_voters()).any(|peer| plan.card_of(peer).is_none())
+}
+
 /// What a round on `head` lacks in order to begin, if all its members have just started.
 fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
     let (voters, anchor) = (log.voters(), log.newest());
@@ -298,11 +313,13 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
     }
+    if lacks_backed(log, plan, head) {
+        return Some(Wait::Backed { epoch: anchor.lasting.epoch });
+    }
     let marks = plan.elders().filter_map(|card| card.started).map(|started| started.mark);
     let mark = marks.filter(|&mark| mark <= anchor.epoch_limit()).max().unwrap_or(Epoch(0));
     let was_further = mark > head.epoch || anchor.tier(head) < Tier::HasHead;
-    let mut known =
-        head.plan().elders().map(|card| &card.contact.id.key).chain(voters.list().iter().map(|it| &it.peer));
+    let mut known = head.plan().elders().map(|card| &card.contact.id.key).chain(log.voters_and_holders());
     let may_come = known.any(|peer| plan.card_of(peer).is_none()) && !anchor.is_order();
     if was_further && may_come {
         return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });

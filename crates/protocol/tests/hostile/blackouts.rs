@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Peer, Seal, Work};
+use swarmstep_protocol::{Charter, Peer, Seal, Wait, Work};
 
 use crate::RECOVERY;
 use crate::forger::kind;
@@ -317,17 +317,98 @@ fn keeps_the_head_of_a_holder_that_the_voters_have_forgotten(has_sleeper: bool) 
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 17")]
 fn a_holder_without_a_vote_has_its_minute_though_the_voters_know_no_roster_that_lists_it() {
-    assert!(
-        keeps_the_head_of_a_holder_that_the_voters_have_forgotten(false),
-        "known issue LOST 17: backed epochs are lost"
-    );
+    assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(false));
 }
 
 #[test]
 fn a_holder_without_a_vote_has_its_minute_beside_a_sleeper() {
     assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(true));
+}
+
+/// Eight peers back some epochs. Three holders are cut off and run on. The others are a quorum, and restart with only
+/// their first states, at once or after they have dropped the three as voters. Gives the backed seal, and who is cut off.
+fn restarted_without_the_holders(seed: u64, hands_over: bool) -> (Swarm, Seal, Vec<usize>) {
+    const PEERS: usize = 8;
+    let mut swarm = settled_with(seed, PEERS);
+    let first_states = swarm.disk(0).states.clone();
+    assert!(swarm.closes(10, RECOVERY));
+    let told = swarm.history[&swarm.peer(0).snapshot().assurance.backed.expect("it has a quorum").seal].clone();
+    let is_holder = |index: &usize| swarm.disk(*index).updates.values().any(|(seal, _)| seal.closed == told.closed);
+    let cut = Vec::from_iter((0..PEERS).rev().filter(is_holder).take(3));
+    assert_eq!(cut.len(), 3);
+    let side = cut.clone();
+    swarm.tamper = Box::new(move |it| (side.contains(&it.from) == side.contains(&it.to)).then_some(it));
+    let rest = Vec::from_iter((0..PEERS).filter(|index| !cut.contains(index)));
+    if hands_over {
+        let voters = |swarm: &Swarm, index| swarm.peer(index).anchors().voters().list().len();
+        assert!(swarm.run(RECOVERY, |swarm| rest.iter().all(|&index| voters(swarm, index) == rest.len()), |_, _| {}));
+        swarm.run(Duration::from_secs(2), |_| false, |_, _| {});
+    }
+    for index in rest {
+        swarm.disk(index).updates.clear();
+        swarm.disk(index).states = first_states.clone();
+        swarm.reboot(index);
+    }
+    (swarm, told, cut)
+}
+
+#[test]
+fn restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off() {
+    for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
+        let (mut swarm, told, cut) = restarted_without_the_holders(seed, hands_over);
+        swarm.run(Duration::from_secs(200), |_| false, |_, _| {});
+        let restarted = swarm.peers().enumerate().filter(|(index, _)| !cut.contains(index));
+        let waits = Vec::from_iter(restarted.map(|(_, peer)| peer.snapshot().assurance.waits));
+
+        swarm.tamper = Box::new(Some);
+        let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+        // What the others anchored after a handover is on no disk, so that head has its minute first.
+        let limit = Duration::from_secs(if hands_over { 120 } else { 60 });
+        assert!(swarm.run(limit, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+        assert!(descends(&swarm, &swarm.peer(0).snapshot().tip, &told), "seed {seed}: backed epochs are lost");
+        assert!(waits.iter().all(|it| matches!(it, Some(Wait::Backed { .. }))), "seed {seed}: {waits:?}");
+    }
+}
+
+#[test]
+fn the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_without_them() {
+    let (mut swarm, _, cut) = restarted_without_the_holders(0, false);
+    swarm.run(Duration::from_secs(100), |_| false, |_, _| {});
+    for index in cut {
+        swarm.disk(index).updates.clear();
+        swarm.disk(index).states.clear();
+        swarm.reboot(index);
+    }
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(Duration::from_secs(60), is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 19")]
+fn backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_holders_disk() {
+    const CUT_OFF: usize = 5;
+    let passes = Arc::new(NoVote(&[CUT_OFF]));
+    let mut swarm = Swarm::of(0, Charter { checkpoint_every: 1000, ..charter() }, 6, |_| Box::new(Steady))
+        .with_passes(passes.clone());
+    assert!(swarm.closes(2, RECOVERY));
+    let first_states = swarm.disk(0).states.clone();
+    assert!(swarm.closes(20, RECOVERY));
+    let told = swarm.history[&swarm.peer(0).snapshot().assurance.backed.expect("it has a quorum").seal].clone();
+    swarm.tamper = Box::new(|it| ((it.from == CUT_OFF) == (it.to == CUT_OFF)).then_some(it));
+    for index in 0..CUT_OFF {
+        let disk = swarm.disk(index);
+        disk.states = first_states.clone();
+        disk.passes = Some(passes.clone());
+        disk.updates.clear();
+        swarm.reboot(index);
+    }
+    swarm.run(Duration::from_secs(100), |_| false, |_, _| {});
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}));
+    assert!(lost_of(&swarm, &told) <= 1, "known issue LOST 19: backed epochs are lost");
 }
 
 /// Lets the others reach an anchored head, and takes its update off these disks.

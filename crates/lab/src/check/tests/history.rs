@@ -603,6 +603,23 @@ fn voters_whose_disks_get_room_have_a_minute_from_then_only_if_the_quorum_needed
 }
 
 #[test]
+fn a_wait_for_backed_epochs_has_cause_only_while_somebody_is_away_and_nobody_in_reach_has_all_but_one() {
+    for (back, journaled, is_allowed) in [(&FIVE[1..], 4, true), (&FIVE[1..], 5, false), (FIVE, 4, false)] {
+        let mut script = five();
+        add_anchor(&mut script, 50.7, anchor(4, "a6", "a2", FIVE));
+        script.all(51.0, FIVE, Entry::Offline { how: Exit::Kill });
+        script.all(52.0, back, Entry::Online);
+        script.add(52.1, "q", Entry::Journaled { epoch: journaled, seal: seal(&format!("a{journaled}")) });
+        script.all(53.0, back, Entry::Waiting { wait: Some(Wait::Backed) });
+        end(&mut script, 500.0);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "waits for backed without cause"),
+        }
+    }
+}
+
+#[test]
 fn an_anchored_head_that_nobody_has_is_a_newer_state_whatever_its_epoch() {
     for (journaled, until_s, is_allowed) in [("b6", 171.0, true), ("b6", 173.0, false), ("a6", 113.0, false)] {
         let mut script = blackout(&FIVE[1..]);

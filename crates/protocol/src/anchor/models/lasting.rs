@@ -16,6 +16,7 @@ use crate::seal::Seal;
 
 const ON_DISK: &str = "a disk has had all but one of the backed updates";
 const WINS: &str = "what was synced outranks every branch that lacks two backed updates";
+const WAITED_FOR: &str = "voters know every branch that lacks two backed updates, and what was synced is none";
 const STAYS: &str = "what is backed does not go back";
 
 /// An index into [`SEALS`].
@@ -113,6 +114,11 @@ impl Model for Disks {
                         .iter()
                         .all(|known| model.tier(known, name(known.synced)) > model.tier(known, loser))
                 })
+            }),
+            Property::always(WAITED_FOR, |_, State { newest, .. }| {
+                let is_loser = |&seal: &Name| lacks(seal, name(newest.lasting)) > 1;
+                (0..SEALS.len()).filter(is_loser).all(|seal| newest.lacks_lasting(&SEALS[seal]))
+                    && !newest.lacks_lasting(&SEALS[name(newest.synced)])
             }),
             Property::always(STAYS, |model: &Self, State { before, newest, .. }| {
                 lacks(model.told(newest), model.told(before)) == 0

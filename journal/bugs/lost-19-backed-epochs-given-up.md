@@ -1,0 +1,46 @@
+# LOST 19: restarted voters gave up backed epochs after a minute, while their holders were cut off
+
+**Narrowed.** With whole disks, cuts and restarts lose one backed epoch at most, however long they last. Harmed disks can still lose more. Nothing saved was lost.
+
+## How it showed
+
+A tester who held clients' records against the promises found it at 3e1efd7, on real processes. Of 15 peers, one holder was stopped at checkpoint 50. At epoch 84 the five holders were cut off and
+kept running, the nine others were restarted, and the old holder was started. After 72 s those ten went on from update 50, and called that backed. When the cut healed the holders yielded to them.
+In two runs of two, 31 and 32 backed epochs were gone, with no blackout and every disk whole. Cuts of up to 64 s lost nothing.
+
+## Cause
+
+A voter that restarts keeps no state unless it is a holder. Its log still names the backed seal. It withheld its vote from a branch that lacks that for a minute, and then voted (`Peer::withholds_vote`).
+[WRONG 5](wrong-05-backed-epoch-discarded.md) had left this, as the price of going on after a blackout.
+
+## Fix
+
+- No voter votes on a branch that lacks more than one update that was told as backed (`AnchorBody::lacks_lasting`), while anybody who may have them on a disk is missing from its round. No timeout ends that.
+- Those are the voters, the other holders, whom an anchor now names, and all who have been voters since the floor. An epoch is called backed only once some voter's disk has the one before, so that disk is among them.
+- A peer that has started says that it waits for a backed epoch (`waits_for.kind` is `backed`), and that `swarmstep recover --force` gives it up.
+
+## Tests
+
+In `crates/protocol/tests/hostile/blackouts.rs`, `restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off` has a cut of 200 s, with and without a handover that drops the holders. It fails without the rule, and without the former voters.
+The tester's case now holds on real processes, in one run.
+`the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_without_them` is the control. In the simulator, `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers`.
+The model in `anchor/models/lasting.rs` checks that the rule knows every branch that lacks two backed updates, and never refuses what was synced. Who counts as away is not in a model.
+
+## Cost
+
+A swarm whose holders all stay away after a blackout used to go on after a minute, from an older state. Now it waits for one of them, or for the organiser. So it does if the backed epochs are on no disk any more
+and one of those peers is away, has a new key, or cannot write. Peers that are running on such a branch train unbacked, and save nothing.
+
+In the fuzzer's seeds 0 to 999 that wait outlasted a minute of calm once, and needed no recovery. None failed. That was before former voters were counted. With emptied folders and old and full disks added,
+seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery for want of a state, 131 peers took just over 60 s to come together. That is not traced.
+
+[Two tests and the checker](../changed-tests.md) required the old behaviour, and were changed.
+
+## What is left
+
+If every one of those peers is back and none has the epochs, their disks were damaged or put back. The run then goes on without an order, and its users are warned. A peer that is neither voter nor holder may
+still have had those epochs in memory, behind a cut. The expected failure is `backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_holders_disk`.
+
+Never to vote on such a branch would close that. But then a sole peer with a damaged journal, or any swarm that is all there, would wait for the organiser with nobody to wait for, which breaks promise 4.
+That rule was not run. In 10 of those 1,000 seeds a blackout still lost more than one told epoch, so it would call the organiser in up to one storm of a hundred.
+Voters whose [whole disks went back](lost-07-old-disks-vote.md) do not know what was backed.
