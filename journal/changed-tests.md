@@ -405,7 +405,8 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of LOST 15, CHECK 5, LATE 3 (two), LATE 6, LATE 10's stutter and LATE 14 become tests, some in other files | No | Yes, checked: the same swarms, seeds and limits. LATE 14's now allows no violation at all. LATE 3, LATE 6 and LATE 14 have new expected failures for what is left |
 | Tests and models read `seal.eras.rollback` for `seal.rollback`, the fuzzer's hello has `up_ms`, and `lost_in_a_blackout` is split | No: the fields are new | Yes, checked: no assertion has changed |
 | LATE 15's test, `with_a_liar` and `Attack::hand_over` are split, so that new expected failures can use them | No | Not yet checked. The old tests take the same steps, with the same seeds and limits |
-| `a_sleeper_that_wakes_ten_seconds_before_the_minute…` becomes `a_sleeper_that_alone_has_the_backed_epochs_is_waited_for…` (LOST 19) | Yes. It found its time by a play in which the swarm had to give up the backed epochs, which was the bug | Not yet checked. The swarm and the seeds are the same. The sleeper wakes at about that time, and also later. One update at most may be lost, and within 10 s nobody may still be waiting for its state |
-| `a_peer_says_that_it_waits_for_a_newer_state…` becomes `a_peer_says_that_it_waits_for_as_long_as…`, and one of its five holders comes back (LOST 19) | Yes. With none back it required an answer without the backed epochs, which was the bug | Not yet checked. Its timing and its demands are the same. The old play is `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers` |
-| The checker's wait `backed`, and the fuzzer's limit `no_backed_state` (LOST 19) | Yes. They required a swarm to go on by itself without its backed epochs | Not yet checked. The wait has cause only if the record shows that nobody in reach has those, and that somebody is away. After the recovery all the old demands hold, and nothing saved may be lost |
-| LATE 13's expected failure plays two more seeds if its first has no muster | No, but with an anchor one byte longer (LOST 17) seed 1 has none. Seeds 2 to 4 have 17 to 30 | Not yet checked. Seed 1 comes first, as it was, and each seed has the same demand |
+| `a_sleeper_that_wakes_ten_seconds_before_the_minute…` becomes `a_sleeper_that_alone_has_the_backed_epochs_is_waited_for…` (LOST 19) | Yes. It found its time by a play in which the swarm had to give up the backed epochs, which was the bug | Yes, checked. The swarm and the seeds are the same. The sleeper wakes at about that time, and also later. One update at most may be lost, and within 10 s nobody may still be waiting for its state |
+| `a_peer_says_that_it_waits_for_a_newer_state…` becomes `a_peer_says_that_it_waits_for_as_long_as…`, and one of its five holders comes back (LOST 19) | Yes. With none back it required an answer without the backed epochs, which was the bug | Not quite, a reviewer found. Its timing and its demands are the same. But the old play, now `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers`, had lost the demand that no peer's wait lapses after 165 s. That is back |
+| The checker's wait `backed`, and the fuzzer's limit `no_backed_state` (LOST 19) | Yes. They required a swarm to go on by itself without its backed epochs | **No, it is looser than the fix needs**, a reviewer found. The wait has cause only if the record shows that nobody in reach has those, and that somebody is away. But any absent peer will do, where voters wait only for voters and holders, and the excuse has no time limit. So a swarm that lacked those epochs and waited for the wrong peer would pass. That is not tightened. After the recovery all the old demands hold, and nothing saved may be lost |
+| LATE 13's expected failure plays two more seeds if its first has no muster | No, but with an anchor one byte longer (LOST 17) seed 1 has none. Seeds 2 to 4 have 17 to 30 | Yes, checked. Seed 1 comes first, as it was, and each seed has the same demand |
+| The expected failure of LOST 17 becomes a test | No | Yes, checked: only its marker and message changed |

@@ -212,6 +212,8 @@ fn a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers() {
     let mut waits = played.lines.iter().filter(is_theirs).filter(|line| matches!(line.entry, Entry::Waiting { .. }));
     let last = waits.next_back().expect("it waits");
     assert!(last.t < 185.0 && last.entry == Entry::Waiting { wait: Some(Wait::Backed) }, "{last:?}");
+    let mut ends = played.lines.iter().filter(|line| matches!(line.entry, Entry::Waiting { wait: None }));
+    assert_eq!(ends.find(|line| (165.0..245.0).contains(&line.t)).map(|line| line.t), None, "a wait has lapsed");
 }
 
 #[test]
