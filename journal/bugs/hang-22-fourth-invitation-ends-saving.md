@@ -38,5 +38,9 @@ The shared invitation keeps its many votes for as long as one of just four canno
 - Only the friend had quit, and a fourth invitation came for 20 s. Eight voters became four, of whom one had gone, and then the visitor left too.
 - While the handover was put off, no voter that had died was replaced.
 
-A handover that a revocation forces is still made at once, whoever can vote. That was not tried together with a fourth invitation.
+A second tester broke the second fix with a fourth invitation that stayed in the roster and never consented, as its vote file could not be written. New machines of the shared invitation were then
+not asked, and saving ended as the old ones died. They are now asked until four invitations *vote*. The test is `a_fourth_invitation_that_never_consents_does_not_keep_new_machines_from_being_seated`.
+Meanwhile that peer's `handovers.log` grew by 3 kB a second, which was not mended. A fourth invitation that came just before a kill, three quits or a revocation held, in one run each.
+
+A handover that a revocation forces is still made at once, whoever can vote.
 If four invitations really have met and then two quit, saving ends: that is [what is left of HANG 24](hang-24-absent-invitations-keep-seats.md#what-is-left).

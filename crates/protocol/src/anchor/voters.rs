@@ -160,9 +160,12 @@ impl Voters {
         let others = || elders(false).chain(elders(true)).filter(|card| self.get(&card.contact.id.key).is_none());
         let is_first = |card: &&Card| card.invitation.is_some_and(|invitation| seated.insert(invitation));
         let mut nominees: Vec<&Card> = others().filter(is_first).take(vacancies).collect();
-        if seated.len() < MIN_VOTERS {
+        // A fourth invitation counts only once it votes, as it may never consent.
+        let listed: BTreeSet<InvitationId> = self.0.iter().map(|voter| voter.invitation).collect();
+        if seated.len().min(listed.len()) < MIN_VOTERS {
             let further = others().filter(|card| card.invitation.is_some() && !nominees.contains(card));
-            nominees.extend(further.take(MAX_VOTERS - present().count()).collect::<Vec<_>>());
+            let room = MAX_VOTERS.saturating_sub(present().count() + nominees.len());
+            nominees.extend(further.take(room).collect::<Vec<_>>());
         }
         nominees.into_iter().map(|card| card.contact.id.key).collect()
     }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{FakePasses, InvitationId, Passes, PeerKey, Traffic};
+use swarmstep_protocol::{FakePasses, InvitationId, Passes, PeerKey, Traffic, Work};
 
 use crate::RECOVERY;
 use crate::histories::Paced;
 use crate::known_issues::wait;
-use crate::swarm::{Letter, Swarm, charter, id};
+use crate::swarm::{Letter, Mishap, Swarm, charter, id};
 
 /// So many machines share the first invitation. The next two have one each, and the last has the fourth.
 const SHARED: usize = 8;
@@ -86,4 +86,15 @@ fn a_handover_that_too_few_successors_can_prevote_does_not_stop_the_other_anchor
     swarm.tamper = Box::new(move |it| Some(it).filter(|it| !(behind.contains(&it.to) && is_bulk(it))));
     wait(&mut swarm, Duration::from_secs(80));
     assert!(saves(&mut swarm), "seven of ten voters are in step, and {} vote", voters(&swarm));
+}
+
+#[test]
+fn a_fourth_invitation_that_never_consents_does_not_keep_new_machines_from_being_seated() {
+    let swarm = Swarm::of(0, charter(), FOURTH + 1, |_| Box::new(Paced(Duration::from_secs(2))));
+    let mut swarm = swarm.with_passes(Arc::new(FirstIsShared));
+    swarm.meddle =
+        Box::new(|at, work| (at == FOURTH && matches!(work, Work::Votes { .. })).then_some(Mishap::Gives(None)));
+    (2..SHARED).for_each(|index| swarm.freeze(index, Duration::from_secs(40)));
+    wait(&mut swarm, Duration::from_secs(100));
+    assert_eq!(voters(&swarm), FOURTH, "three invitations vote, so every machine has a place");
 }
