@@ -51,6 +51,6 @@ In the simulator, the tester's swarm is backed again about 4 s after the cut hea
 
 ## Attacks
 
-None yet, beyond the sweeps.
+A second tester made 29 runs on real processes, with one to five helpers: repeated, one-way and three-way cuts, pauses, restarts, thin links, a rollback and a recovery. All held, and the slowest took 39 s to mend.
 
 Helpers that do follow the trainers are guests until the next seal, and until then nobody is backed. They are in step, and they anchor and save meanwhile.

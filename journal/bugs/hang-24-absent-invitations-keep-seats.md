@@ -29,6 +29,10 @@ From outside there are the cases `three-of-one-invitation-stay` and `turnover-of
 In a run that has never had four invitations at once, one that leaves loses its place, and is seated again like a newcomer. If it comes back with others it may be only the third,
 and so one volunteer keeps many votes in some runs in which it would have lost them. No message changes.
 
+## Attacks
+
+A second tester replaced a shared invitation's machines one by one, and played a random run of joins, quits and restarts. Both held. See also [HANG 22](hang-22-fourth-invitation-ends-saving.md#attacks).
+
 ## What is left
 
 **Once four invitations have met, saving ends if all but two of them quit,** however many machines those two have, until a third is back or the organiser runs `recover`.

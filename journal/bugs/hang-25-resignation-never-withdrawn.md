@@ -24,3 +24,7 @@ From outside there is the case `once-full-voter-stays`.
 ## Cost
 
 One more handover each time that a disk works again after 15 s or more. A voter that is leaving no longer tells of a new vote file; it does at its next start. No message changes.
+
+## Attacks
+
+A second tester had six of nine voters quit 0.3 to 10 s after the first peer's disk had room again, in four runs, and filled disks three times among four voters. Saving went on. A disk whose every write takes over 15 s was not tried.

@@ -40,6 +40,10 @@ One more kind of proof and two more messages, in version 17 of the wire and form
 - it cannot bring a peer up to date whose log ends in the gap. If every whole log were lost meanwhile, such a peer would need an empty folder;
 - it refuses a log that forked in the gap without warning of the conflict, and so does a visitor that took the shortcut from it.
 
+## Attacks
+
+A tester made two runs of about 45 handovers on real processes, with kills while the gap was being filled, slow and full disks, a rollback, blackouts and an emptied founder. All held. Forged shortcuts were only read.
+
 ## What is left
 
 Newcomers are later by about a minute, on slow links, for each half year since the founder's peer last ran, or since the organiser's last order. They get in by themselves. So it is for a peer that

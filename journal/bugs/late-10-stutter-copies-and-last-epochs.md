@@ -46,6 +46,9 @@ Each failed before its fix.
 
 ## Attacks
 
+A tester tried all three fixes on real processes, and found nothing. With two of six peers stuttering, the full rate was back after about 20 s. The copy left and the original stayed, in four runs of four.
+Capped trainers ended on the same model in six of six.
+
 On copies, these held, and have tests beside the others: a restart after a crash that closed no connection, and a true sign of life replayed to another life.
 From reading: no wall clock is used, the two lives cannot each find itself the younger, and a copy's resignation does not bind the original.
 

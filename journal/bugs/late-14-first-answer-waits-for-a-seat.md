@@ -46,6 +46,11 @@ Guests that have caught up were sent the draft, as members are. That made the 77
 
 785d68d began the round again in place of the seal if a crowd of guests waited. That did nothing for a few guests, and was [HOLE 12](hole-12-false-guests-put-off-the-seal.md). It is gone, and the two tests that needed it pass by nonces.
 
+## Attacks
+
+A tester restarted real peers nine times on uplinks of 1.3 Mbit/s, some cut off or paused. No first answer lacked what was saved, and two were late, as below. It was not confirmed that a nonce gave those answers.
+A guest that had been named by its nonce and was then cut off could still answer, in the simulator. [That is mended](wrong-06-answers-before-catching-up.md#attacks).
+
 ## What is left
 
 A peer that starts while the newest update is spreading waits for it, though it may hold the state before. With an old disk it may have told that epoch already, and it cannot know. Nor is any anchor made until most voters have that update.

@@ -26,6 +26,10 @@ For the first: a checkpoint can be saved if its round had three deciders, whatev
 
 A swarm that shrinks below three just at a checkpoint keeps that one on its disks until a newer one is saved.
 
+## Attacks
+
+A tester went from three peers to two and back twelve times, on real processes. Saving went on, and the disks stayed bounded. A host that is lost just as its round closes was only read.
+
 ## What is left
 
 The second cause, for which no fix was tried. No voter signs for a state that it has not reached, so the save waits for the links. The first remains where fewer than three peers can be dialled, since a round then has one decider. Go by `saved`.

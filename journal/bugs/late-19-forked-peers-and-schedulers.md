@@ -23,7 +23,8 @@ Each process starts its own writer, `multiprocessing` closes the peer as its chi
 ## Attacks
 
 A second tester found that the fix closed the peer under a thread that was still training, if the child's main function had returned. It now waits for such threads.
-The test is `test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains`.
+The test is `test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains`. A third found that SIGTERM during that wait ended the child at once.
+The handler now closes the peer itself: `test_and_leaves_in_good_order_if_it_is_terminated_then`.
 
 ## Cost
 

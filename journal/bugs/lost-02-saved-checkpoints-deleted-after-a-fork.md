@@ -46,6 +46,8 @@ the warning of a conflict needed no signature, while an `export` that had the lo
 
 ## Attacks
 
+A tester of the eras in seals found nothing on real processes. With overruled voters still saving, all five holders set their last checkpoint aside, and three ordinary recoveries set none aside. A copy made after the order was only read.
+
 Three attacks broke the fix. Each is mended, and has a test that failed first.
 
 - Voters who were cut off from a recovery and then from a rollback took their own saved checkpoints for undone, once 16 musters had made

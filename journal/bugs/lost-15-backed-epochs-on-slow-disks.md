@@ -45,6 +45,8 @@ The model in `anchor/models/lasting.rs` has the real anchors and tiers. It finds
 
 ## Attacks
 
+A tester played about 40 blackouts on slow, hung and failing disks, some with sleepers. None lost more than one backed epoch.
+
 - **A swarm that stopped training while its disks lagged was never backed again.** A tester found it on real processes. A holder leaves an epoch out of its journal when it has too much to write or a write fails, and closed
   that gap only at the next epoch. It now does so once its disk is idle. The test is `the_last_epoch_is_backed_once_the_disks_work_again_though_nobody_trains_on`, and the tester's case held when played once more.
 

@@ -8,7 +8,7 @@ import threading
 import time
 import warnings
 import weakref
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
@@ -79,11 +79,11 @@ class Member:
             )
         self._node = _core.Node(None if invitation is None else os.fspath(invitation), keep_parameters, **settings)
         # This runs when the interpreter exits, too.
-        self._finalizer = finalizer = weakref.finalize(self, _leave, self._node)
+        self._finalizer = weakref.finalize(self, _leave, self._node)
+        node = weakref.ref(self._node)
         if multiprocessing.parent_process() is not None:
             # Such a child ends without the interpreter's exit.
-            multiprocessing.util.Finalize(None, _after_other_threads, [finalizer], exitpriority=0)
-        node = weakref.ref(self._node)
+            multiprocessing.util.Finalize(None, _leave_after_other_threads, [node], exitpriority=0)
         signals.leave_on_sigterm(lambda: (it := node()) is not None and it.is_open())
         forks.guard(self._node)
         self.run = _run(self._node.run())
@@ -262,17 +262,24 @@ def _leave(node: _core.Node) -> None:
     node.close(signals.is_terminated() or any(isinstance(error, KeyboardInterrupt) for error in errors))
 
 
-def _after_other_threads(leave: Callable[[], object]) -> None:
+def _leave_after_other_threads(node: "weakref.ref[_core.Node]") -> None:
     """`multiprocessing` runs its finalizers before it waits for threads, which may be training still."""
     others = [it for it in threading.enumerate() if not it.daemon and it is not threading.current_thread()]
+
+    def leave() -> None:
+        if (alive := node()) is not None:
+            _leave(alive)
 
     def wait_and_leave() -> None:
         for thread in others:
             thread.join()
         leave()
 
+    if not others:
+        return leave()
+    signals.last_acts.append(leave)
     # Some, such as a pool's workers, end only once this thread has moved on.
-    threading.Thread(target=wait_and_leave).start() if others else leave()
+    threading.Thread(target=wait_and_leave).start()
 
 
 def read(plane: _core.Plane, size: int) -> Values:

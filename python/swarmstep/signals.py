@@ -10,6 +10,8 @@ from types import FrameType
 _open_peers: list[Callable[[], bool]] = []
 _terminated: list[Callable[[], bool]] = []
 """Those that were open when a SIGTERM came."""
+last_acts: list[Callable[[], None]] = []
+"""What the handler must do itself, since nothing will run after its `SystemExit`."""
 
 
 def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
@@ -36,6 +38,8 @@ def _exit(number: int, _frame: FrameType | None) -> None:
     _terminated[:] = _open_peers
     if not is_terminated():
         signal.raise_signal(number)
+    for act in last_acts:
+        act()
     raise SystemExit(128 + number)
 
 
@@ -47,3 +51,4 @@ def _let_go() -> None:
 if sys.platform != "win32":
     os.register_at_fork(after_in_child=_let_go)
     os.register_at_fork(after_in_child=_terminated.clear)
+    os.register_at_fork(after_in_child=last_acts.clear)

@@ -224,6 +224,31 @@ def test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains(office)
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
+def test_and_leaves_in_good_order_if_it_is_terminated_then(office):
+    office.init(1)
+    code = f"""
+        import multiprocessing, threading
+
+        def train():
+            threading.main_thread().join()
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            with open({str(office.folder / "faults")!r}, "w") as rules:
+                print("sync first-peer slow 300 0 -1", file=rules)
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGTERM)
+            threading.Event().wait()
+
+        def begin():
+            global peer
+            peer = swarmstep.Peer(**first)
+            threading.Thread(target=train).start()
+
+        multiprocessing.get_context("fork").Process(target=begin).start()
+    """
+    office.script(code, env=with_faults(office)).wait(PATIENCE_S)
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
     office.init(1)
     process = office.script("""
