@@ -410,3 +410,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The checker's wait `backed`, and the fuzzer's limit `no_backed_state` (LOST 19) | Yes. They required a swarm to go on by itself without its backed epochs | **No, it is looser than the fix needs**, a reviewer found. The wait has cause only if the record shows that nobody in reach has those, and that somebody is away. But any absent peer will do, where voters wait only for voters and holders, and the excuse has no time limit. So a swarm that lacked those epochs and waited for the wrong peer would pass. That is not tightened. After the recovery all the old demands hold, and nothing saved may be lost |
 | LATE 13's expected failure plays two more seeds if its first has no muster | No, but with an anchor one byte longer (LOST 17) seed 1 has none. Seeds 2 to 4 have 17 to 30 | Yes, checked. Seed 1 comes first, as it was, and each seed has the same demand |
 | The expected failure of LOST 17 becomes a test | No | Yes, checked: only its marker and message changed |
+| `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Checked by: not yet. No assertion changed, and the folder is as it was before: out of date, and unaware of that |

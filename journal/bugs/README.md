@@ -26,6 +26,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 15](lost-15-backed-epochs-on-slow-disks.md) | where every holder's sync is slower than an epoch, backed epochs were on no disk | fixed |
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | **narrowed** |
 | [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
+| [LOST 18](lost-18-recovery-puts-the-floor-back.md) | `recover --force` beside a working quorum loses what was saved during its prompt | **narrowed** |
 | [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
 
 ## Wrong answers
@@ -49,6 +50,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
 | [WRONG 16](wrong-16-interrupt-in-pytorchs-wrapper.md) | after a caught Ctrl-C, the next batch could be sealed with a wrong gradient | fixed |
 | [WRONG 20](wrong-20-export-calls-given-up-saved.md) | `export --offline` calls a checkpoint saved that an order on the same disk has given up | fixed |
+| [WRONG 25](wrong-25-rollback-warns-of-another-history.md) | `rollback` says that a checkpoint of the run's own history may be of another | fixed |
+| [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | fixed |
 
 ## Security holes
 

@@ -24,13 +24,17 @@ The folder now [knows when it is a copy](lost-16-restored-organiser-undoes-an-or
 And in any folder, if a peer proves that the invitation is revoked, `invite` notes that, counts the folder as a copy from then on, and goes on to the name's next
 invitation. `--out` never replaces a later invitation than the folder knows of.
 
+The same tester then put back the file `volunteers` alone, or deleted it. That went unnoticed: `invite` gave the vote again, and `recover` [named a revoked voter](hole-13-order-names-a-revoked-voter.md).
+So `original` also says how many lines the list had, and a folder with fewer counts as a copy.
+
 ## Tests
 
-The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`.
+The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`, and `a_list_of_volunteers_that_is_old_or_missing_is_noticed` in
+`crates/cli/tests/organiser/backups.rs`.
 
 ## Cost
 
-The option `--vote`. A copy cannot tell a misspelt name from a forgotten one.
+The option `--vote`. A copy cannot tell a misspelt name from a forgotten one. A folder from whose list a line was deleted by hand must be claimed.
 
 ## What is left
 

@@ -19,17 +19,21 @@ The folder has a file, `original`, that says where it was written, as [the vote 
 change to a list. So it is out of place in a copy, and in a folder that a backup has been put over. `recover`, `rollback` and `sign` then say
 **AN EARLIER ORDER MAY BE UNDONE**, and refuse without `--force`.
 
-The doubt ends with the first order that the copy signs, which outranks the forgotten ones by the clock. For a folder that was only moved, `swarmstep claim` ends it.
+The doubt ends with the first order that the copy signs, which outranks the forgotten ones. For a folder that was only moved, `swarmstep claim` ends it.
+
+At first that order's era was the time in seconds. The same tester then restored a folder on a machine whose clock was an hour behind. The new order lost to the
+forgotten one when its peers came back, with 51 epochs that had been saved since. So a copy's era is now 2³² seconds, or 136 years, ahead of its clock.
 
 ## Tests
 
-`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, and a folder that is renamed or claimed.
+`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, and a clock that is behind.
 The reproduction is `lost_16_restored_organiser.py`.
 
 ## Cost
 
 One more file, synced with each invitation, revocation and order. A folder that is moved to another disk must be claimed, and so must one from before this change.
 On a file system that keeps neither numbers nor times of birth for its files, every order takes `--force`.
+Once a copy has signed, a folder that takes itself for the original outranks that order only if a peer in reach has it.
 
 ## What is left
 
@@ -37,5 +41,9 @@ On a file system that keeps neither numbers nor times of birth for its files, ev
 or if a backup was claimed. Among peers that have all missed the order, it undoes that without a word. Neither they nor the folder have any trace of the order, and
 a backup is read just as a copy is, so a witness like the first peer's would be set off by every backup. The only sure rule is to make every order take `--force`, which would then mean nothing.
 The expected failure is `a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order`.
+
+**Between two copies the clocks still decide.** If the forgotten order was signed by a copy too, or by a folder that once was one, a copy whose clock is behind it signs an order that
+loses to it, with all that is saved meanwhile. Two copies of one backup differ in nothing but their clocks. The expected failure is
+`a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind`. Set the clock before you sign from a backup.
 
 Sign from one folder only. Delete `original` in any other before you use it, and after going back to a snapshot.

@@ -16,12 +16,16 @@ The command counted the takers among the peers that were in reach at the end, an
 - It says **THE ORDER MAY BE IN FORCE**, and to run the command again without `--force` to find out.
 - That is safe. If the order is in effect, `recover` finds a quorum at work, and `rollback` finds that the last order went back to the same checkpoint, says so, and refuses.
   If the peers in reach lack the order, both refuse since the folder lists it ([LOST 3](lost-03-recover-gives-up-unsaid.md)).
+- The same tester found two gaps in that. If the checkpoint had been dropped since, `rollback` said only that it was not kept. And once a recovery had followed, the rollback
+  was repeated without a word. Now it tells of the last rollback whether or not the checkpoint can be had. After a recovery the anchors say only that there was a rollback, so it says
+  **THE RUN MAY ALREADY HAVE BEEN ROLLED BACK** of any checkpoint from before that, and refuses.
 
 ## Tests
 
 In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force` and
-`a_rollback_that_is_in_effect_is_repeated_only_by_force`. The reproduction is `wrong_15_order_in_force.py`.
+`a_rollback_that_is_in_effect_is_repeated_only_by_force`. The gaps have
+`a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed`. The reproduction is `wrong_15_order_in_force.py`.
 
 ## Cost
 
-To go back to one checkpoint twice running takes `--force`. The first test waits out the command's 90 s.
+To go back to one checkpoint twice running takes `--force`, and so does going back beyond a rollback that a recovery has followed. The first test waits out the command's 90 s.

@@ -65,6 +65,11 @@ enum Problem {
         "{0} is there already, and is not an earlier export of this run: choose another name, or replace it with --force"
     )]
     Taken(PathBuf),
+    #[error(
+        "{file} holds epoch {theirs} of this run, which is later than epoch {ours}, the best that can be had here: choose \
+         another name, or replace it with --force"
+    )]
+    Later { file: PathBuf, theirs: u64, ours: Epoch },
     #[error("{0} is a secret key, or is not an ordinary file, and is never replaced: choose another name")]
     Untouchable(PathBuf),
     #[error("{0}: {remedy}", remedy = remedy(.0))]
@@ -99,6 +104,12 @@ impl Command {
             _ => self.fetch(&destination, wish, slots)?,
         };
         self.may_replace(&destination, Some(fetched.charter.id()))?;
+        // Unless the user has named it, an older state is better only if a quorum says so, as after a rollback.
+        let may_be_stale = matches!(wish, Wish::Saved | Wish::Newest) && !fetched.is_current && !self.force;
+        let ours = fetched.seal.epoch;
+        if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
+            return Err(Problem::Later { file: self.file, theirs, ours }.into());
+        }
         destination.write(&fetched, slots)?;
         self.describe(wish, fetched);
         Ok(ExitCode::SUCCESS)
@@ -115,7 +126,7 @@ impl Command {
     fn describe(
         &self,
         wish: Wish,
-        Fetched { charter, seal, is_saved, is_newest, is_current, has_conflict, run_epoch, .. }: Fetched,
+        Fetched { charter, seal, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, .. }: Fetched,
     ) {
         let standing = match (wish, is_saved) {
             (Wish::Seal(_), true) => "a saved checkpoint",
@@ -156,6 +167,9 @@ impl Command {
         match run_epoch.0 - epoch.0 {
             0 if is_current => println!("The run is at epoch {run_epoch} too."),
             0 => {}
+            _ if !has_answer => println!(
+                "The run had reached epoch {run_epoch}. No peer has answered: start one to export anything later."
+            ),
             ahead if wish == Wish::Saved => println!(
                 "The run is at epoch {run_epoch}, which is {ahead} further: --newest takes that. A checkpoint is made \
                  every {} epochs, and is saved only if three peers and a quorum of the voters are online.",

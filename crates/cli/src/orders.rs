@@ -12,7 +12,8 @@ use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Approval, Name, Place, Request};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_protocol::{
-    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, SealName, VisitError, Voter, Wish,
+    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError,
+    Voter, Wish,
 };
 
 use crate::Failure;
@@ -28,6 +29,12 @@ const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS A
 const MAY_UNDO_ORDER: &str = "  AN EARLIER ORDER MAY BE UNDONE, and SAVED EPOCHS GIVEN UP that came after it: the organiser's folder has \
     been copied or restored, so it may have forgotten an order or a revocation that the peers in reach have missed. If the key has \
     signed one since, wait for a peer that has it. If the folder was only moved, run `swarmstep claim --dir DIR`.";
+
+const REPEATS: &str = "  THE RUN HAS ALREADY BEEN ROLLED BACK to that checkpoint: that order is in force. This one would undo \
+    all that has been trained and saved since.";
+
+const MAY_REPEAT: &str = "  THE RUN MAY ALREADY HAVE BEEN ROLLED BACK to that checkpoint: a rollback is in force, and a recovery has \
+    followed it. This one would undo all that has been trained and saved since.";
 
 /// Whether an order undoes an earlier one, as far as the organiser's folder knows.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -207,25 +214,36 @@ impl Options {
 
     /// Takes a visit that has been told which state to verify through all the other steps.
     fn order(&self, mut visit: Visit) -> Result<ExitCode, Failure> {
-        let draft = match visit.draft() {
+        let draft = visit.draft();
+        let repeat = visit.repeat();
+        match repeat {
+            Repeat::No => {}
+            Repeat::Perhaps => println!("{MAY_REPEAT}"),
+            Repeat::Yes => println!("{REPEATS}"),
+        }
+        let draft = match draft {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
+        // A quorum may have come back during the download.
+        if !draft.order.is_rollback() && draft.is_at_work && !self.force && visit.quorum()? == Quorum::Working {
+            return Err(Problem::Working.into());
+        }
         let request = Request(draft.order.clone());
         let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
         let undoes_order = office.as_ref().map(|office| UndoesOrder::of(&request, office)).transpose()?;
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, undoes_order);
         let undoes_order = undoes_order.unwrap_or(UndoesOrder::No);
-        if (draft.stakes.is_loss() || draft.is_repeat || undoes_order != UndoesOrder::No) && !self.force {
+        if (draft.stakes.is_loss() || repeat != Repeat::No || undoes_order != UndoesOrder::No) && !self.force {
             return Err(Problem::Loss.into());
         }
         let order = self.sign(&mut visit, &draft, undoes_order)?;
+        let epoch = order.body.head.epoch;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes());
         match visit.deliver(order, patience)? {
             Delivery::InEffect => {
-                let epoch = draft.order.head.epoch;
                 println!("In effect: the new voters have made an anchor, and the run goes on from epoch {epoch}.");
                 Ok(ExitCode::SUCCESS)
             }
@@ -243,19 +261,20 @@ impl Options {
 
     /// Has the order signed, if it still does what was said once the organiser has answered.
     fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: UndoesOrder) -> Result<Anchor, Failure> {
-        let request = Request(draft.order.clone());
-        let mut approval: Option<Approval> = None;
-        if self.offline {
+        let (request, approval) = if self.offline {
+            let request = Request(draft.order.clone());
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
-            approval = Some(text_or_file(visit.meanwhile(read_line)??.trim())?);
-        } else if !self.yes {
-            visit.meanwhile(confirm)??;
-        }
-        if !visit.still_holds(draft)? {
-            return Err(Problem::Stale.into());
-        }
-        let approval = approval.map_or_else(|| approve(&self.dir, &request, undoes_order), Ok)?;
+            let approval = text_or_file(visit.meanwhile(read_line)??.trim())?;
+            visit.still_holds(draft)?.then_some((request, approval)).ok_or(Problem::Stale)?
+        } else {
+            if !self.yes {
+                visit.meanwhile(confirm)??;
+            }
+            let request = Request(visit.renew(draft)?.ok_or(Problem::Stale)?.order);
+            let approval = approve(&self.dir, &request, undoes_order)?;
+            (request, approval)
+        };
         Ok(request.approved(&visit.charter().run(), approval).ok_or(Problem::Forged)?)
     }
 }
@@ -289,15 +308,7 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             "  ALL TRAINING AFTER EPOCH {epoch} IS UNDONE, saved or not. The run has reached epoch {reached} at least."
         );
     }
-    if draft.is_repeat {
-        println!(
-            "  THE RUN HAS ALREADY BEEN ROLLED BACK to that checkpoint: that order is in force. This one would undo \
-             all that has been trained and saved since."
-        );
-    }
-    let is_anchored =
-        order.floor == overruled.floor || overruled.past.iter().any(|it| it.seal == order.floor.rank.seal);
-    if order.is_rollback() && !is_anchored {
+    if order.is_rollback() && overruled.has_passed(order.floor.rank) != Some(true) {
         println!(
             "  That checkpoint may be of another history. If so, ALL THAT THE RUN HAS SAVED SINCE THE TWO PARTED IS UNDONE, \
              whatever its epoch. Its newest is that of epoch {floor}."

@@ -190,6 +190,8 @@ fn forget_invitation(home: &Path, name: &str, options: &[&str]) -> String {
         invitation = printed(swarmstep(home, &["invite", name]));
     }
     fs::write(home.join("volunteers"), backup).unwrap();
+    // As after a snapshot of its whole disk, the folder does not know that it is out of date.
+    printed(swarmstep(home, &["claim", "--dir", "."]));
     invitation
 }
 

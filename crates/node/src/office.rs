@@ -38,6 +38,8 @@ const PEERS_FILE: &str = "peers";
 const MEMBERS_FILE: &str = "members-seen";
 const VOLUNTEERS_FILE: &str = "volunteers";
 const LOCK_FILE: &str = "office.lock";
+/// A copy's eras are so far ahead of its clock, which is 136 years. So they outrank the original's whatever its clock says.
+const COPY_LEAD_SECONDS: u64 = 1 << 32;
 
 /// Why the organiser's folder cannot do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -129,7 +131,7 @@ impl Office {
         disk::keep_charter(folder, organiser.charter())?;
         let lines: String = peers.iter().map(|place| format!("{place}\n")).collect();
         file::write(&folder.join(PEERS_FILE), lines.as_bytes())?;
-        Certainty { last_era: Some(0), has_all_volunteers: true }.write(folder)?;
+        Certainty { last_era: Some(0), has_all_volunteers: true, volunteer_lines: 0 }.write(folder)?;
         file::write_secret(&folder.join(KEY_FILE), organiser.secret())?;
         Ok(Self { folder: folder.into(), organiser, _lock: lock })
     }
@@ -146,7 +148,8 @@ impl Office {
 
     /// Takes the organiser's word that this copy of the folder has all that the key has signed.
     pub fn claim(&self) -> Result<(), OfficeError> {
-        Certainty { last_era: Some(self.last_era()?), has_all_volunteers: true }.write(&self.folder)?;
+        let (last_era, volunteer_lines) = (Some(self.last_era()?), self.volunteer_lines()?.len());
+        Certainty { last_era, has_all_volunteers: true, volunteer_lines }.write(&self.folder)?;
         self.knows_all_orders()?.then_some(()).ok_or_else(|| OfficeError::Unclaimable(self.folder.clone()))
     }
 
@@ -195,7 +198,7 @@ impl Office {
 
     /// False if the folder has been copied or restored, or is known to be out of date.
     pub fn knows_all_volunteers(&self) -> Result<bool, OfficeError> {
-        Ok(Certainty::read(&self.folder)?.has_all_volunteers)
+        Ok(self.certainty()?.has_all_volunteers)
     }
 
     /// Whether the list has this very invitation, open or revoked.
@@ -276,24 +279,25 @@ impl Office {
 
     /// Signs an order, in an era above that of every earlier one, even if the peers in reach never saw that.
     ///
-    /// The era is on the disk before the signature exists. It is also no less than the time in seconds, in case this
-    /// folder is an old backup. The orders that such a folder has forgotten are then outranked, and no longer matter.
+    /// The era is on the disk before the signature exists. It is also no less than the time in seconds, and far more
+    /// if this folder may be an old backup. The orders that such a folder has forgotten are then outranked.
     pub fn approve(&self, request: &Request) -> Result<Approval, OfficeError> {
         self.check(request)?;
         let mut eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
-        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let lead = if self.knows_all_orders()? { 0 } else { COPY_LEAD_SECONDS };
+        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + lead;
         let era = eras.iter().map(|era| era.saturating_add(1)).fold(request.0.id.era.max(seconds), u64::max);
         eras.push(era);
         let lines: String = eras.iter().map(|era| format!("{era}\n")).collect();
         file::write(&self.folder.join(ORDERS_FILE), lines.as_bytes())?;
-        Certainty { last_era: Some(era), ..Certainty::read(&self.folder)? }.write(&self.folder)?;
+        Certainty { last_era: Some(era), ..self.certainty()? }.write(&self.folder)?;
         Ok(self.organiser.approve(request, era))
     }
 
     /// False if the folder has been copied or restored since its last order, so that the key may have signed a later one.
     pub fn knows_all_orders(&self) -> Result<bool, OfficeError> {
         let listed = self.last_era()?;
-        Ok(Certainty::read(&self.folder)?.last_era.is_some_and(|era| era <= listed))
+        Ok(self.certainty()?.last_era.is_some_and(|era| era <= listed))
     }
 
     fn last_era(&self) -> Result<u64, OfficeError> {
@@ -370,10 +374,22 @@ impl Office {
     }
 
     fn note(&self, deed: Deed, name: &Name) -> Result<(), OfficeError> {
-        let mut lines = self.lines(VOLUNTEERS_FILE, |line| Some(format!("{line}\n")))?;
+        let (mut lines, certainty) = (self.volunteer_lines()?, self.certainty()?);
         lines.push(format!("{} {name}\n", deed.word()));
-        Certainty::read(&self.folder)?.write(&self.folder)?;
-        Ok(file::write(&self.folder.join(VOLUNTEERS_FILE), lines.concat().as_bytes())?)
+        // First, so that no crash can leave a short list looking whole again.
+        certainty.write(&self.folder)?;
+        file::write(&self.folder.join(VOLUNTEERS_FILE), lines.concat().as_bytes())?;
+        Ok(Certainty { volunteer_lines: lines.len(), ..certainty }.write(&self.folder)?)
+    }
+
+    fn volunteer_lines(&self) -> Result<Vec<String>, OfficeError> {
+        self.lines(VOLUNTEERS_FILE, |line| Some(format!("{line}\n")))
+    }
+
+    /// A folder whose list of volunteers has shrunk is sure of nothing, like a copy.
+    fn certainty(&self) -> Result<Certainty, OfficeError> {
+        let (certainty, listed) = (Certainty::read(&self.folder)?, self.volunteer_lines()?.len());
+        Ok(if listed < certainty.volunteer_lines { Certainty::default() } else { certainty })
     }
 
     fn lines<T>(&self, name: &str, parse: impl Fn(&str) -> Option<T>) -> Result<Vec<T>, OfficeError> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use swarmstep_protocol::{
     Action, Anchor, AnchorLog, Arrival, Charter, Delivery, Draft, Epoch, Event, Message, Note, OwnDisk, Payload,
-    PeerKey, Quorum, Refusal, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
+    PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -76,6 +76,8 @@ pub struct Fetched {
     pub is_current: bool,
     /// See [`StateCopy::has_conflict`].
     pub has_conflict: bool,
+    /// See [`StateCopy::has_answer`].
+    pub has_answer: bool,
     /// The newest epoch that has been heard of.
     pub run_epoch: Epoch,
 }
@@ -168,7 +170,7 @@ impl Visit {
         self.total_bytes = Some(values * size_of::<f32>() as u64);
         self.visitor.fetch(wish, wanted);
         loop {
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, run_epoch } =
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch } =
                 self.outcome()?;
             let state = match chunks {
                 Some(chunks) => {
@@ -180,7 +182,17 @@ impl Visit {
             };
             if let Some(state) = state {
                 self.finish_progress();
-                return Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, run_epoch });
+                return Ok(Fetched {
+                    charter,
+                    seal,
+                    state,
+                    is_saved,
+                    is_newest,
+                    is_current,
+                    has_conflict,
+                    has_answer,
+                    run_epoch,
+                });
             }
         }
     }
@@ -203,6 +215,11 @@ impl Visit {
         Ok(self.visitor.draft())
     }
 
+    /// See [`Visitor::repeat`].
+    pub fn repeat(&self) -> Repeat {
+        self.visitor.repeat()
+    }
+
     /// Keeps in touch with the swarm, and keeps the state on loan, while `work` waits for the user.
     pub fn meanwhile<T: Send + 'static>(&mut self, work: fn() -> T) -> Result<T, FetchError> {
         let (done, result) = std::sync::mpsc::channel();
@@ -215,6 +232,16 @@ impl Visit {
         self.visitor.tick(self.clock.now());
         self.visitor.look_again();
         self.until(|visitor| visitor.still_holds(draft))
+    }
+
+    /// The same for a draft that is not signed yet, and so can be [renewed](Visitor::renewed). Gives it if it holds.
+    pub fn renew(&mut self, draft: &Draft) -> Result<Option<Draft>, FetchError> {
+        self.visitor.tick(self.clock.now());
+        self.visitor.look_again();
+        self.until(|visitor| {
+            let draft = visitor.renewed(draft);
+            visitor.still_holds(&draft).map(|holds| holds.then_some(draft))
+        })
     }
 
     /// Hands over a signed order, and waits so long at most for it to take effect.
@@ -360,5 +387,6 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
-    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current: false, has_conflict: false, run_epoch })
+    let (is_current, has_conflict, has_answer) = (false, false, false);
+    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch })
 }

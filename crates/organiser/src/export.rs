@@ -14,6 +14,7 @@ use tempfile::NamedTempFile;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
 const RUN_KEY: &str = "\"swarmstep.run\":\"";
+const EPOCH_KEY: &str = "\"swarmstep.epoch\":\"";
 /// The safetensors format allows no more.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 
@@ -60,16 +61,22 @@ impl Destination {
         if is_key || !found.is_file() && !found.is_symlink() {
             return Occupant::Untouchable;
         }
-        let header = || -> io::Result<String> {
-            let (mut file, mut length) = (File::open(&self.path)?, [0; 8]);
-            file.read_exact(&mut length)?;
-            io::read_to_string(file.take(u64::from_le_bytes(length).min(MAX_HEADER_BYTES)))
-        };
         let own = format!("{RUN_KEY}{}", run.map(|run| run.to_string()).unwrap_or_default());
-        match found.is_file() && header().is_ok_and(|header| header.contains(&own)) {
+        match found.is_file() && self.header().is_ok_and(|header| header.contains(&own)) {
             true => Occupant::EarlierExport,
             false => Occupant::Foreign,
         }
+    }
+
+    /// The epoch of the export that is at the path now.
+    pub fn epoch(&self) -> Option<u64> {
+        self.header().ok()?.split_once(EPOCH_KEY)?.1.split_once('"')?.0.parse().ok()
+    }
+
+    fn header(&self) -> io::Result<String> {
+        let (mut file, mut length) = (File::open(&self.path)?, [0; 8]);
+        file.read_exact(&mut length)?;
+        io::read_to_string(file.take(u64::from_le_bytes(length).min(MAX_HEADER_BYTES)))
     }
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Command;
+use std::time::SystemTime;
 
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::Request;
@@ -89,4 +90,39 @@ fn a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order() 
     shell(&run, "cp -a office copy");
     assert!(sign(&run, "copy", "--force").succeeded);
     assert!(!sign(&run, "office", "").succeeded, "known issue LOST 16: it undoes its copy's order without a word");
+}
+
+/// Whether a backup's first order outranks a forgotten one, which was signed when the clock was so far ahead of now.
+fn outranks_the_forgotten(ahead_seconds: u64) -> bool {
+    let run = founded();
+    shell(&run, "cp -a office backup");
+    assert!(sign(&run, "backup", "--force").succeeded);
+    let era: u64 = fs::read_to_string(run.path("backup/orders")).unwrap().trim().parse().unwrap();
+    era > SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + ahead_seconds
+}
+
+#[test]
+fn a_backup_outranks_its_originals_orders_on_a_clock_that_is_sixty_years_behind() {
+    assert!(outranks_the_forgotten(60 * 365 * 86_400));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 16")]
+fn a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind() {
+    assert!(outranks_the_forgotten((1 << 32) + 3600), "known issue LOST 16: two copies go by their clocks");
+}
+
+#[test]
+fn a_list_of_volunteers_that_is_old_or_missing_is_noticed() {
+    for restore in ["cp volunteers office", "rm office/volunteers"] {
+        let run = founded();
+        shell(&run, "cp office/volunteers volunteers");
+        run.succeed("invite dora --dir office --no-vote");
+        shell(&run, restore);
+        run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
+        // The list is as long again.
+        ["ada", "ben", "cleo"].iter().for_each(|name| _ = run.succeed(&format!("invite {name} --dir office --vote")));
+        sign(&run, "office", "").assert_refused(WARNING);
+        run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
+    }
 }

@@ -213,3 +213,28 @@ fn a_stored_state_that_the_journal_is_ahead_of_is_not_called_the_newest() {
     let said = run.succeed("export model.safetensors --dir ada --offline");
     assert!(run.exported_steps() == steps && !said.contains("the newest") && said.contains("journal"), "{said}");
 }
+
+#[test]
+fn a_disk_that_is_behind_replaces_a_later_export_only_by_force() {
+    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    drop(ben);
+    trainer.until(|seal| seal.closed == steps + 1);
+    run.succeed("export model.safetensors --dir ada --newest");
+    drop((first, ada, trainer));
+    for options in ["--offline", ""] {
+        run.attempt(&format!("export model.safetensors --dir ben {options}")).assert_refused("later");
+        assert_eq!(run.exported_steps(), steps + 1);
+    }
+    run.succeed("export model.safetensors --dir ben --offline --force");
+    assert_eq!(run.exported_steps(), steps);
+}
+
+#[test]
+fn where_no_peer_answers_export_does_not_advise_asking_one_for_the_newest_state() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let epoch = trainer.until(|seal| seal.closed == steps + 1);
+    eventually("the anchor", || (run.anchor("ada").head.epoch.0 >= epoch).then_some(()));
+    drop((helpers, trainer));
+    let said = run.succeed("export model.safetensors --dir ada");
+    assert!(said.contains("No peer has answered") && !said.contains("--newest takes"), "{said}");
+}

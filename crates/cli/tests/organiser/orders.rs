@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use swarmstep_node::disk::state_files;
+use swarmstep_node::disk::{read_votes, state_files};
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Organiser, Request};
 use swarmstep_node::visit::Visit;
@@ -324,4 +324,63 @@ fn a_checkpoint_that_was_given_up_is_not_called_saved_by_a_disk_that_has_the_ord
     fs::copy(run.path("first/handovers.log"), run.path("ada/handovers.log")).unwrap();
     let said = run.succeed(&format!("export model.safetensors --dir ada --offline --seal {saved:.16}"));
     assert!(said.contains("outside the run's history"), "{said}");
+}
+
+#[test]
+fn a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    name_in_office(run, first);
+    let mut command = run.command("recover --dir office --force");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.contains("The new voters")));
+    let saved = save_beyond(run, trainer, steps + 4, &["first", "ada", "ben"]);
+    writeln!(child.stdin.take().unwrap(), "yes").unwrap();
+    assert!(child.wait().unwrap().success());
+    let order = || read_votes(&run.path("first")).ok()?.1.into_iter().find(|anchor| anchor.body.is_order());
+    assert_eq!(eventually("the order", order).body.floor.rank.closed, saved);
+}
+
+#[test]
+fn a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    name_in_office(run, first);
+    let rollback = format!("rollback --to {} --dir office --yes", run.anchor("first").floor.rank.epoch);
+    run.succeed(&rollback);
+    run.succeed("recover --dir office --yes --force");
+    run.attempt(&rollback).assert_refused("MAY ALREADY HAVE BEEN ROLLED BACK");
+
+    // The oldest is never dropped, so this takes a later one.
+    trainer.until(|seal| seal.eras.rollback > 0);
+    save_beyond(run, trainer, *steps, &["first", "ada", "ben"]);
+    if run.anchor("first").floor.rank.closed % 4 == 0 {
+        save_beyond(run, trainer, trainer.seals().last().unwrap().closed, &["first", "ada", "ben"]);
+    }
+    let (target, era) = (run.anchor("first").floor.rank, run.anchor("first").rollback);
+    let rollback = format!("rollback --to {} --dir office --yes", target.epoch);
+    run.succeed(&rollback);
+    trainer.until(|seal| seal.eras.rollback > era);
+    let is_kept =
+        |anchor: AnchorBody| anchor.floor.rank == target || anchor.past.iter().any(|past| past.seal == target.seal);
+    while is_kept(run.anchor("first")) {
+        save_beyond(run, trainer, trainer.seals().last().unwrap().closed, &["first", "ada", "ben"]);
+    }
+    run.attempt(&rollback).assert_refused("HAS ALREADY BEEN ROLLED BACK");
+}
+
+#[test]
+fn a_checkpoint_that_the_anchors_drop_during_its_download_is_not_said_to_be_of_another_history() {
+    let (run, [first, ..], trainer, steps) = &swarm("");
+    name_in_office(run, first);
+    if save_beyond(run, trainer, *steps, &["first", "ada", "ben"]).is_multiple_of(4) {
+        save_beyond(run, trainer, trainer.seals().last().unwrap().closed, &["first", "ada", "ben"]);
+    }
+    let mut command = run.command(&format!("rollback --to {} --dir office", run.anchor("first").floor.rank.epoch));
+    let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.starts_with("Epoch ")));
+    // The command looks for voters for some seconds more.
+    trainer.go_on();
+    let said = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
+    assert!(said.contains("IS UNDONE") && !said.contains("another history"), "{said}");
 }

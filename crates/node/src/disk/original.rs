@@ -23,6 +23,8 @@ pub(crate) struct Certainty {
     pub last_era: Option<u64>,
     /// Whether every invitation and revocation is in the list of volunteers.
     pub has_all_volunteers: bool,
+    /// How many lines that list had. If it has fewer, an older one has been put in its place.
+    pub volunteer_lines: usize,
 }
 
 impl Certainty {

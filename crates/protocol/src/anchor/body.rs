@@ -249,7 +249,7 @@ impl AnchorBody {
     }
 
     /// True if its floor descends from `seal`. False if that was never a floor of its history. `None` if it has forgotten.
-    pub(crate) fn has_passed(&self, seal: Rank) -> Option<bool> {
+    pub fn has_passed(&self, seal: Rank) -> Option<bool> {
         let listed = self.past.iter().map(|past| (past.epoch, past.seal));
         let mut listed = listed.chain([(self.floor.rank.epoch, self.floor.rank.seal)]);
         match listed.find(|(epoch, _)| *epoch == seal.epoch) {

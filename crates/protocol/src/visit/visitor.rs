@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::orders::{Delivery, Draft, Quorum, Stakes};
+pub use self::orders::{Delivery, Draft, Quorum, Repeat, Stakes};
 use super::download::Download;
 use super::survey::{SILENCE, Survey};
 use super::wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};
@@ -188,6 +188,7 @@ impl Visitor {
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
             has_conflict: self.survey.has_conflict,
+            has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
             seal,
             chunks,

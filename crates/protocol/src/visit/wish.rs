@@ -72,6 +72,8 @@ pub struct StateCopy {
     pub is_current: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
     pub has_conflict: bool,
+    /// Whether any peer has answered. If not, all that is known comes from the [`OwnDisk`].
+    pub has_answer: bool,
     /// The newest epoch that the visitor has heard of.
     pub run_epoch: Epoch,
 }

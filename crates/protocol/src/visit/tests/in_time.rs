@@ -249,3 +249,44 @@ fn a_peer_that_has_long_been_off_names_no_loss_though_the_lineage_has_forgotten_
     let draft = Scene::new(vec![at(200), at(sleepers)]).draft(Wish::Best);
     assert!(draft.state.epoch == Epoch(200) && !draft.stakes.is_loss(), "{:?}", draft.stakes);
 }
+
+/// A voter of a quorum that is at work, and has saved these epochs.
+fn at_work(saved: &[usize], tip: usize) -> Script {
+    Script { is_fresh: true, ..saving(saved, honest(tip, &[2])) }
+}
+
+#[test]
+fn a_recovery_no_longer_holds_once_a_quorum_at_work_has_saved_a_later_checkpoint() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 3]);
+    let draft = scene.draft(Wish::Best);
+    assert!(scene.still_holds(&draft));
+    scene.peers.fill(at_work(&[1, 3], 4));
+    assert!(!scene.still_holds(&draft));
+    let renewed = scene.visitor.renewed(&draft);
+    assert!(scene.still_holds(&renewed));
+    assert_eq!((renewed.order.floor.rank.epoch, &renewed.order.voters), (Epoch(3), &draft.order.voters));
+}
+
+#[test]
+fn a_recovery_does_not_go_on_from_a_state_that_a_quorum_has_left_behind_during_the_download() {
+    let mut scene = Scene::new(vec![loner(), Script { conduct: Conduct::Dead, ..at_work(&[1, 3], 4) }]);
+    scene.peers[0].stored.clear();
+    scene.visitor.verify(Wish::Best);
+    assert_eq!(scene.until(|visitor| visitor.progress()).0, Epoch(9));
+    scene.peers[1].conduct = Conduct::Honest;
+    scene.pass(3);
+    scene.until(Visitor::outcome).unwrap();
+    let (order, saved) = (scene.visitor.draft().unwrap().order, history()[3].rank());
+    assert_eq!((order.floor.rank, order.head), (saved, saved));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch() {
+    let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
+    let (mut log, signer) = (AnchorLog::new(&CHARTER, ORGANISER), FakeSigner(ORGANISER));
+    let order = Anchor { proof: Proof::Organiser(signer.sign(&order.hash())), body: order.into() };
+    anchors(&[1, 3]).into_iter().chain([order]).for_each(|anchor| assert!(log.accept(anchor, &signer).unwrap()));
+    let (saved, longer) = (log.newest().merit(&history()[3]), log.newest().merit(&loner().seals[9]));
+    assert!(saved > longer, "known issue LOST 18: the order has put the floor back");
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Visitor;
 use crate::anchor::{Anchor, AnchorBody, AnchorId, Order, Tier, Voter, Voters};
 use crate::branch::Rank;
-use crate::ids::{Epoch, PeerId};
+use crate::ids::{Epoch, PeerId, SealName};
 use crate::message::Message;
 use crate::seal::Seal;
 use crate::time::ms;
@@ -28,6 +28,17 @@ pub enum Quorum {
     Unknown,
 }
 
+/// Whether the last rollback went back to the checkpoint that is wished for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// It did not, or the wish is for a recovery.
+    No,
+    /// A recovery has followed it, and the anchors no longer say where it went.
+    Perhaps,
+    /// It did, and is the last order that the peers have.
+    Yes,
+}
+
 /// An order for the organiser to sign, and what it will do.
 #[derive(Clone, Debug)]
 pub struct Draft {
@@ -43,8 +54,6 @@ pub struct Draft {
     pub voters: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
-    /// Whether it is a rollback to the same checkpoint as the last order that the peers have.
-    pub is_repeat: bool,
     /// What it does to saved checkpoints.
     pub stakes: Stakes,
 }
@@ -111,14 +120,13 @@ impl Visitor {
     /// wished for, or else a recovery. `None` if no peer in reach may vote.
     pub fn draft(&self) -> Option<Draft> {
         let (seal, log) = (&self.download.as_ref()?.seal, &self.survey.anchors);
-        let (newest, last) = (log.newest(), log.first());
+        let newest = log.newest();
         let (floor, head) = match self.wish? {
             Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
-            _ if newest.tier(seal) > Tier::BelowFloor || self.survey.is_fresh() => (newest.floor, Some(seal.rank())),
+            _ if self.survey.is_fresh() => (newest.floor, Some(head_beside_quorum(newest, seal))),
+            _ if newest.tier(seal) > Tier::BelowFloor => (newest.floor, Some(seal.rank())),
             _ => (seal.checkpoint(), Some(seal.rank())),
         };
-        // With a quorum at work, the anchors have moved on during the download.
-        let head = head.map(|head| if self.survey.is_fresh() { head.max(newest.head) } else { head });
         let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
         let reached = marks.filter(|&mark| mark <= newest.epoch_limit()).fold(seal.epoch, Epoch::max);
         let mut candidates = Vec::from_iter(self.survey.candidates());
@@ -132,27 +140,64 @@ impl Visitor {
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
             is_at_work: self.survey.is_fresh(),
-            is_repeat: head.is_none() && last.is_rollback() && last.floor == floor,
             stakes: Stakes::default(),
         };
         draft.stakes = self.stakes(&draft, seal);
         Some(draft)
     }
 
+    /// Whether the wish repeats a rollback. That is known even if the checkpoint is no longer to be had.
+    pub fn repeat(&self) -> Repeat {
+        let (last, seal) = (self.survey.anchors.first(), self.download.as_ref().map(|download| &download.seal));
+        let is_same = match (self.wish, seal) {
+            (None | Some(Wish::Newest | Wish::Best), _) => return Repeat::No,
+            (_, Some(seal)) => seal.checkpoint() == last.floor,
+            (Some(Wish::Epoch(epoch)), None) => epoch == last.floor.rank.epoch,
+            (Some(Wish::Seal(name)), None) => name == SealName::of(last.floor.rank.seal),
+            (Some(Wish::Saved), None) => false,
+        };
+        match last.is_rollback() {
+            true if is_same => Repeat::Yes,
+            false if seal.map_or(0, |seal| seal.eras.rollback) < last.rollback => Repeat::Perhaps,
+            _ => Repeat::No,
+        }
+    }
+
+    /// The same draft, unless it is a recovery beside a quorum that has been at work all along. That one is moved on to
+    /// the quorum's newest floor and head, because an order protects only the floor that it names.
+    pub fn renewed(&self, draft: &Draft) -> Draft {
+        let (newest, old) = (self.survey.anchors.newest(), &draft.order);
+        let goes_on = !old.is_rollback() && self.goes_on(draft) && newest.id.era == draft.overruled.id.era;
+        let Some((download, voters)) = self.download.as_ref().zip(old.voters.clone()).filter(|_| goes_on) else {
+            return draft.clone();
+        };
+        let head = Some(head_beside_quorum(newest, &download.seal));
+        let order = Order { era: old.id.era, floor: newest.floor, head, reached: old.reached, voters };
+        Draft { order: newest.overruled(&self.charter, order), overruled: newest.clone(), ..draft.clone() }
+    }
+
+    /// Whether a quorum was at work at the time of a draft and still is, with its head in reach.
+    fn goes_on(&self, draft: &Draft) -> bool {
+        let has_state = self.survey.holdings().any(|(_, it)| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead));
+        draft.is_at_work && self.survey.is_fresh() && has_state
+    }
+
     /// What the order of a draft, whose state is that of `seal`, would give up by all that is known now.
     fn stakes(&self, draft: &Draft, seal: &Seal) -> Stakes {
         let (survey, order, newest) = (&self.survey, &draft.order, self.survey.anchors.newest());
-        // A quorum that has been at work all along is among the order's voters, and keeps what it saves on that branch.
-        let has_state = survey.holdings().any(|(_, it)| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead));
-        let goes_on = draft.is_at_work && survey.is_fresh() && has_state && newest.head.branch == order.head.branch;
-        let keeps_floor = newest.floor == order.floor || newest.tier(seal) > Tier::BelowFloor || goes_on;
+        let keeps_floor = newest.floor == order.floor;
+        // Beside a quorum the order's head may be far beyond the state that was verified.
+        let is_kept = |saved: Rank| {
+            let is_before_head = saved.branch == order.head.branch && saved.epoch <= order.head.epoch;
+            self.goes_on(draft) && (is_before_head || keeps_floor && newest.has_passed(saved) == Some(true))
+        };
         let floor = Some(newest.floor.rank).filter(|_| !keeps_floor && !order.is_rollback());
         // These are only the peers' word, but one may be all that is left of a later anchor, or of another log.
         let is_lost = |saved: &Rank| match order.is_rollback() {
             true => saved.closed > newest.floor.rank.closed,
             // A peer that has long been off names one that is older than the floor, and than the lineage remembers.
             false if saved.closed < order.floor.rank.closed && !seal.lineage.reaches_back_to(saved.epoch) => false,
-            false => !(seal.has_behind_it(*saved) || goes_on && saved.branch == order.head.branch),
+            false => !(seal.has_behind_it(*saved) || is_kept(*saved)),
         };
         let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
         Stakes {
@@ -180,7 +225,9 @@ impl Visitor {
         };
         // The organiser was told how far the run had come, and that it goes further only if a quorum was at work.
         let undoes_more = draft.order.is_rollback() && !draft.is_at_work && newest.floor != draft.overruled.floor;
-        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more;
+        // A recovery would put the floor back, after which a longer branch could win over what has been saved since.
+        let is_behind = !draft.order.is_rollback() && newest.floor != draft.overruled.floor;
+        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind;
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
 
@@ -223,4 +270,9 @@ impl Visitor {
             self.survey.send(peer, Message::order(order.clone()));
         }
     }
+}
+
+/// The head for a recovery while a quorum is at work. The anchors may have passed the verified `seal`, or left its branch.
+fn head_beside_quorum(newest: &AnchorBody, seal: &Seal) -> Rank {
+    if newest.tier(seal) >= Tier::HasHead { seal.rank() } else { newest.head }
 }
