@@ -411,3 +411,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | LATE 13's expected failure plays two more seeds if its first has no muster | No, but with an anchor one byte longer (LOST 17) seed 1 has none. Seeds 2 to 4 have 17 to 30 | Yes, checked. Seed 1 comes first, as it was, and each seed has the same demand |
 | The expected failure of LOST 17 becomes a test | No | Yes, checked: only its marker and message changed |
 | `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Checked by: not yet. No assertion changed, and the folder is as it was before: out of date, and unaware of that |
+| The check from outside removes its last export before the next (WRONG 26) | It had not failed. But a lone holder may rightly give an earlier checkpoint, which no longer replaces a later export | Checked by: not yet. Each export is judged as before |
