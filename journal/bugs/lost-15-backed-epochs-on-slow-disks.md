@@ -57,3 +57,14 @@ While every holder that votes lags, `backed` is false and `backed_epoch` lags as
 An anchor is about 150 bytes larger and a report about 75, so messages and vote files have a new format. A holder sends one more report for each epoch. It may keep one more state until the next is saved.
 
 A report is the voter's own word, and its leader's. Either can lie that a disk has an epoch, and all is then as before this fix.
+
+## Attacks
+
+**One failed sync on each voter stopped all backing for a minute.** A tester of this fix found it, with eight real peers of which three, or one, had a vote. A disk that has failed once is
+doubted for 60 s, and the five other peers took the voters' places as holders. But only voters' disks count, so `backed_epoch` and `saved` stayed at 15 while the epoch went to 57.
+
+Now a doubted voter is replaced as before, but also goes on holding if fewer than three voters would hold without it (`Voters::holders`).
+`backing_goes_on_after_one_failed_sync_on_each_voter_among_peers_that_have_no_vote` (`blackouts.rs`) and
+`voters_whose_disks_have_failed_stay_beside_five_sound_holders_until_three_voters_hold` (`anchor/tests.rs`) both failed before.
+
+The cost is up to eight holders in place of five while that lasts. A voter with a slow disk that stays for this reason holds seals back, as any slow holder does.

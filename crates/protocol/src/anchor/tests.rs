@@ -109,6 +109,18 @@ fn a_holder_whose_disk_has_failed_is_replaced() {
 }
 
 #[test]
+fn voters_whose_disks_have_failed_stay_beside_five_sound_holders_until_three_voters_hold() {
+    let holders = |count, failed| {
+        let plan = plan((0..12).map(|index| Card { disk_failed: index < failed, ..card(index, true, 1000) }));
+        let voters = voters(0..count);
+        let holders = voters.holders(&plan);
+        let sound = holders.iter().filter(|card| !card.disk_failed).count();
+        (holders.iter().filter(|card| voters.get(&card.contact.id.key).is_some()).count(), sound)
+    };
+    assert_eq!([holders(1, 1), holders(3, 1), holders(4, 1), holders(4, 4)], [(1, 5), (3, 5), (3, 5), (3, 5)]);
+}
+
+#[test]
 fn two_lives_of_one_peer_are_one_holder() {
     let life = |incarnation| {
         let mut card = card(0, true, 1000);

@@ -241,13 +241,18 @@ impl Voters {
 
     /// The members of a round who keep the checkpoints and sync every update. They are the same while they stay.
     ///
-    /// Only voters' receipts count, so three are voters. The others can be dialled if anybody can.
+    /// Only voters' receipts and reports count, so three are voters. The others can be dialled if anybody can. A voter
+    /// whose disk has failed is replaced, but also stays if it is needed for the three, since its disk may work again.
     pub(crate) fn holders<'a>(&self, plan: &'a Plan) -> Vec<&'a Card> {
         let mut line = self.line(plan);
         line.sort_by_key(|card| card.disk_failed);
+        let voters = line.iter().copied().filter(|card| self.get(&card.contact.id.key).is_some());
+        let mut needed: Vec<&Card> = voters.take(HOLDERS_TO_SAVE).collect();
         let others = line.get_mut(HOLDERS_TO_SAVE..).unwrap_or_default();
         others.sort_by_key(|card| (card.disk_failed, card.contact.address.is_none()));
         line.truncate(HOLDERS);
+        needed.retain(|card| !line.contains(card));
+        line.extend(needed);
         line
     }
 }

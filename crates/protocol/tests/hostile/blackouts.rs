@@ -201,6 +201,24 @@ fn a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_hea
 }
 
 #[test]
+fn backing_goes_on_after_one_failed_sync_on_each_voter_among_peers_that_have_no_vote() {
+    for others in [&[1, 2, 3, 4, 5, 6, 7][..], &[3, 4, 5, 6, 7]] {
+        let (passes, voters) = (Arc::new(NoVote(others)), 8 - others.len());
+        let mut swarm = Swarm::of(0, charter(), 8, |_| Box::new(Steady)).with_passes(passes);
+        assert!(swarm.closes(20, RECOVERY) && swarm.peer(0).anchors().voters().list().len() == voters);
+        let mut failures = Vec::from_iter((0..voters).map(|_| Some(Mishap::Gives(None))));
+        swarm.meddle =
+            Box::new(move |at, work| failures.get_mut(at)?.take_if(|_| matches!(work, Work::StoreUpdate { .. })));
+        assert!(swarm.closes(15, RECOVERY));
+        let closed = swarm.closed();
+        let backed = newest_backed(&mut swarm, 2).closed;
+        assert!(backed >= closed, "{voters} voters: {backed} of {closed} updates are backed");
+        let saved = swarm.peer(0).anchors().saved().map_or(0, |saved| saved.rank.closed);
+        assert!(voters < 3 || saved + 4 >= closed, "{saved} of {closed} updates are saved");
+    }
+}
+
+#[test]
 fn epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang() {
     for hung in [0..1, 0..4, 1..5] {
         let mut swarm = settled_with(0, 5);
