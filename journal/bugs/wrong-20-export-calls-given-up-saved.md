@@ -14,7 +14,7 @@ starts allows for that, and the visitor did not.
 
 ## Fix
 
-The visitor reads a folder by the peer's rule, in `own_disk` of `crates/node/src/visit.rs`.
+The visitor allows for it too, in `own_disk` of `crates/node/src/visit.rs`.
 
 ## Tests
 

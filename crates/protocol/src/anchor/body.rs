@@ -258,6 +258,11 @@ impl AnchorBody {
         }
     }
 
+    /// Whether a checkpoint is its floor, or is known to lead to that. If so, an order has not given it up.
+    pub(super) fn keeps(&self, checkpoint: &Checkpoint) -> bool {
+        self.has_passed(checkpoint.rank) == Some(true)
+    }
+
     /// Whether its floors can be those of `earlier`, an anchor of the same era, and then some more.
     pub(super) fn may_follow(&self, earlier: &Self) -> bool {
         let old = earlier.floor;

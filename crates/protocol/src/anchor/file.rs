@@ -92,6 +92,11 @@ impl VoteFile {
         }
     }
 
+    /// What it calls saved, unless a later order may have given that up.
+    fn still_saved(&self, cx: &Context) -> Option<Checkpoint> {
+        self.saved.filter(|saved| self.anchor_id().era == cx.anchors.id().era || cx.anchors.first().keeps(saved))
+    }
+
     fn anchor_id(&self) -> AnchorId {
         self.newest.as_ref().map(|anchor| anchor.body.id).unwrap_or_default()
     }
@@ -124,9 +129,7 @@ impl FileWriter {
             let Some(copy) = found else { return VoteFile::blank(id) };
             VoteFile { id, former: listed(cx, Some(copy.id)).or(listed(cx, copy.former)), is_copy: false, ..copy }
         });
-        if wanted.anchor_id().era == cx.anchors.id().era {
-            cx.anchors.restore_saved(wanted.saved);
-        }
+        cx.anchors.restore_saved(wanted.still_saved(cx));
         synced.iter().for_each(|file| cx.note(Note::VoteFile(file.id)));
         let mut writer = Self {
             wanted,
@@ -179,8 +182,8 @@ impl FileWriter {
 
     /// The newest saved checkpoint that the disk knows of, unless a later order may have given it up.
     pub fn saved(&self, cx: &Context) -> Option<Checkpoint> {
-        let holds = |file: &&VoteFile| file.anchor_id().era == cx.anchors.id().era || file.saved == cx.anchors.saved();
-        self.synced.as_ref().filter(holds)?.saved
+        let file = self.synced.as_ref()?;
+        file.saved.filter(|_| file.saved == cx.anchors.saved()).or(file.still_saved(cx))
     }
 
     pub fn is_failing(&self) -> bool {

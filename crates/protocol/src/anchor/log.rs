@@ -226,7 +226,7 @@ impl AnchorLog {
             self.handovers.clear();
             (self.has_gap, self.shortcut) = (false, None);
             self.overruled = Some(self.newest.body.clone());
-            self.saved.take_if(|saved| *saved != anchor.body.floor);
+            self.saved.take_if(|saved| !anchor.body.keeps(saved));
         }
         if anchor.body.voters.is_some() {
             self.handover = anchor.body.hash();

@@ -1,11 +1,12 @@
 //! A member says that it has another log of anchors, or that it is further on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
 use swarmstep_protocol::{
-    Anchor, AnchorBody, AnchorId, Epoch, FakeSigner, Message, Note, Order, Proof, Signer, Voters,
+    Anchor, AnchorBody, AnchorId, Checkpoint, Epoch, FakeSigner, Message, Note, Order, Proof, Signer, Voters,
 };
 use swarmstep_tensor::Hash;
 
@@ -24,6 +25,47 @@ fn anchors_that_no_quorum_has_signed_raise_no_warning_of_a_conflict() {
         swarm.inject(Letter { from: 1, to: 0, message, payload: None });
     }
     assert!(!swarm.notes.iter().any(|(_, note)| matches!(note, Note::Conflict(_))));
+}
+
+/// Peer 0 is cut off while the others save newer checkpoints. It then hears of an order, to go on from their floor or to go
+/// back to a checkpoint from before the cut. Gives what it told as saved before that, and each thing that it has told since.
+fn saved_across_an_order(goes_back: bool) -> (Option<Checkpoint>, BTreeSet<Option<Checkpoint>>) {
+    let told = |swarm: &Swarm| swarm.peer(0).snapshot().assurance.saved;
+    let mut swarm = settled(0);
+    let early = swarm.peer(0).anchors().saved().expect("it is settled");
+    assert!(swarm.run(RECOVERY, |swarm| told(swarm) > Some(early), |_, _| {}));
+    swarm.tamper = Box::new(|letter| ((letter.from == 0) == (letter.to == 0)).then_some(letter));
+    swarm.run(Duration::from_secs(60), |_| false, |_, _| {});
+    let (before, newest) = (told(&swarm), swarm.peer(1).anchors().newest().clone());
+    assert!(Some(newest.floor) > before);
+
+    let (floor, head) = if goes_back { (early, None) } else { (newest.floor, Some(newest.head)) };
+    let voters = Voters::new(others(0).filter_map(|index| swarm.peer(index).voter()));
+    let body = newest.overruled(&crate::charter(), Order { era: 1, floor, head, reached: Epoch(0), voters });
+    let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash()));
+    let message = Message::order(Anchor { body: Arc::new(body), proof });
+    swarm.inject(Letter { from: 1, to: 0, message, payload: None });
+    assert_eq!(swarm.peer(0).anchors().id().era, 1);
+    let mut since = BTreeSet::new();
+    for step in 0..100 {
+        if step == 50 {
+            swarm.reboot(0);
+        }
+        swarm.run(Duration::from_millis(100), |_| false, |_, _| {});
+        since.insert(told(&swarm));
+    }
+    (before, since)
+}
+
+#[test]
+fn a_checkpoint_is_still_told_as_saved_after_an_order_that_goes_on_from_a_later_one() {
+    let (before, since) = saved_across_an_order(false);
+    assert_eq!(since, [before].into());
+}
+
+#[test]
+fn a_checkpoint_is_no_longer_told_as_saved_after_an_order_that_goes_back_to_an_earlier_one() {
+    assert_eq!(saved_across_an_order(true).1, [None].into());
 }
 
 #[test]
