@@ -40,8 +40,26 @@ One detour beneath all roles, in `crates/protocol/src/detour`. [The protocol](..
 the window were each taken out in turn, and each time a test failed. `one_pair_that_cannot_connect_leaves_everybody_backed` there, and
 `pairs_that_cannot_connect_cost_a_swarm_less_than_half_of_its_epochs` in `crates/lab/tests/harsh_faults.rs`, were this bug's expected failures.
 
-From outside, `bad-pairs` and `many-bad-pairs` hold. `one-bad-pair` holds with seed 3. With seeds 1 and 2 no peer is ever two epochs behind, but the case still fails, and so it does with no pair blocked.
-Its epochs take under a second, so only a fifth of the answers are backed ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)). Now and then none is for 4 to 6 s, and the check allows 3.
+From outside, `bad-pairs` and `many-bad-pairs` hold, and `one-bad-pair` with seed 3. Its seeds 1 and 2 at first failed, as they did with no pair blocked, because
+[too few answers were backed](wrong-05-backed-epoch-discarded.md#cost). Both held when a tester ran them at ace7f90, with 210 and 115 updates.
+
+## Attacks
+
+A tester of the detours ran real processes at ace7f90. With pairs blocked, the check held through blackouts, restarts, churn, an emptied disk, routes that refuse at once and pairs that
+break and mend every few seconds. It held with 8% of all packets lost too. The first two rows below were found by running, and the rest by reading. None lost data or gave a wrong answer.
+
+| what was found | now | its test, which failed first |
+| --- | --- | --- |
+| A carrier earned only for more closed epochs than it had ever seen. After a rollback, or a longer branch that lost, it earned nothing, and this bug was back: three peers closed no update for 40 to 50 s. A forged count would have done the same until a restart | It earns whenever its tip's count rises | `a_carrier_goes_on_earning_after_its_longer_branch_has_lost` |
+| A path that drops only large packets passed each knock, which ended the detour, and stuck at the next chunk. The swarm ran at a third to a fifth of its speed | Open: see below | |
+| An envelope of the greatest length grew by the carrier's running count, so that its receiver would close the connection to an honest carrier | Nobody sends or forwards one of over 8 MB | `a_carrier_forwards_nothing_that_is_too_long_for_its_receiver` |
+| One key could have detours as 128 lives at once | A new life's detour closes that of any other | `one_key_has_a_detour_for_only_one_life_at_a_time` |
+| A revoked peer that kept silent kept its detour | It is closed at the next review, five times a second | `a_revocation_ends_the_detour_of_a_peer_that_says_nothing` |
+| A member can spend others' budgets with the answers that it draws from them | Open: see below | |
+
+The first row's cases were run again, on a build that also left out knocks, as told below. After a rollback by 110 epochs the check held, at 10 to 12 updates in 10 s throughout.
+After a lost branch the swarm kept its 19 to 24, where it had fallen to 2 or none. But that run still failed once, since the carrier had no backed answer for a little over the 3 s that are allowed.
+Under a third of its answers are backed there, with the lost branch or without ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)). That gap was not traced.
 
 ## Cost
 
@@ -57,7 +75,15 @@ Its epochs take under a second, so only a fifth of the answers are backed ([WRON
   In all five seeds that still fail (108, 228, 511, 704 and 1171) the broken pairs leave no path at all. That is a partition, which the lab's checker does not see as one.
 - Only members of a roster are probed, and only members carry. So the lobby's greetings take no detour, and a newcomer must reach one of its invitation's peers by itself.
 - A detour on which a chunk takes over 3 s keeps ending. That is read from the code.
-- A hostile member can keep a peer from carrying, as [the threat model](../../docs/threat-model.md#what-is-not) says.
+- **One hostile member can keep any peer from carrying**, as [the threat model](../../docs/threat-model.md#what-is-not) says, and so bring this bug back for pairs that are broken. A carrier charges each envelope to its sender,
+  so the answers that a member draws from others use up their budgets and the carrier's. Charging the receiver would let it do the same with junk. The expected failure is
+  `one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws`, in `crates/protocol/tests/hostile/detours.rs`.
+- By reading, an envelope of 8 MB holds up all else from its carrier to its receiver, for 7 s at 10 Mbit/s. And detours are not checked for copies of one key as connections are, so a key can be
+  one life on a connection and another on a detour.
+- **A path that drops only large packets** is hardly helped, with no warning. Lower the MTU, or block the path altogether. The expected failure is `a_path_that_drops_only_large_packets_stalls_nobody`, in the same file.
+  Leaving out knocks for up to a minute, once a way had broken three times in quick succession, passed that test, and took five real peers from 2.1 updates in 10 s to 6.4. But it also kept
+  pairs on a detour whose path was whole and that had only lost some messages, which failed `an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_open`, so it was taken out.
+  Counting only the breaks that follow a chunk gave 51 epochs for 66: the end that has sent none still knocks. The two ends would have to agree, or the knock to be a large one.
 
 Seed 1291, with `--add old-disks,empty-folders,broken-pairs,full-disks`, once left a peer waiting for 2,986 s. It passes now, but did just before this fix too, so that wait was never traced.
 Its four pairs are broken for under half a minute each, so it is unlikely to have been this bug.

@@ -27,7 +27,7 @@ pub(super) struct Budget {
     owed_bytes: BTreeMap<Option<InvitationId>, u64>,
     all_owed_bytes: u64,
     earned_at: Time,
-    /// The most closed epochs that have been seen, so that going back and forth between branches earns nothing.
+    /// The tip's count when it last earned. A rollback lowers that, and so does a longer branch that loses.
     closed: u64,
 }
 
@@ -36,7 +36,7 @@ impl Budget {
     pub fn earn(&mut self, charter: &Charter, now: Time, closed: u64) {
         let for_time = (BYTES_PER_SECOND as f64 * (now - self.earned_at).as_secs_f64()) as u64;
         let bytes = for_time + if closed > self.closed { epoch_bytes(charter) } else { 0 };
-        (self.earned_at, self.closed) = (now, self.closed.max(closed));
+        (self.earned_at, self.closed) = (now, closed);
         self.owed_bytes.retain(|_, owed| {
             *owed = owed.saturating_sub(bytes);
             *owed > 0

@@ -7,7 +7,7 @@ use crate::action::Action;
 use crate::anchor::InvitationId;
 use crate::context::{Context, SILENCE};
 use crate::ids::{Contact, PeerId};
-use crate::message::{Enclosure, Envelope, EnvelopeBody, MAX_MESSAGE_BYTES, Message, Stamp};
+use crate::message::{Enclosure, Envelope, EnvelopeBody, Message, Stamp};
 use crate::payload::Payload;
 use crate::time::Time;
 
@@ -80,10 +80,9 @@ impl Detours {
     pub fn send(cx: &mut Context, peer: PeerId, message: &Message, payload: Option<Payload>) {
         let Some(detour) = cx.detours.pairs.get_mut(&peer).and_then(|pair| pair.detour.as_mut()) else { return };
         let (carrier, id, after, bytes) = (detour.carrier, detour.id, detour.their_clock(cx.now), message.encode());
-        let fits = bytes.len() <= MAX_MESSAGE_BYTES / 2;
         let contents = Enclosure::Message { number: detour.sent, traffic: message.traffic(), bytes };
         detour.sent += 1;
-        if !fits || !Self::write(cx, carrier, peer, id, after, contents, payload) {
+        if !Self::write(cx, carrier, peer, id, after, contents, payload) {
             Self::close(cx, peer);
         }
     }
@@ -185,6 +184,10 @@ impl Detours {
         let alike = pairs.values().filter(|pair| pair.invitation == Some(invitation)).count();
         if !pairs.contains_key(&peer) && (pairs.len() >= MAX_PAIRS || alike >= MAX_PAIRS / 4) {
             return None;
+        }
+        // A key has one life at a time, here as on connections. The life is only its own word.
+        for life in Vec::from_iter(pairs.keys().copied().filter(|&life| life.key == peer.key && life != peer)) {
+            Self::close(cx, life);
         }
         // What is stuck on the direct way must not arrive after what is sent now.
         cx.act(Action::Hangup(peer));

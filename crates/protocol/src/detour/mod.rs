@@ -20,7 +20,7 @@ use crate::action::Action;
 use crate::anchor::InvitationId;
 use crate::context::{Context, HEARTBEAT, SILENCE};
 use crate::ids::{Contact, PeerId};
-use crate::message::{Enclosure, Envelope, Message, encoded_len};
+use crate::message::{Enclosure, Envelope, MAX_MESSAGE_BYTES, Message, encoded_len};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::plan::Plan;
@@ -31,6 +31,8 @@ pub(crate) const CHUNKS_UNDER_WAY: usize = 4;
 /// A peer that has owed an answer for this long is probed, and again as often. That leaves time for a second carrier
 /// before it is taken for gone.
 const PROBE_AFTER: Duration = HEARTBEAT;
+/// Far enough below what a frame may hold that no hop's count makes it too long. The receiver would blame that hop.
+const MAX_BODY_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 const REVIEW_EVERY: Duration = ms(200);
 /// A detour on which nothing has come for this long is closed. Its pair is remembered for at least as long again.
 const IDLE: Duration = ms(90_000);
@@ -94,7 +96,8 @@ impl Detours {
         cx.detours.pairs.retain(|_, pair| pair.detour.is_some() || now - pair.used_at < 2 * IDLE);
         let open = cx.detours.pairs.iter().filter(|(_, pair)| pair.detour.is_some());
         for (peer, used_at) in Vec::from_iter(open.map(|(&peer, pair)| (peer, pair.used_at))) {
-            if now - used_at >= IDLE {
+            let is_revoked = cx.detours.invitation_of(peer).is_some_and(|it| cx.passes.knows_revoked(it));
+            if is_revoked || now - used_at >= IDLE {
                 Self::close(cx, peer);
             } else if let Some(to) = dialable(plan, peer) {
                 Self::knock(cx, to);
@@ -167,8 +170,11 @@ impl Detours {
         }
     }
 
-    /// Sends an envelope over its next hop. False if there is no room for it.
+    /// Sends an envelope over its next hop. False if it is too long, or there is no room for it.
     fn post(cx: &mut Context, to: Contact, envelope: Envelope, payload: Option<Payload>) -> bool {
+        if encoded_len(&envelope.body) > MAX_BODY_BYTES {
+            return false;
+        }
         let bytes = weight_bytes(&envelope, payload.as_ref());
         let Some(running_bytes) = cx.detours.hops.admit(&cx.charter, to.id, bytes) else { return false };
         let message = Message::Envelope(Box::new(Envelope { running_bytes, ..envelope }));

@@ -4,13 +4,19 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use swarmstep_protocol::{FakePasses, FakeSigner, InvitationId, Message, Passes, PeerKey, Refusal, Signer, Traffic};
+use swarmstep_protocol::{
+    Charter, FakePasses, FakeSigner, InvitationId, MAX_MESSAGE_BYTES, Message, Passes, PeerId, PeerKey, Refusal,
+    Signer, Traffic,
+};
+use swarmstep_tensor::Model;
 
+use crate::histories::Paced;
 use crate::known_issues::{crowd, wait};
-use crate::swarm::{CHUNK_LEN, Letter, Swarm, charter, filled, id};
+use crate::swarm::{CHUNK_LEN, Letter, Steady, Swarm, charter, filled, id};
 use crate::{RECOVERY, letter, settled};
 
 const ONE: usize = 2;
@@ -251,16 +257,28 @@ fn a_peer_whose_pass_is_refused_is_not_heard_through_a_carrier() {
 
 const LOAD_BYTES: usize = 50_000;
 
+/// An envelope that the life `writer` of peer `from` asks peer 0 to carry to `to`. It is fresh at `after_us`.
+fn envelope(from: usize, writer: PeerId, to: usize, after_us: u64, contents: Value) -> Letter {
+    let detour = 2 + u64::from(writer < id(to));
+    let body =
+        json!({ "from": writer, "to": id(to), "detour": detour, "sent": 0, "after": after_us, "contents": contents });
+    let signature = FakeSigner(writer.key).sign(&Default::default());
+    signed(letter(from, 0, json!({ "Envelope": { "body": body, "signature": signature, "running_bytes": 0 } })))
+}
+
+fn signed(mut letter: Letter) -> Letter {
+    let Message::Envelope(envelope) = &mut letter.message else { unreachable!() };
+    envelope.signature = FakeSigner(envelope.body.from.key).sign(&envelope.body.digest(id(0), None));
+    letter
+}
+
+fn first_message(bytes: Vec<u8>) -> Value {
+    json!({ "Message": { "number": 0, "traffic": Traffic::Control, "bytes": bytes } })
+}
+
 /// An envelope that `from` asks peer 0 to carry to `to`.
 fn load(from: usize, to: usize) -> Letter {
-    let contents = json!({ "Message": { "number": 0, "traffic": Traffic::Control, "bytes": vec![0; LOAD_BYTES] } });
-    let body = json!({ "from": id(from), "to": id(to), "detour": 2, "sent": 0, "after": 0, "contents": contents });
-    let signer = FakeSigner(id(from).key);
-    let envelope = json!({ "body": body, "signature": signer.sign(&Default::default()), "running_bytes": 0 });
-    let mut letter = letter(from, 0, json!({ "Envelope": envelope }));
-    let Message::Envelope(envelope) = &mut letter.message else { unreachable!() };
-    envelope.signature = signer.sign(&envelope.body.digest(id(0), None));
-    letter
+    envelope(from, id(from), to, 0, first_message(vec![0; LOAD_BYTES]))
 }
 
 /// How many bytes peer 0 carries in so many seconds, if it is sent each of `loads` fifty times a second.
@@ -316,4 +334,131 @@ fn a_carrier_forwards_only_its_senders_own_envelopes_and_only_to_peers_that_it_k
     assert_eq!(carried_bytes(&mut swarm, &[borrowed], 1), 0);
     swarm.inject(load(100, 102));
     assert_eq!(swarm.sent_to_nobody, before);
+}
+
+#[test]
+fn a_carrier_forwards_nothing_that_is_too_long_for_its_receiver() {
+    // Only a large model gives a budget for it. This carrier has just started, and so never needs the state.
+    let large = Charter { model: Model::flat(1 << 20, 1.0), ..charter() };
+    let mut swarm = Swarm::of(0, large, 1, |_| Box::new(Steady));
+    swarm.now = swarm.now + ms(1);
+    let mut is_carried = |bytes: usize| {
+        // From its wire form, since so much JSON is slow.
+        let mut letter = envelope(100, id(100), 101, 0, first_message((1..=8).collect()));
+        let short = letter.message.encode();
+        let at = short.windows(9).position(|it| it == [8, 1, 2, 3, 4, 5, 6, 7, 8]).expect("the contents are there");
+        let contents = postcard::to_stdvec(&vec![0u8; bytes - short.len() + 5]).expect("bytes can be encoded");
+        letter.message = Message::decode(&[&short[..at], &contents, &short[at + 9..]].concat()).expect("it is whole");
+        assert_eq!(letter.message.encoded_len(), bytes);
+        swarm.inject(Letter { from: 101, to: 0, message: Message::Knock, payload: None });
+        let before = swarm.sent_to_nobody;
+        swarm.inject(signed(letter));
+        swarm.sent_to_nobody > before
+    };
+    // The carrier's running count is longer than the sender's.
+    assert!(!is_carried(MAX_MESSAGE_BYTES));
+    assert!(is_carried(3 << 20));
+}
+
+#[test]
+fn a_carrier_goes_on_earning_after_its_longer_branch_has_lost() {
+    let mut swarm = settled(0);
+    swarm.set_trainer(0, Paced(ms(10)));
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|letter| letter.from != 0 && letter.to != 0));
+    wait(&mut swarm, MINUTE);
+    swarm.set_trainer(0, Steady);
+    swarm.tamper = Box::new(Some);
+    wait(&mut swarm, MINUTE / 3);
+    let before = swarm.closed();
+    let bytes = carried_bytes(&mut swarm, &[load(100, 1)], 20);
+    assert!(swarm.history.values().any(|seal| seal.closed > swarm.closed() + 5), "the lost branch was longer");
+    let epochs = swarm.closed() - before;
+    assert!(epochs >= 10 && bytes >= epochs * (256 << 10), "{bytes} bytes were carried in {epochs} epochs");
+}
+
+#[test]
+fn one_key_has_a_detour_for_only_one_life_at_a_time() {
+    let mut swarm = settled(0);
+    let lives = Vec::from_iter((0..8).map(|incarnation| PeerId { incarnation, ..id(100) }));
+    let after_us = swarm.now.0.as_micros() as u64;
+    // The carrier is in league with them.
+    for contents in [json!({ "Accept": [] }), first_message(Message::Knock.encode())] {
+        for &life in &lives {
+            swarm.post_later(Letter { from: 0, to: 1, ..envelope(100, life, 1, after_us, contents.clone()) });
+        }
+    }
+    let mut closed = BTreeSet::new();
+    let note = |_: &mut Swarm, letter: &Letter| match &letter.message {
+        Message::Envelope(it) if json!(it.body.contents) == json!("Close") => _ = closed.insert(it.body.to),
+        _ => {}
+    };
+    swarm.run(ms(100), |_| false, note);
+    assert_eq!(Vec::from_iter(closed), lives[..7]);
+}
+
+/// Knows that the invitation of `ONE` is revoked, once it is set.
+#[derive(Default)]
+struct Revoking(AtomicBool);
+
+impl Passes for Revoking {
+    fn own(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn invitation(&self, peer: &PeerKey, pass: &[u8]) -> Option<InvitationId> {
+        FakePasses.invitation(peer, pass).filter(|&it| !self.knows_revoked(it))
+    }
+
+    fn knows_revoked(&self, invitation: InvitationId) -> bool {
+        self.0.load(Ordering::Relaxed) && Some(invitation) == FakePasses.admitted_with(&id(ONE).key)
+    }
+}
+
+#[test]
+fn a_revocation_ends_the_detour_of_a_peer_that_says_nothing() {
+    let (mut swarm, passes) = (severed(0), Arc::new(Revoking::default()));
+    swarm.disk(OTHER).passes = Some(passes.clone());
+    swarm.reboot(OTHER);
+    wait(&mut swarm, MINUTE / 2);
+    assert!(envelopes_in(&mut swarm, MINUTE / 6) > 0);
+    swarm.freeze(ONE, MINUTE);
+    wait(&mut swarm, ms(50));
+    passes.0.store(true, Ordering::Relaxed);
+    let mut is_closed = false;
+    let note = |_: &mut Swarm, letter: &Letter| {
+        is_closed |= letter.from == OTHER && json!(letter.message)["Envelope"]["body"]["contents"] == json!("Close");
+    };
+    swarm.run(ms(500), |_| false, note);
+    assert!(is_closed);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 3")]
+fn one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws() {
+    let mut swarm = settled(0);
+    // Peer 1 answers each of these, to say that it knows of no such detour.
+    let (bait, modest, mut count) = (envelope(100, id(100), 1, 0, first_message(Vec::new())), load(101, 2), 0);
+    (0..6000).for_each(|_| swarm.post_later(bait.clone()));
+    wait(&mut swarm, ms(40));
+    (0..15).for_each(|_| swarm.post_later(modest.clone()));
+    swarm.run(ms(20), |_| false, |_, letter| count += usize::from(letter.to == 2 && is_carried(letter)));
+    assert!(count == 15, "known issue LATE 3: only {count} envelopes of a third invitation were carried");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 3")]
+fn a_path_that_drops_only_large_packets_stalls_nobody() {
+    let (mut whole, mut swarm) = (crowd(0, charter(), 8, ms(500)), crowd(0, charter(), 8, ms(500)));
+    // All that follows a chunk is stuck behind it, until a knock opens a new connection.
+    let mut is_stuck = false;
+    swarm.tamper = Box::new(move |letter| {
+        if is_direct(&letter) {
+            is_stuck = letter.payload.is_some() || is_stuck && !matches!(letter.message, Message::Knock);
+        }
+        Some(letter).filter(|letter| !is_stuck || !is_direct(letter))
+    });
+    wait(&mut whole, 2 * MINUTE);
+    wait(&mut swarm, 2 * MINUTE);
+    let (closed, most) = (swarm.closed(), whole.closed());
+    assert!(10 * closed >= 8 * most, "known issue LATE 3: {closed} epochs for {most}");
 }
