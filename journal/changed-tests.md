@@ -412,3 +412,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failure of LOST 17 becomes a test | No | Yes, checked: only its marker and message changed |
 | `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Checked by: not yet. No assertion changed, and the folder is as it was before: out of date, and unaware of that |
 | The check from outside removes its last export before the next (WRONG 26) | It had not failed. But a lone holder may rightly give an earlier checkpoint, which no longer replaces a later export | Checked by: not yet. Each export is judged as before |
+| A vote file that is named before an emptied peer is back is not its new key's (CHECK 6) | Yes: it counted a voter whose key was gone | Not yet checked. A file that is named once the peer is back counts as before, and a new test holds both |
+| The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Not yet checked. It is the same minute, on the same conditions, and a new test holds it to a second |
+| A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Not yet checked. It is the rule that a wait for the `voters` had, and the limit of 120 s is the same |

@@ -249,6 +249,22 @@ shows that its mark is from a branch that has lost (seed 10242933, mended). A pe
 the swarm still waits for its mark, and the checker blames that if the losing branch's state is in reach. The mark would have to
 name its seal. This is read from the code: no seed is known for it.
 
+## With disk faults added
+
+"All five" is `--add empty-folders,old-disks,full-disks,hung-disks,failed-reads`. None of these seeds lost data or answered wrongly.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 218 | `old-disks` | waits for votes | A voter whose own minute was over named the wrong wait: [LATE 31](bugs/late-31-wrong-wait-beside-a-sleeper.md) | mended |
+| 440 | `empty-folders,old-disks`, or `empty-folders,full-disks,hung-disks` | waits for votes, or for voters | The checker took a lost key for a live one: [CHECK 6](bugs/check-06-false-alarms-with-disk-faults.md) | mended |
+| 291 | `full-disks,hung-disks` | waits for state | It missed the end of a hang on a full disk: CHECK 6 | mended |
+| 20000226 | all five | waits for seat | The only live address was tried every 30 s: [LATE 32](bugs/late-32-invitations-address-seldom-tried.md). Then a thin uplink | the first is mended, but the seed already passed by chance |
+| 70000302 | none | waits for voters | A swarm waited again after a recovery: [LATE 30](bugs/late-30-minute-begins-anew-after-an-order.md) | open |
+| 70000516 | all five | has not caught up | A first answer waited for the newest update: [LATE 14](bugs/late-14-first-answer-waits-for-a-seat.md) | open |
+| 70000619 | all five | waits for newer_state | The checker did not count a hung disk's peer as away: CHECK 6 | mended |
+
+The last three are from new seeds at ace7f90: 1 failed of the 400 plain ones of 70000000..70000400, and 2 of the 400 with all five of 70000400..70000800.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

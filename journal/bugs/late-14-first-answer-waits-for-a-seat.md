@@ -57,4 +57,7 @@ A peer that starts while the newest update is spreading waits for it, though it 
 If the next seal comes first, it waits for that one's too. With 40 MB on 10 Mbit/s an update takes 75 s, and five restarts of seven were late: four answered after 90 to 96 s, and one after 189 s. Before, all seven were, with 92 to 169 s.
 The expected failure is `nor_does_it_miss_the_minute_if_an_update_takes_longer_than_that_to_reach_everybody`.
 
+The same holds for a peer whose disk has hung since its start, which has only 10 s once that ends. In seed 70000516, with all five kinds of disk fault, it had followed in private,
+and waited 11.8 s for the newest update from a sole server on 9 Mbit/s.
+
 A leader that leaves nonces out, or a member that fills its 256 places, makes guests wait for a seat as before. So does a leader that is not among the first two. That is read from the code.

@@ -52,13 +52,14 @@ pub(crate) struct AddressBook {
     /// How far the patrol has got, and when.
     patrolled: (u32, Time),
     /// Where a greeting was last answered. It may be an address from the invitation, which has no age.
+    /// Until one has been answered it is the first that the peer started with.
     answered: Option<SocketAddr>,
 }
 
 impl AddressBook {
     pub fn new(now: Time, salt: u64, first: &[SocketAddr]) -> Self {
         let (pages, by_age, edition) = Default::default();
-        let mut book = Self { pages, by_age, edition, salt, patrolled: (0, now), answered: None };
+        let mut book = Self { pages, by_age, edition, salt, patrolled: (0, now), answered: first.first().copied() };
         first.iter().take(MAX_ADDRESSES * 2 / 3).for_each(|&address| book.enter(None, address, None));
         book
     }

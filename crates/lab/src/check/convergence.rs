@@ -177,9 +177,13 @@ impl<'a> Swarm<'a> {
         if let Some(name) = &line.peer
             && let Some(mut writes) = self.peers.get(name).map(|peer| peer.writes)
             && writes.follow(&line.entry)
-            && !writes.are_blocked()
         {
-            self.note_room(name, line.t);
+            if !writes.are_blocked() {
+                self.note_room(name, line.t);
+            }
+            if self.peers[name].writes.hang() && !writes.hang() {
+                self.note_end_of_hang(name, line.t);
+            }
         }
         self.holdings.follow(line);
         if is_churn(line) {
@@ -278,9 +282,14 @@ impl<'a> Swarm<'a> {
             let waiting = self.peers.iter_mut().filter(|(_, peer)| peer.waits_for_quorum(t));
             waiting.filter(|(name, _)| members.contains(name)).for_each(|(_, peer)| peer.resumed_at_s = Some(t));
         }
-        // A peer cannot finish starting while its disk hangs, so to a swarm at rest it arrives only now.
-        let is_at_rest = members.iter().all(|name| self.peers[name].running_at().is_none());
-        if self.peers[name].writes.hang() && is_at_rest {
+    }
+
+    /// A peer cannot finish starting while its disk hangs, so to a swarm at rest it arrives only now, full disk or not.
+    fn note_end_of_hang(&mut self, name: &'a Name, t: f64) {
+        self.circles.advance_to(t);
+        let circle = self.circles.iter().find(|circle| circle.members.contains(&name));
+        let members = circle.map(|circle| self.members(circle)).unwrap_or_default();
+        if members.iter().all(|name| self.peers[name].running_at().is_none()) {
             let waits: HashSet<Wait> = members.iter().filter_map(|name| self.peers[name].wait).collect();
             if waits.into_iter().any(|wait| self.has_cause(wait, &members, t)) {
                 members.iter().for_each(|name| self.peers.entry(name).or_default().resumed_at_s = Some(t));

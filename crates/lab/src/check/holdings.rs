@@ -172,9 +172,11 @@ impl<'a> Holdings<'a> {
             && (self.lack_head(peers) || self.best_epoch(peers).is_none_or(|best| best < self.highest_epoch))
     }
 
-    /// Nobody can tell a key that is gone from a peer that is away.
+    /// Nobody can tell a key that is gone from a peer that is away. One whose disk hangs cannot finish starting.
     fn lack_somebody(&self, peers: &[&Name]) -> bool {
-        let is_away = |(name, peer): (&&Name, &Holding)| peer.exit != Some(Exit::End) && !peers.contains(name);
+        let is_away = |(name, peer): (&&Name, &Holding)| {
+            peer.exit != Some(Exit::End) && (!peers.contains(name) || peer.writes.hang())
+        };
         self.peers.iter().any(is_away) || self.keys.is_any_gone()
     }
 

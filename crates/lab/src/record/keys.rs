@@ -4,9 +4,9 @@ use std::collections::HashMap;
 
 use super::{Entry, Exit, Line, Name};
 
-/// For each peer whose folder has been emptied, the vote files that it has had since.
+/// For each peer whose folder has been emptied, the vote files that it has had since it came back, if it has.
 #[derive(Default)]
-pub struct Keys<'a>(HashMap<&'a Name, Vec<u64>>);
+pub struct Keys<'a>(HashMap<&'a Name, Option<Vec<u64>>>);
 
 impl<'a> Keys<'a> {
     /// As they are at the end of a record.
@@ -19,8 +19,12 @@ impl<'a> Keys<'a> {
     /// Takes in a line.
     pub fn follow(&mut self, line: &'a Line) {
         match (&line.entry, &line.peer) {
-            (Entry::Offline { how: Exit::Empty }, Some(name)) => _ = self.0.insert(name, Vec::new()),
-            (Entry::VoteFile { id }, Some(name)) => self.0.get_mut(name).into_iter().for_each(|files| files.push(*id)),
+            (Entry::Offline { how: Exit::Empty }, Some(name)) => _ = self.0.insert(name, None),
+            (Entry::Online, Some(name)) => _ = self.0.get_mut(name).map(Option::get_or_insert_default),
+            // A process that was starting as it was killed may name the old folder's file after the `offline` line.
+            (Entry::VoteFile { id }, Some(name)) => {
+                self.0.get_mut(name).into_iter().flatten().for_each(|files| files.push(*id));
+            }
             _ => {}
         }
     }
@@ -32,6 +36,6 @@ impl<'a> Keys<'a> {
 
     /// Whether the peer still has the key under which an anchor lists it with this vote file.
     pub fn is_alive(&self, (name, file): &(Name, u64)) -> bool {
-        self.0.get(name).is_none_or(|files| files.contains(file))
+        self.0.get(name).is_none_or(|files| files.iter().flatten().any(|id| id == file))
     }
 }

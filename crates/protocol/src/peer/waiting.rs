@@ -54,8 +54,8 @@ pub(super) struct Clearance {
     lack: Option<((RoundId, AnchorId), Option<Wait>)>,
     /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
-    /// Whether its last roster had a quorum of the voters.
-    was_quorate: bool,
+    /// Since when its rosters have had a quorum of the voters, if the last one had.
+    quorum_listed_since: Option<Time>,
     /// Since when it has been going on along a branch that lacks the anchored head.
     astray_since: Option<Time>,
     /// Until its first answer, the members of every tip that it has had, and the round of the last such tip.
@@ -108,7 +108,9 @@ impl Peer {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
         let is_quorate = self.cx.anchors.voters().have_quorum_in(plan);
         // What arrives when a cut heals may be as old as the cut, so losing the quorum counts as falling asleep.
-        self.cx.wakes += u32::from(std::mem::replace(&mut self.clearance.was_quorate, is_quorate) && !is_quorate);
+        let listed_since = self.clearance.quorum_listed_since;
+        self.cx.wakes += u32::from(listed_since.is_some() && !is_quorate);
+        self.clearance.quorum_listed_since = is_quorate.then(|| listed_since.unwrap_or(self.cx.now));
         let (is_vouched, replica) = (is_listed && is_quorate && self.tier(true) == Tier::Vouched, &self.replica);
         let head = is_vouched.then(|| self.clearance.backed_from.unwrap_or(self.cx.anchors.newest().head));
         self.clearance.backed_from = head;
@@ -191,11 +193,14 @@ impl Peer {
         // A large update takes long to fetch, and the voters need it too.
         let is_arriving = self.replica.position().is_some_and(|seal| seal.hash() != round.parent.hash())
             && self.replica.assurance.waits != Some(Wait::Votes);
+        // Its own minute may be over, but the voter that completed the quorum may only then have begun its own.
+        let others_may_wait = self.clearance.astray_since.is_some()
+            && self.clearance.quorum_listed_since.is_some_and(|at| self.cx.since(at) < GRACE);
         Some(match round.seat {
             None => Wait::Seat,
             Some(_) if present < needed => Wait::Quorum { present, needed, voters },
             Some(_) if self.awaits_backed() => Wait::Backed { epoch: anchor.lasting.epoch },
-            Some(_) if self.is_newly_astray() => Wait::NewerState { epoch: anchor.head.epoch },
+            Some(_) if self.is_newly_astray() || others_may_wait => Wait::NewerState { epoch: anchor.head.epoch },
             Some(_) if is_arriving => Wait::Seat,
             Some(_) => Wait::Votes,
         })

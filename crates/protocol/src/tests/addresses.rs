@@ -61,6 +61,19 @@ fn a_peer_that_is_alone_soon_greets_again_the_address_from_its_invitation_that_l
     }
 }
 
+#[test]
+fn a_peer_that_has_met_nobody_since_its_start_soon_greets_its_invitations_address_however_many_it_remembers() {
+    for me in 200..210 {
+        let (mut cx, alone) = (context(peer(me)), plan(1));
+        let mut lobby = Lobby::new(&cx, &Vec::from_iter((1..40).map(address)));
+        for _ in 0..56 {
+            cx.set_time(cx.now + ms(250));
+            lobby.probe(&mut cx, &alone, 1);
+        }
+        assert!(cx.actions.iter().any(|action| matches!(action, Action::Greet(at) if *at == address(1))), "{me}");
+    }
+}
+
 /// Lets a second pass. Gives what is then told to whom, and what is written down.
 fn share(
     lobby: &mut Lobby,

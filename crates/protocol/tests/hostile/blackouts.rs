@@ -263,6 +263,26 @@ fn so_they_are_if_an_epoch_takes_twenty_seconds() {
     }
 }
 
+#[test]
+fn a_voter_beside_a_sleeper_says_that_it_waits_for_a_newer_state_until_later_voters_have_had_their_minute() {
+    let mut swarm = settled_with(0, 5);
+    swarm.freeze(SLEEPER, NAP);
+    swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+    let head = lose_the_heads_update(&mut swarm, &[0, 1, HOLDER, 4]);
+    [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
+
+    swarm.freeze(HOLDER, 10 * RECOVERY);
+    [1, 4].into_iter().for_each(|index| swarm.freeze(index, 2 * LATE));
+    [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+    swarm.tamper = Box::new(Some);
+    swarm.run(2 * LATE + NAP, |_| false, |_, _| {});
+    let waits = [0, 1, 4].map(|index| swarm.peer(index).snapshot().assurance.waits);
+    assert!(waits.iter().all(|wait| matches!(wait, Some(Wait::NewerState { .. }))), "{waits:?}");
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).snapshot().assurance.has_quorum, |_, _| {}));
+}
+
 /// Restarts all but the sleeper, which has trained on. Only `HOLDER` has the head's update, and `delay` holds it up.
 fn keeps_the_head_of_a_late_holder(seed: u64, delay: impl FnOnce(&mut Swarm)) -> bool {
     // Of five, those who lack the update are a quorum without the sleeper.

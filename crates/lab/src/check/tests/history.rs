@@ -153,6 +153,17 @@ fn a_voter_whose_folder_was_emptied_is_gone_though_its_peer_is_back() {
 }
 
 #[test]
+fn a_vote_file_that_is_reported_before_an_emptied_peer_is_back_does_not_bring_its_key_back() {
+    for (reported_at_s, limit) in [(51.0, Some(Limit::NoQuorum)), (52.5, None)] {
+        let mut script = five();
+        FIVE[3..].iter().for_each(|peer| restart(&mut script, 51.0, peer, Exit::Empty));
+        script.all(reported_at_s, &FIVE[3..], Entry::VoteFile { id: 1 });
+        script.all(53.0, &FIVE[3..], Entry::VoteFile { id: 2 });
+        assert_eq!(limit_reached(&script.record()), limit);
+    }
+}
+
+#[test]
 fn a_blackouts_minute_is_owed_to_a_voter_whose_key_is_gone_and_not_to_one_that_is_back_wiped() {
     for (how, wait) in
         [Exit::Empty, Exit::Wipe].into_iter().flat_map(|how| [(how, Wait::Voters), (how, Wait::NewerState)])
@@ -196,6 +207,37 @@ fn a_swarm_that_waited_for_hung_disks_has_a_minute_from_when_they_work_and_no_lo
         script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
         script.all(53.0, FIVE, Entry::Waiting { wait: Some(wait) });
         script.all(115.0, ALL, Entry::Disturbed { deed, on: false, samples_per_s: None });
+        end(&mut script, ends_at_s);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
+fn a_newer_state_may_be_waited_for_from_a_peer_whose_disk_hangs_and_not_from_one_whose_disk_is_full() {
+    for deed in [Deed::Stall, Deed::Quota] {
+        let mut script = blackout(FIVE);
+        script.add(52.5, "p", Entry::Disturbed { deed, on: true, samples_per_s: None });
+        script.all(53.0, FIVE, Entry::Waiting { wait: Some(Wait::NewerState) });
+        end(&mut script, 115.0);
+        match deed {
+            Deed::Stall => assert_kept(&script),
+            _ => assert_only(&script, CatchingUp, "without cause"),
+        }
+    }
+}
+
+#[test]
+fn the_minute_after_a_hang_begins_though_the_disks_are_still_full() {
+    for (ends_at_s, is_allowed) in [(174.0, true), (176.0, false)] {
+        let mut script = blackout(FIVE);
+        for deed in [Deed::Stall, Deed::Quota] {
+            script.all(52.5, ALL, Entry::Disturbed { deed, on: true, samples_per_s: None });
+        }
+        script.all(53.0, FIVE, Entry::Waiting { wait: Some(Wait::State) });
+        script.all(115.0, ALL, Entry::Disturbed { deed: Deed::Stall, on: false, samples_per_s: None });
         end(&mut script, ends_at_s);
         match is_allowed {
             true => assert_kept(&script),
