@@ -57,9 +57,10 @@ break and mend every few seconds. It held with 8% of all packets lost too. The f
 | A revoked peer that kept silent kept its detour | It is closed at the next review, five times a second | `a_revocation_ends_the_detour_of_a_peer_that_says_nothing` |
 | A member can spend others' budgets with the answers that it draws from them | Open: see below | |
 
-The first row's cases were run again, on a build that also left out knocks, as told below. After a rollback by 110 epochs the check held, at 10 to 12 updates in 10 s throughout.
-After a lost branch the swarm kept its 19 to 24, where it had fallen to 2 or none. But that run still failed once, since the carrier had no backed answer for a little over the 3 s that are allowed.
-Under a third of its answers are backed there, with the lost branch or without ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)). That gap was not traced.
+The first row's cases were run again. After a lost branch, seeds 1 and 2 held, at 18 to 29 updates in 10 s where there had been 2 or none. Two earlier runs were on a build that also left out knocks, as told below.
+After a rollback by 110 epochs the check held, at 10 to 12 throughout. After a lost branch the swarm kept its speed, but the check failed: the carrier had no backed answer for 3.1 s, and 3 are allowed.
+Such gaps come in one of the two later runs too, and in the tester's runs with no lost branch, though not in the seconds that are judged. They were not traced. Only about a third of the answers
+are backed at that speed ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)).
 
 ## Cost
 
