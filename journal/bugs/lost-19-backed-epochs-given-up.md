@@ -36,6 +36,12 @@ seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery f
 
 [Two tests and the checker](../changed-tests.md) required the old behaviour, and were changed.
 
+## Attacks
+
+A second tester found that the way out did not say what it gave up, if a peer was running on the stale branch. That branch skips to the run's epoch, and `recover` compared only numbers.
+It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` names this wait. The test is `a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number`.
+Peers that were running on that branch still warn of a lacking quorum, which is the wrong cause. That was not mended. Those that have restarted name the right one.
+
 ## What is left
 
 If every one of those peers is back and none has the epochs, their disks were damaged or put back. The run then goes on without an order, and its users are warned. A peer that is neither voter nor holder may

@@ -131,7 +131,10 @@ enum Problem {
     NoAnswer,
     #[error("a quorum is making anchors, so the run needs no recovery: to replace its voters anyway, give --force")]
     Working,
-    #[error("enough voters are online, so the run should go on by itself within minutes: if it does not, give --force")]
+    #[error(
+        "enough voters are online, so the run should go on by itself within minutes, unless it waits for a holder of its \
+         backed epochs. Start those who are away if you can. If it still does not go on, give --force"
+    )]
     InReach,
     #[error("no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT")]
     NoVoters,
@@ -341,6 +344,12 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             ),
             _ => println!("  That state descends from the checkpoint of epoch {floor}. A later one may be given up."),
         }
+    }
+    if let Some(backed) = draft.lacks_backed {
+        println!(
+            "  BACKED EPOCHS ARE GIVEN UP: users were told that epoch {backed} was backed, and that state lacks updates \
+             before it. If a holder may come back, wait for that."
+        );
     }
     if !order.is_rollback() && reached > epoch {
         println!("  The run had reached epoch {reached}. What was trained after epoch {epoch} is lost.");

@@ -250,6 +250,18 @@ fn a_peer_that_has_long_been_off_names_no_loss_though_the_lineage_has_forgotten_
     assert!(draft.state.epoch == Epoch(200) && !draft.stakes.is_loss(), "{:?}", draft.stakes);
 }
 
+#[test]
+fn a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number() {
+    let (mut log, head) = (anchors(&[0]), history()[4].rank());
+    let (id, last) = (AnchorId { era: 0, number: 9 }, AnchorBody::clone(&log[1].body));
+    let body = AnchorBody { id, head, backed: head, synced: head, lasting: head, ..last };
+    log.push(certified(body, &Voters::new((0..3).map(voter))));
+    let draft = |peer| Scene::new(vec![Script { anchors: log.clone(), ..peer }]).draft(Wish::Best);
+    let stale = draft(loner());
+    assert!(stale.state.epoch > head.epoch);
+    assert_eq!((stale.lacks_backed, draft(honest(4, &[])).lacks_backed), (Some(head.epoch), None));
+}
+
 /// A voter of a quorum that is at work, and has saved these epochs.
 fn at_work(saved: &[usize], tip: usize) -> Script {
     Script { is_fresh: true, ..saving(saved, honest(tip, &[2])) }

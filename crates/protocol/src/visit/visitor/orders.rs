@@ -54,6 +54,8 @@ pub struct Draft {
     pub voters: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
+    /// The newest backed epoch, if this is a recovery whose state lacks more than one backed update.
+    pub lacks_backed: Option<Epoch>,
     /// What it does to saved checkpoints.
     pub stakes: Stakes,
 }
@@ -133,6 +135,8 @@ impl Visitor {
         candidates.sort_by_key(|candidate| log.voters().get(&candidate.peer).is_none());
         let voters = Some(Voters::chosen(&candidates)).filter(|voters| !voters.list().is_empty())?;
         let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
+        // Epoch numbers do not show that, as a stale branch skips to the run's.
+        let is_lacking = head.is_some() && !self.survey.is_fresh() && newest.lacks_lasting(seal);
         let mut draft = Draft {
             order: newest.overruled(&self.charter, order),
             state: seal.rank(),
@@ -140,6 +144,7 @@ impl Visitor {
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
             is_at_work: self.survey.is_fresh(),
+            lacks_backed: is_lacking.then_some(newest.lasting.epoch),
             stakes: Stakes::default(),
         };
         draft.stakes = self.stakes(&draft, seal);
