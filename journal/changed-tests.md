@@ -311,8 +311,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Call a checkpoint saved only once the peer's own disk knows it (checker) | Yes. It went by the leader's anchor, which is no longer what any user is told | Yes. It goes by what each peer tells its user, from the same value as the status, and now binds every peer. Copies and deletions still go by the anchor |
 | Aim the leader's death at a whole millisecond…; Demand that a leader's disk knows what it had called saved | Yes. Events fire on whole milliseconds, so the aim was off | Stricter. The leader must tell the same checkpoint after its restart |
 | Recover the swarm in which most folders were restored… | Yes. Nine copies of twelve have no quorum, so the swarm must not go on by itself | Yes. It demands a stated wait, then a recovery without `--force`, and the checker excuses nothing for a recovery. `few-disks-old` accepts only the new name of the same wait. Run again with a new seed, `most-disks-old` held |
-| Claim the first peer's folder where a rig moves it to another file system | Yes. The rigs moved the first peer to a small disk, where it now waits for a claim | Yes. It is a true move: the original is deleted, and was never started |
-| Give a claimed folder a witness of its own…: `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` | They depended on the file system: `cp` within one overlayfs reads nothing | The assertions are the same. The copy that reads nothing has an expected failure |
 | Fetch the state before the updates that follow it, and let newcomers replay less | Yes. It made a peer that had told no epoch replay three updates, each as large as the state. Replaying is only so that a user misses no epoch | Yes. Both old cases stay, for a peer that has told an epoch, and three are added for one that has not |
 | Take a part of a contribution only from its contributor, and with its true count | Yes. The model sent one contribution's parts from a peer that was not its contributor, which is HOLE 5 | Yes. Only the sender and the label changed. The properties and budgets are the same, and one of them demands that both contributions are summed |
 | Mend six rules of the checker: a sleeper that is killed | Yes. It counted memory that had gone with the process | Yes. A sleeper that lives, or has the epochs on disk, still counts. Its test fails under the old rule |
@@ -325,7 +323,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Take any key that is gone for a peer that is away | The fault is new | Nearly. A key counts as away for the rest of the record, even once no roster names it. That excuses only a stated wait of a blackout's minute |
 | Take what is on a hung disk for out of reach | The fault is new | Yes. A full disk gets no such excuse |
 | Count each excuse of the checker's with its evidence | No rule changed | `cannot_mark` and `copy_just_lost` were counted as unavoidable, and now as known issue CHECK 2. The minute after a disk gets room now counts as disk trouble before a blackout however the record says so, which was not listed and agrees with the rule's words |
-| Hold a named holder to its copy, give a swarm its minute after hung disks | Yes. It blamed a wait a second after its cause had ended, where an arriving peer gives a minute | Made by the reviewer. The minute is given only to a swarm at rest that waited with cause, and its test blames a wait of 61 s |
 | Call an epoch backed only once an anchor's head has reached it: `assurance.backed` becomes `has_quorum` in the protocol's tests and models | No. The field was renamed | Yes: the predicate is the same. The model `backed.rs` keeps both its properties and gains one |
 | The same: the node's and the narrator's tests read `backed_epoch` in place of `backed` | Yes, by the new meaning: `backed` is false for a moment after each epoch, so a look could miss it, and "not backed" would have been too easy | Yes. A backed epoch needs all that `backed` did |
 | The same: the dashboard's badge may say "backed to N", and the test waits for the metric `backed_epoch` | Yes, for the same reason | Yes: "not backed" still fails it. That a status comes to say `backed` of its newest epoch is tested in `test_branches.py` |
@@ -335,7 +332,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The checker's rule that something is saved within a minute (Do not say that peers save nothing while they save what an unheard order has undone) | Yes. It said "nothing was saved" of peers who had saved that very checkpoint. | Yes. Only a save by one of the judged peers, of the due checkpoint or a descendant, lets them off. The test has the true breach beside it, and fails with the change taken out. |
 | The checker gives a swarm at rest a minute from when a hung disk works (Hold a named holder to its copy, give a swarm its minute after hung disks…) | Yes. It counted the minute from before the fault had ended, though no peer can finish starting while its disk hangs. | It is looser, by that minute only: nobody may be running, and a wait must have had a cause. The test passes at 59 s and catches 61 s, and a full disk gets no such minute. It does not ask whether this disk was the cause, so another hung disk in a waiting swarm gives the minute too. |
 | The checker holds a named holder to its copy, and names two more excuses as open (the same commit) | Yes, too lax: a peer whose copy was counted could delete it if it had made the bits under another seal. | Stricter. The new test fails with the change taken out. A wait for an anchor only gets another label. |
-| `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` (Give a claimed folder a witness of its own…) | Yes. Whether they passed depended on the file system. | The assertions are the same, but they no longer cover a copy that reads nothing. That is a true fault, and has an expected failure under LOST 7. |
 | Claim the first peer's folder where a rig moves it to another file system | Yes. The rigs moved the first peer to a small disk without the claim that a true move now takes, so the run never began and no fault was reached | Yes. Every caller moves a folder that was never started, and deletes the original. A claim that fails, fails the run. Faults and rules are the same, and `full-disks` held with a new seed |
 | Give a claimed folder a witness of its own…: `moves.rs` copies by `tar`, and two unit tests by `cp --reflink=never` | In part. Their result depended on the file system. But where they failed they showed a true gap: after a copy that reads nothing, the original keeps its vote | Yes, together with the new expected failure, which shows that gap on every file system. The assertions are the same, and other tests still copy by plain `cp -a`. The gap is listed under LOST 7, which stays Narrowed. All 17 tests were run, and passed |
 | Let the check from outside excuse what an early recovery gives up, if it warned and the bytes remain | Yes. The case orders that loss, and what an order gives up may be excused if the bytes remain. | Yes, but for that excuse, which only `recovered-too-soon` gets. It newly demands a warning and a notice. Made-up records in which the recovery is undone, or something is lost after it, are still caught. The excuse would also cover an update that the absent peers had lost among themselves before the order; whatever they called saved must still be on a disk. |
@@ -404,14 +400,15 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | In the model `succession`, "no invitation goes if that leaves fewer than four" becomes "four invitations never become fewer" (HANG 24) | Yes. Among fewer than four it required an absent invitation to keep a place for ever, which was the bug | Checked: looser below four invitations, by just what the bug required. From four on it is the same, and one in touch must still keep a place. The model has a seventh machine and three more properties. It now goes on from fewer states, so the reviewer has it assert that this leaves out no set of voters |
 | The expected failures of LOST 15, CHECK 5, LATE 3 (two), LATE 6, LATE 10's stutter and LATE 14 become tests, some in other files | No | Yes, checked: the same swarms, seeds and limits. LATE 14's now allows no violation at all. LATE 3, LATE 6 and LATE 14 have new expected failures for what is left |
 | Tests and models read `seal.eras.rollback` for `seal.rollback`, the fuzzer's hello has `up_ms`, and `lost_in_a_blackout` is split | No: the fields are new | Yes, checked: no assertion has changed |
-| LATE 15's test, `with_a_liar` and `Attack::hand_over` are split, so that new expected failures can use them | No | Not yet checked. The old tests take the same steps, with the same seeds and limits |
+| LATE 15's test, `with_a_liar` and `Attack::hand_over` are split, so that new expected failures can use them | No | Yes, checked line by line. The old tests take the same steps, with the same seeds and limits |
 | `a_sleeper_that_wakes_ten_seconds_before_the_minute…` becomes `a_sleeper_that_alone_has_the_backed_epochs_is_waited_for…` (LOST 19) | Yes. It found its time by a play in which the swarm had to give up the backed epochs, which was the bug | Yes, checked. The swarm and the seeds are the same. The sleeper wakes at about that time, and also later. One update at most may be lost, and within 10 s nobody may still be waiting for its state |
 | `a_peer_says_that_it_waits_for_a_newer_state…` becomes `a_peer_says_that_it_waits_for_as_long_as…`, and one of its five holders comes back (LOST 19) | Yes. With none back it required an answer without the backed epochs, which was the bug | Not quite, a reviewer found. Its timing and its demands are the same. But the old play, now `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers`, had lost the demand that no peer's wait lapses after 165 s. That is back |
 | The checker's wait `backed`, and the fuzzer's limit `no_backed_state` (LOST 19) | Yes. They required a swarm to go on by itself without its backed epochs | **No, it is looser than the fix needs**, a reviewer found. The wait has cause only if the record shows that nobody in reach has those, and that somebody is away. But any absent peer will do, where voters wait only for voters and holders, and the excuse has no time limit. So a swarm that lacked those epochs and waited for the wrong peer would pass. That is not tightened. After the recovery all the old demands hold, and nothing saved may be lost |
 | LATE 13's expected failure plays two more seeds if its first has no muster | No, but with an anchor one byte longer (LOST 17) seed 1 has none. Seeds 2 to 4 have 17 to 30 | Yes, checked. Seed 1 comes first, as it was, and each seed has the same demand |
 | The expected failure of LOST 17 becomes a test | No | Yes, checked: only its marker and message changed |
-| `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Checked by: not yet. No assertion changed, and the folder is as it was before: out of date, and unaware of that |
-| The check from outside removes its last export before the next (WRONG 26) | It had not failed. But a lone holder may rightly give an earlier checkpoint, which no longer replaces a later export | Checked by: not yet. Each export is judged as before |
-| A vote file that is named before an emptied peer is back is not its new key's (CHECK 6) | Yes: it counted a voter whose key was gone | Not yet checked. A file that is named once the peer is back counts as before, and a new test holds both |
-| The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Not yet checked. It is the same minute, on the same conditions, and a new test holds it to a second |
-| A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Not yet checked. It is the rule that a wait for the `voters` had, and the limit of 120 s is the same |
+| `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Yes, checked. No assertion changed, and the claim leaves the folder as it was before: out of date, and unaware of that. An old list that is not claimed has a new test |
+| The check from outside removes its last export before the next (WRONG 26) | It had not failed. But a lone holder may rightly give an earlier checkpoint, which no longer replaces a later export | Yes, checked. The rule for exports is the same, and no refusal to replace a file can now hide a stale export from it. That an export replaces an earlier one is left to the tests in `crates/cli/tests/organiser` |
+| `load` in `detours.rs` is split, so that new tests can write other envelopes (LATE 3) | No | Yes, checked. The envelopes have the same size, ends and signer. Only the detour's number can differ, which no carrier reads. No assertion changed |
+| A vote file that is named before an emptied peer is back is not its new key's (CHECK 6) | Yes: it counted a voter whose key was gone | Yes, checked. It is looser only for a voter whose key is really gone. Both labs write `online` before the process starts, so no new key's file is missed. One that is named after that counts as before, and a new test holds both |
+| The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Checked: **looser**, by that minute. A swarm now gets it also if the disk stays full, as it did if the disk had room. Nobody may be running, a wait must have had a cause, and a new test holds it to a second. It still does not ask whether this disk was the cause, so a full disk that brings no state and no vote gives the minute too. That is not tightened |
+| A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Checked: **a little looser than the fix needs**. Any peer with a hung disk will do, as any absent one does, even if it had finished starting or has nothing newer. That is not tightened. Nobody may be running, and those in reach must lack the head or the highest epoch. The limit of 120 s is the same, and the reviewer has the test hold it to a second. The wait `backed` is unchanged |

@@ -25,7 +25,7 @@ A vote file is a new key's only if it is named after that peer is back. The end 
 ## Tests
 
 In `crates/lab/src/check/tests/history.rs`, `a_vote_file_that_is_reported_before_an_emptied_peer_is_back_…` and `the_minute_after_a_hang_begins_…` failed before.
-`a_newer_state_may_be_waited_for_from_a_peer_whose_disk_hangs_…` was written with its fix, and not run without it. Each has a case that is still blamed, or still counted.
+`a_newer_state_may_be_waited_for_from_a_peer_whose_disk_hangs_…` was written with its fix, and a reviewer saw it fail without it. Each has a case that is still blamed, or still counted.
 The four plays failed at ace7f90, and pass.
 
 ## Cost

@@ -217,14 +217,16 @@ fn a_swarm_that_waited_for_hung_disks_has_a_minute_from_when_they_work_and_no_lo
 
 #[test]
 fn a_newer_state_may_be_waited_for_from_a_peer_whose_disk_hangs_and_not_from_one_whose_disk_is_full() {
-    for deed in [Deed::Stall, Deed::Quota] {
+    for (deed, ends_at_s, is_allowed) in
+        [(Deed::Stall, 171.0, true), (Deed::Stall, 173.0, false), (Deed::Quota, 115.0, false)]
+    {
         let mut script = blackout(FIVE);
         script.add(52.5, "p", Entry::Disturbed { deed, on: true, samples_per_s: None });
         script.all(53.0, FIVE, Entry::Waiting { wait: Some(Wait::NewerState) });
-        end(&mut script, 115.0);
-        match deed {
-            Deed::Stall => assert_kept(&script),
-            _ => assert_only(&script, CatchingUp, "without cause"),
+        end(&mut script, ends_at_s);
+        match is_allowed {
+            true => assert_kept(&script),
+            false => assert_only(&script, CatchingUp, "without cause"),
         }
     }
 }
