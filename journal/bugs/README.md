@@ -47,12 +47,12 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | **narrowed** |
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
-| [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
+| [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | **narrowed** |
 | [WRONG 16](wrong-16-interrupt-in-pytorchs-wrapper.md) | after a caught Ctrl-C, the next batch could be sealed with a wrong gradient | fixed |
 | [WRONG 20](wrong-20-export-calls-given-up-saved.md) | `export --offline` calls a checkpoint saved that an order on the same disk has given up | fixed |
 | [WRONG 21](wrong-21-saved-falls-after-a-recovery.md) | `saved` falls to `None` after a recovery that lost nothing | fixed |
 | [WRONG 25](wrong-25-rollback-warns-of-another-history.md) | `rollback` says that a checkpoint of the run's own history may be of another | fixed |
-| [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | fixed |
+| [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | **narrowed** |
 
 ## Security holes
 

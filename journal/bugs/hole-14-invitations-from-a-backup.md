@@ -43,3 +43,7 @@ such a machine has any trace of the revocation, and to refuse would stop every i
 `a_backup_that_is_offline_hands_out_no_revoked_invitation`.
 
 A folder that [cannot tell that it is out of date](lost-16-restored-organiser-undoes-an-order.md#what-is-left) still does 1 and 2.
+
+**A folder with an old list of volunteers warns of forgotten revocations only until its first order.** A second tester of the operator's tools found it. The second order, with no
+`--force` and no warning, [made a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation had been signed, never delivered, and lost with the list.
+`UndoesOrder::of` asks whether the folder knows all orders, and not whether it knows all volunteers. No fix has been tried, and this has no test of its own. Revoke such names again.

@@ -46,4 +46,14 @@ The expected failure is `a_folder_that_was_left_behind_knows_that_its_copy_may_h
 loses to it, with all that is saved meanwhile. Two copies of one backup differ in nothing but their clocks. The expected failure is
 `a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind`. Set the clock before you sign from a backup.
 
+**Once a copy has signed, the clock no longer orders the eras of folders that take themselves for the original.** That came with the 136 years' lead: such a folder's next era is
+just the last one plus one. A second tester of the operator's tools showed two results, with two folders in use and all clocks right. Neither happened with eras from the clock.
+
+- The copy and the original each recovered among different peers, with no warning, and both orders got one era. The run had two histories until a third order.
+- The copy gave a rollback that only some peers got. The original later recovered among the others, and said that nothing saved was lost. When the first peers came back,
+  the earlier order won, and 35 saved epochs were gone.
+
+The remedy that the tester proposed for the first is for `Office::approve` to add the lead whenever an era that it knows has it. That has not been tried. Both come from a
+folder that cannot tell that it is out of date, and have no expected failure besides that one's.
+
 Sign from one folder only. Delete `original` in any other before you use it, and after going back to a snapshot.

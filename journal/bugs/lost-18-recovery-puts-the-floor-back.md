@@ -1,6 +1,6 @@
 # LOST 18: `recover --force` beside a working quorum loses what was saved during its prompt
 
-**Narrowed.** A recovery names the floor that the swarm has when the order is handed over, or is not handed over.
+**Narrowed.** A recovery names the newest floor that the peers in reach know just before it is handed over, or is not handed over.
 
 ## How it showed
 
@@ -23,14 +23,27 @@ descend from the floor. Peers take whatever has the head to have the floor.
 - Beside a quorum, the verified state is the order's head only if it descends from the anchored head.
 - Without `--force`, `recover` asks again after the download whether a quorum is at work.
 
+## Attacks
+
+A second tester of the operator's tools got past that in two ways, on real processes.
+
+- The organiser's machine lost its link during the prompt of `recover --force`, and the quorum saved more. One voter of five answered the second look, which passed since an
+  anchor counts as fresh for 24 s. Saved epochs were lost in 3 runs of 3. Now a recovery that was drafted with the voters' word stops if those who are silent could make a quorum.
+- Without `--force`, a quorum came back during the prompt and backed more epochs, but saved none. The command signed, and backed epochs were lost in 2 runs of 2.
+  Now a recovery that was drafted with no quorum at work stops if one is at work and has made an anchor since, with or without `--force`.
+
+Each change has a test with scripted peers that failed without it. **The tester's scripts were not run again**, and nobody has attacked these two changes.
+
 ## Tests
 
-`a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the two tests whose names begin with
-`a_recovery` in `crates/protocol/src/visit/tests/in_time.rs`. The last point of the fix has no test of its own.
+`a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the tests whose names begin with
+`a_recovery_no_longer` or `a_recovery_does_not` in `crates/protocol/src/visit/tests/in_time.rs`. The last point of the fix has no test of its own.
 
 ## Cost
 
 With `--offline` the request is signed before the second look, so the command stops if a checkpoint was saved while it waited. Stop the trainers first.
+The second tester found that its message says only to run it again, which fails alike while they train. Each such try leaves an order in the folder's list, so the next `sign`
+warns that an earlier order is undone, and takes `--force`.
 
 ## What is left
 
@@ -38,5 +51,9 @@ With `--offline` the request is signed before the second look, so the command st
 the quorum is cut off just then. It is lost if a longer branch turns up before the new voters' first anchor. The remedy is for a peer to keep its own floor when it takes a
 recovery whose head that floor descends from. That changes the rules for anchors and their models, and has not been tried. The expected failure is
 `a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch`.
+
+From reading the code, that window begins earlier in two cases. A voter counts as having answered until it has been silent for 6 s, so the second look misses a cut that is
+only seconds old. And if too few voters answered for the draft, the look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
+These have no tests of their own.
 
 Stop the trainers before you replace working voters.

@@ -1,6 +1,6 @@
 # WRONG 15: `rollback` says that its order is not in force when it is
 
-**Fixed.** An order whose fate is unknown is said to be so, and a rollback that is in force is repeated only with `--force`.
+**Narrowed.** An order whose fate is unknown is said to be so, and a rollback that is in force is repeated only with `--force`.
 
 ## How it showed
 
@@ -29,3 +29,9 @@ In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_
 ## Cost
 
 To go back to one checkpoint twice running takes `--force`, and so does going back beyond a rollback that a recovery has followed. The first test waits out the command's 90 s.
+
+## What is left
+
+A second tester of the operator's tools found that **after a rollback and a recovery, the warning is given for any epoch that is not kept**, even for one that the run never
+reached. Nothing is signed, but the warning is false. `Visitor::repeat` takes a checkpoint whose seal it lacks to be from before the rollback. A bound on the epoch has not been tried.
+The expected failure is `a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat`.

@@ -1,6 +1,6 @@
 # WRONG 26: with no peer online, `export` replaces a later export, and gives advice that fails
 
-**Fixed.** It keeps the later file unless given `--force`, and says to start a peer.
+**Narrowed.** It keeps the file of a later epoch unless given `--force`, and says to start a peer.
 
 ## How it showed
 
@@ -24,3 +24,10 @@ In `crates/cli/tests/organiser/export.rs`: `a_disk_that_is_behind_replaces_a_lat
 ## Cost
 
 Without a quorum, it takes `--force` to replace an export that a rollback has undone, or one made with `--newest`, by an earlier checkpoint.
+
+## What is left
+
+**After a rollback, a disk that missed it replaces a good export with the model that was undone**, without `--force`. A second tester of the operator's tools found it: with all
+peers stopped, the undone epoch 30 was written over epoch 5, to which the run had gone back. The command compares epochs alone. The remedy is to write the era into the export
+and compare that first, which has not been tried. The expected failure is `a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone`.
+After a rollback, export under a new name.

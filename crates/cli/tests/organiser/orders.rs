@@ -384,3 +384,19 @@ fn a_checkpoint_that_the_anchors_drop_during_its_download_is_not_said_to_be_of_a
     let said = String::from_utf8(child.wait_with_output().unwrap().stdout).unwrap();
     assert!(said.contains("IS UNDONE") && !said.contains("another history"), "{said}");
 }
+
+#[test]
+#[should_panic(expected = "known issue WRONG 26")]
+fn a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone() {
+    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    name_in_office(&run, &first);
+    let target = run.anchor("first").floor.rank.epoch;
+    save_beyond(&run, &trainer, steps, &["first", "ada", "ben"]);
+    drop(ben);
+    run.succeed(&format!("rollback --to {target} --dir office --yes"));
+    run.succeed("export model.safetensors --dir first");
+    let good = run.exported_steps();
+    drop((first, ada, trainer));
+    run.attempt("export model.safetensors --dir ben --offline");
+    assert_eq!(run.exported_steps(), good, "known issue WRONG 26: the undone model has replaced the export");
+}

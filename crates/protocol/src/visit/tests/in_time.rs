@@ -302,3 +302,42 @@ fn a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_b
     let (saved, longer) = (log.newest().merit(&history()[3]), log.newest().merit(&loner().seals[9]));
     assert!(saved > longer, "known issue LOST 18: the order has put the floor back");
 }
+
+#[test]
+fn a_recovery_no_longer_holds_once_the_voters_are_out_of_reach_though_their_last_anchor_is_fresh() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 4]);
+    let draft = scene.draft(Wish::Best);
+    scene.peers.iter_mut().for_each(|peer| peer.has_open_vote = true);
+    assert!(scene.still_holds(&draft));
+    scene.peers[..3].iter_mut().for_each(|peer| peer.conduct = Conduct::Dead);
+    scene.pass(14);
+    assert!(!scene.still_holds(&draft));
+}
+
+#[test]
+fn a_recovery_no_longer_holds_once_a_quorum_has_come_back_though_it_has_saved_nothing() {
+    let mut scene = Scene::new(vec![honest(2, &[1]); 3]);
+    let draft = scene.draft(Wish::Best);
+    assert!(scene.still_holds(&draft));
+    let (id, head) = (AnchorId { era: 0, number: 3 }, history()[4].rank());
+    let body = AnchorBody { id, head, ..draft.overruled.clone() };
+    let mut back = Script { is_fresh: true, ..honest(4, &[2]) };
+    back.anchors.push(certified(body, &Voters::new((0..3).map(voter))));
+    scene.peers.fill(back);
+    assert!(!scene.still_holds(&draft));
+}
+
+#[test]
+#[should_panic(expected = "known issue WRONG 15")]
+fn a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat() {
+    let mut holder = honest(1, &[1]);
+    for wish in [Wish::Epoch(Epoch(1)), Wish::Best] {
+        let order = Scene::new(vec![holder.clone(); 3]).draft(wish).order;
+        let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash()));
+        holder.anchors.push(Anchor { proof, body: order.into() });
+    }
+    let mut scene = Scene::new(vec![holder; 3]);
+    scene.visitor.verify(Wish::Epoch(Epoch(99_999)));
+    assert!(scene.until(Visitor::outcome).is_err());
+    assert_eq!(scene.visitor.repeat(), Repeat::No, "known issue WRONG 15");
+}
