@@ -303,3 +303,28 @@ It also held `backed_epoch` against the final history in the new mixes. Neither 
   In one a newcomer tells no epoch without a quorum, as the fix of WRONG 6 has it. The other never saw `backed` in the status of a trainer without pauses, in 180 s, and so did not reach its fault. That is probably the gaps again, but it keeps no record.
 
 The rows that were "not checked" after the fixes were not checked here, and nor were the reproductions of holes, hangs and lateness run.
+
+## After the fixes that followed, at 1182215
+
+On 2027-01-06, on a release build, by somebody who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 6501: each once, five at a time. Later commits were not checked.
+The load average was 58 to 122 on 32 cores, with a median of 89. **Of 33 runs 29 held and 4 failed, all on known bugs. None lost a saved checkpoint from the disks, lost a backed epoch beyond what a blackout or an order may, told a lower epoch, or applied a wrong update.**
+The checker judged 90,534 answers and 559 saved checkpoints, and recomputed all 4,781 updates, through 604 kills, 596 pauses, 52 blackouts and 29 old or empty disks.
+
+| failed | bug | what the record shows | [promises](../outside/promises.md) broken |
+| --- | --- | --- | --- |
+| `blinks`, `home-storm` | WRONG 9 | After pauses of 0.65 to 1.24 s, five answers are backed and one or two epochs below what is saved. All are in the final history | B17, D11 |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | The peers reach 2 of 3 voters and 1 of 2, and say so. Nothing is saved again, and the seven who start give no answer | B2, B13, B17, B18, D7, D19 |
+
+- **Held, and had failed at 3e1efd7:** `small-storm`, `half-leave`, `named-peer-gone` and `one-bad-pair`. The last also held with seeds 1 and 2, which had failed after the fix of LATE 3, so it is no longer expected to fail.
+  No run failed on the gaps in `backed` (LATE 17), and no waiting peer in the two cases of HANG 4 was told to use smaller batches (LATE 18).
+- **Held, and new in the set:** `three-of-one-invitation-stay`, `fourth-invitation-and-restarts`, `once-full-voter-stays` and `idle-quorum`.
+- **Held again:** `storm`, `exports-in-a-storm`, `first-peer-restored-late`, `recovered-too-soon`, `two-old-disks-of-four`, `most-disks-old`, `sleeper-and-last-update`, `deciders-cut-off`, `old-disk-behind-a-cut`,
+  `export-behind-a-cut`, `first-peer-wiped`, `fork-holds-up-the-quorum`, `full-disks`, `idle-turnover`, `recover`, `rollback`, `blackouts`, `damaged-disks`, `nan-batches`, `partition` and `edited-mark`.
+- **What the rules excused.** A second reading of the records, with no allowances, found backed updates missing from the final history in three runs. The blackout of `sleeper-and-last-update` lost one, as it may.
+  `rollback` undid 20. The order in `recovered-too-soon` gave up 38 that had been saved, with a warning, and holders kept them. That is L9, against B19 at its widest.
+- **The checker does not read `backed_epoch`,** and only about a third of the answers are backed. On slow disks almost none is. So one more run, seed 6503, recorded `backed_epoch` too: six peers, syncs of 12 to 40 s,
+  and two blackouts with a sleeper. It held, and lost no update that `backed_epoch` had covered, in 1,648 answers. That case and its rule are not in this repository.
+- **Of the 29 runs of scripts for lost data and wrong answers, 23 were run to their end, and all passed.** Those of WRONG 11 and WRONG 14 and `wrong_12_model_is_not_the_state.py` were stopped for lack of time, with no verdict.
+  That of WRONG 15 and the two of LOST 10 were not run, and nor were the cases that `make bugs` lists beside the scripts, but as part of `after-fixes`.
+
+The cut that lost backed epochs at 3e1efd7 is in no case, and was not played again. The rows that were "not checked" after the fixes were not checked here, and nor were the other reproductions of holes, hangs and lateness run.

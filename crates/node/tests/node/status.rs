@@ -7,7 +7,7 @@ use std::net::TcpListener;
 use swarmstep_node::Ed25519Verifier;
 use swarmstep_node::disk::{MARK_FILES, read_seals};
 use swarmstep_node::status::{Phase, Wait, Warning};
-use swarmstep_node::{Config, Status};
+use swarmstep_node::{Config, JoinError, Status, StopError};
 use swarmstep_protocol::Note;
 
 use crate::toy::{Volunteer, charter, founder, newcomer, non_voter, status_when, until_voters};
@@ -166,8 +166,12 @@ fn a_second_copy_of_the_first_peer_with_other_voters_is_warned_of_as_a_conflict(
     let sides = [side(0), side(2)];
     let [one, other] = sides.each_ref().map(|side| side[1].node.listen_address());
     let bridge = Volunteer::start(Config { bootstrap: vec![other], ..non_voter(folders[4].path(), one) });
-    let peers: Vec<Volunteer> = sides.into_iter().flatten().chain([bridge]).collect();
+    let mut peers: Vec<Volunteer> = sides.into_iter().flatten().chain([bridge]).collect();
     let is_warned = |peer: &Volunteer| peer.node.handle().status().warnings.contains(&Warning::Conflict);
     status_when(&peers[0].node.handle(), |_| peers.iter().any(is_warned));
+    // If both have met the same peer by now, the later copy has left for that reason.
+    let copy = peers.remove(2).node;
+    copy.handle().leave();
+    assert!(matches!(copy.wait(), Ok(()) | Err(StopError::Join(JoinError::Copy))));
     peers.into_iter().for_each(Volunteer::leave);
 }

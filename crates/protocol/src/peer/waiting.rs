@@ -267,7 +267,14 @@ impl Peer {
 
     /// No time makes it safe to give up backed epochs: those who have them may only be cut off.
     fn awaits_backed(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| lacks_backed(&self.cx.anchors, &round.plan, &round.parent))
+        self.round.as_ref().is_some_and(|round| {
+            // A sleeper's roster lists those who have gone since. It may be one if it lacks this life of this peer, or
+            // came with a seal from before the backed epochs.
+            let anchor = self.cx.anchors.newest();
+            let is_passed = round.plan.term == 0 && round.parent.epoch < anchor.lasting.epoch;
+            let may_be_old = (round.seat.is_none() || is_passed) && anchor.lacks_lasting(&round.parent);
+            may_be_old || lacks_backed(&self.cx.anchors, &round.plan, &round.parent)
+        })
     }
 
     fn is_newly_astray(&self) -> bool {

@@ -71,7 +71,8 @@ impl Round {
             } else if verdict::predates_rollback(cx, host, plan, parent) {
                 return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
-                let roster = roster(matches!(ending, Ending::Skip(_)));
+                // Voters go by this roster to tell whether anybody is away who may have the backed epochs.
+                let roster = roster(matches!(ending, Ending::Skip(_)) && !cx.anchors.newest().lacks_lasting(parent));
                 let body = verdict::body(cx, plan, parent, ending, roster);
                 match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
                     Ok(proposal) => decider.propose(proposal),
