@@ -412,9 +412,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | A vote file that is named before an emptied peer is back is not its new key's (CHECK 6) | Yes: it counted a voter whose key was gone | Yes, checked. It is looser only for a voter whose key is really gone. Both labs write `online` before the process starts, so no new key's file is missed. One that is named after that counts as before, and a new test holds both |
 | The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Checked: **looser**, by that minute. A swarm now gets it also if the disk stays full, as it did if the disk had room. Nobody may be running, a wait must have had a cause, and a new test holds it to a second. It still does not ask whether this disk was the cause, so a full disk that brings no state and no vote gives the minute too. That is not tightened |
 | A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Checked: **a little looser than the fix needs**. Any peer with a hung disk will do, as any absent one does, even if it had finished starting or has nothing newer. That is not tightened. Nobody may be running, and those in reach must lack the head or the highest epoch. The limit of 120 s is the same, and the reviewer has the test hold it to a second. The wait `backed` is unchanged |
-| `forget_invitation`, in the tests of invitations, claims the folder after putting back an old list (HOLE 14) | Yes. It relied on an old list going unnoticed, so that `invite` guessed a vote | Checked by: not yet. No assertion changed, and the folder is as it was before: out of date, and unaware of that |
-| The check from outside removes its last export before the next (WRONG 26) | It had not failed. But a lone holder may rightly give an earlier checkpoint, which no longer replaces a later export | Checked by: not yet. Each export is judged as before |
-| A vote file that is named before an emptied peer is back is not its new key's (CHECK 6) | Yes: it counted a voter whose key was gone | Not yet checked. A file that is named once the peer is back counts as before, and a new test holds both |
-| The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Not yet checked. It is the same minute, on the same conditions, and a new test holds it to a second |
-| A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Not yet checked. It is the rule that a wait for the `voters` had, and the limit of 120 s is the same |
-| `a_second_copy_of_the_first_peer_with_other_voters…` lets the later copy have left as a copy | Yes. It failed once under load because both copies had met one peer, after which the later is promised to leave | Not yet checked. The warning is demanded as before, and the other four must still leave without an error |
+| `a_second_copy_of_the_first_peer_with_other_voters…` lets the later copy have left as a copy | Yes. It failed once under load because both copies had met one peer, after which the later is promised to leave | Yes, as a reviewer found by reading. The warning is demanded as before, and the other four must still leave without an error |

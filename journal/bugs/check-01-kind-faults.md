@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 The lab and 100,000 fuzz seeds passed, while a deleted folder ended all saving (HANG 4), one hung disk stopped a swarm (HANG 3),
 one failed read deleted a saved checkpoint (LOST 6), and one broken pair stalled rounds (LATE 3).
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In 2.2% of passing storms a saved checkpoint was not in the final history. In seed 13007664 a sound disk deleted the last copy of
 one, and the lab said "Passed". So it did of thirteen live peers that closed 250 epochs and saved none.
 

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+The review of b89677d found it.
+
 | seeds | the checker said |
 | --- | --- |
 | 11000240 | a peer was back in time after a blackout, with more updates |

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `a_member_cannot_lure_a_peer_into_a_round_of_its_own_and_seal_there` played one seed. At b89677d it failed on 16 of the seeds 0 to 39.
 
 ## Cause

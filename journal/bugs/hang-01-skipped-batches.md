@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One trainer with one NaN in twenty batches computed eight times the target of 32,768, and closed no epoch. Nothing warned.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With a large state, owners shelve parts. One owner's write stalled, and its sum waited for it. It went on checking in, and no
 epoch closed again, at 800 simulated peers too.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One trainer of 2 to 16 could not sync its mark, at staleness 1. No epoch closed in 120 s. A pile that is never encoded did the same.
 
 ## Cause

@@ -5,6 +5,7 @@ could be mended only by letting the log fork.
 
 ## How it showed
 
+The review of b89677d found it.
 Half of 32 peers quit, one every 15 s, during one epoch. Anchors went on listing them until there was no quorum, and nothing was ever saved again.
 The same came of six of twelve who quit together, and of five of twelve whose disks filled one by one.
 

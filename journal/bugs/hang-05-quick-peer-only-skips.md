@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A peer with most of the swarm's speed began to skip every batch. No epoch closed again.
 
 ## Cause

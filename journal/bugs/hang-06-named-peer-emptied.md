@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In the outside check's `first-peer-wiped`, five members ran on and kept the first peer's address. It and a newcomer said "no peer of the swarm answers" for all 90 s.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Seven of eight voters with sound disks told nothing for 90 s after a restart, and began 3 s after the forked peer was killed.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In the simulator, nine of 800 peers a second slept for 6 s or were cut off for 20. Epochs of 16 s became 112 to 312 s, and the last ended only after the faults.
 The checker passes such a run: look at the longest epoch.
 

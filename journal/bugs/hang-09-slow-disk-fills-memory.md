@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A holder whose disk kept up with updates and not with checkpoints grew by 53 states in two minutes, and stayed a holder.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With three voters, of whom one took longer to write a state than the run took to make the next, nothing was saved for as long as that lasted.
 
 ## Cause

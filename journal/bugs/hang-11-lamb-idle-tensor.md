@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With no weight decay for a tensor, and its gradient exactly zero, the run stuck at epoch 918: "cannot take a step".
 
 ## Cause

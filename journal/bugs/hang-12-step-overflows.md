@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With a `gradient_limit` of 1e30, one batch of 1e20 held the run at epoch 3 for good.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With `clip_grad_value_` at a `gradient_limit` of 0.1, no batch was dropped and no epoch closed.
 
 ## Cause

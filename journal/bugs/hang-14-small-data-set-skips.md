@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Two trainers among eight helpers, on four targets' worth of rows, skipped seven epochs for four that they closed.
 
 ## Cause

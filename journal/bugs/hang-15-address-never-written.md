@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Fuzz seed 11049527. After a restart a peer knew only dead addresses and waited for ever, though its disk had had room for 100 s.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In seed 11024906 a peer came back from a cut with a higher mark, and told no epoch for minutes.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In seed 11042818 the proposer refused about 700 of its own proposals, and 40 s were lost. With a large model it would be minutes.
 
 ## Cause

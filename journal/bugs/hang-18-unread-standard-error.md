@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With a full pipe, or after Ctrl-S, the disk's thread blocked in its next warning. The peer looked alive, stored nothing, and had not
 left 30 s after SIGTERM.
 

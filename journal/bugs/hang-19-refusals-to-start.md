@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 On a full disk `join` ended with "cannot serve the dashboard". An error in reading one copy of the mark, or `seals.log`, refused every start.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A first peer whose first weights were missing said for 80 s that it was looking for the swarm, with another peer up. A Python peer that was no holder, and the first
 back after a blackout, raised `NoRouteError` after 60 s. With a saved checkpoint it waits, and says so.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The fuzzer found it.
 `lab fuzz --seeds 30000218 --add empty-folders,old-disks,full-disks,hung-disks,failed-reads`. In an aimed swarm of ten with two dialable
 peers, no epoch closed for 148 s while the disk of one of those two hung.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+Whoever checked the other fixes found it, in the simulator.
 Ten peers in memory voted under three invitations, eight of them under one. A peer with a fourth invitation came, and so only one machine of each was to vote.
 
 - With two of those four away, the handover was made, and nothing more was saved, though nine peers of eleven were there.

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `Papers` with the victim's own tip, 20,000 addresses and 1,000 receivers took 641 MB for a message of 154 kB. One of 832 kB ended a
 stock peer with "memory allocation failed". The largest message asked for about 2 TB.
 

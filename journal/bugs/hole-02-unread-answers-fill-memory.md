@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Twelve connections of one invitation sent 7 MB of questions and read no answers. The peer grew by 940 MB, beside a model of 1 kB.
 
 ## Cause

@@ -5,6 +5,7 @@ stays in touch. A hostile *voter* still can, if it first splits the others over 
 
 ## How it showed
 
+The review of b89677d found it.
 Three ways, each with one key. In the first two, honest peers of twelve adopted weights of 666.
 
 1. A `Redirect` makes the member a peer's host, and it musters a round in which it alone decides.

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A member mustered the others into rounds whose rosters lacked most of them, and led handovers there. Twelve voters became
 itself, two that had left, and one or two more. No anchor could then be made without it.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A member sent parts under other peers' ids just ahead of the true ones, and the weights were -19.04 for -6. With a label that
 claimed 2^64 - 1 samples, its own parts passed the limit.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `revoke ben` reached no peer, Ben was invited anew, and `revoke ben` then ended only the new invitation: nothing could end the leaked one.
 And with the organiser's folder restored from a backup, `revoke` ended an old invitation, while the name's present one still worked.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One of three voters was revoked, and came back from its folder with an invitation that had no vote. `saved` went from 10 to 45. A peer could
 also put a revoked pass in its consent, and be given a place.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 An owner repeated its sums 300,000 times in its voucher, and honest deciders sealed 9.9 MB, which no holder can store.
 
 ## Cause

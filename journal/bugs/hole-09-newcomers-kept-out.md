@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With 520 idle sockets on each of an invitation's three peers, a newcomer needed 48 and 63 s, where its patience is 60. A revoked volunteer that delivered its own
 revocation 70 times at once kept the charter from being fetched. Training went on.
 

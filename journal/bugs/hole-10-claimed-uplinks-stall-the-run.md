@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Two of twelve peers put the largest uplink on their cards, checked in as usual, and sent no proposal or vote. Five minutes had 0 to 8 epochs.
 
 ## Cause

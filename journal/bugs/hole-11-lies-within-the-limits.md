@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 [The threat model](../../docs/threat-model.md#what-is-not) has always admitted it. An owner that signs 0.5 for a true mean of 3 has that applied by every honest peer.
 
 ## Cause

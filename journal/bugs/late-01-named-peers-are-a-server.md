@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In the outside check's `named-peer-gone`, two who were invited while six dialable peers ran never got in. In six simulated hours of ordinary churn, five newcomers
 waited 3 to 28 minutes. Members found each other, even after a blackout.
 

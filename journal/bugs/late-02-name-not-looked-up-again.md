@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 The first of three peers was away while the other two changed their addresses, and came back at a new address under its old name. They had not met after three minutes,
 and nothing was saved: the epoch was 348, and the saved one 10. A peer that was alone did find it.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With few dialable peers on thin uplinks, three states that need 24 s took over a minute (seed 11044663). Newcomers replayed three
 updates where the state was the size of one (seed 11013961).
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In the simulator, with epochs of 27 s, newcomers with 300 Mbit/s had not caught up after 1,600 s. With AdamW they took 153 s.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A peer left at its cap of 100 MB with 10 MB on record, and started again. A clock that was in the next month for a second wiped the
 count. One that was once ten years ahead made the cap renew in ten years.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With one gigabit peer, four on DSL and 400M parameters, and no faults, there were 7 musters in 10 epochs.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 At b89677d, 16 of 29,646 fresh storms of up to ten peers failed, nine of them because an undialable peer was late by a few seconds. Most looked like [LATE 4](late-04-updates-before-state.md).
 Every change of the protocol shifts the seeds, so those named here and in [fuzzing.md](../fuzzing.md#what-still-fails) may now pass by chance.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 The review of b89677d found all three.
 
 1. Two peers that ran for a moment in each second slowed the others' epochs thirtyfold (the outside check's `stutter`).

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The fuzzer found it.
 `lab fuzz --seeds 30000282 --add empty-folders,old-disks,full-disks,hung-disks,failed-reads`. After a blackout one voter of sixteen was gone, and the
 disks of six hung. For 146 s the others said that they waited for the voter that was away. They went on as soon as the disks worked.
 Seed 2041 with `--add hung-disks`, in which ten of fourteen disks hang, ends the same way.

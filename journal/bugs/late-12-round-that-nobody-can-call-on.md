@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The fuzzer found it.
 `lab fuzz --seeds 5004449`, once another change had shifted its timing. The only dialable peer restarted, and was mustered a moment before its address had been tested.
 Twelve others met it again and again, and were in no round for 77 s.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+Whoever checked the other fixes found it, in the simulator.
 In the simulator, twelve peers that cannot be dialled send contributions of 100 MB at 100 Mbit/s to two that take 10. In 4,000 s there were 439 musters and 8 epochs, and promise 4 was broken.
 cc74701 had 186 and 6. Three peers of six whose uplinks fall from 200 Mbit/s to 1 do much the same, there and here. No real process was tried.
 

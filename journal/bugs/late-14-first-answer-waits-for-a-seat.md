@@ -5,6 +5,7 @@ The bug was a cost of the fix for [WRONG 6](wrong-06-answers-before-catching-up.
 
 ## How it showed
 
+Whoever checked the other fixes found it, in the simulator.
 With a quarter of the 400M model on crowded links, a newcomer had the state after 153 s, was seated by a seal 8 s later, and told its first epoch after 203 s.
 With a 40 MB model on uplinks of 20 Mbit/s, a wiped peer answered after 77 s, where cc74701 took 15. The lab's checker had an excuse that let both pass.
 

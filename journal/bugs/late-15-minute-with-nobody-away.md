@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The check from outside found it.
 In the outside check's `sleeper-and-last-update`, seed 6201 at d118485, one peer slept through a blackout in which the anchored head's update was lost. Once all 16 voters were back
 on their own disks, the 15 who had restarted gave no answer for 81 s. They tried for the head and gave it up, a skip was sealed on the state before it after 21 s, and they answered 60 s after that.
 The case held at cc74701, with another seed.

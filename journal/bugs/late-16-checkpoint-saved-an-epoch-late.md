@@ -4,6 +4,7 @@
 
 ## How it showed
 
+Whoever checked the other fixes found it, in the simulator.
 In the swarm of [LATE 8](late-08-fast-host-gives-up.md), two gigabit peers and three on DSL with 400M parameters, and a checkpoint in every epoch. Five seeds of twelve had one late save in 2,400 s.
 Those that came within the play took 200 to 300 s. No real process was tried.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A member with no seat and no vote signed a seal alone, gave it the true branch and epoch, and offered it as a copy. Honest
 voters stored it, signed receipts and called it saved, and the true checkpoints were deleted. The same offers filled disks,
 or stopped the anchors. A leader could name such a floor too.

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Nine voters were switched off, and the organiser ran `recover`. When they came back they deleted the saved checkpoints 30 to 60.
 With two old disks among four voters, the sound holder took the fork's log and deleted its copies too. Nobody was warned.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With one voter of six answering, `recover` printed "Nothing that is known to be saved is lost", and gave up 80 saved epochs. It said the
 same when a peer told it of a later floor during the prompt, and when the only peer in reach had missed a rollback, which it then undid.
 

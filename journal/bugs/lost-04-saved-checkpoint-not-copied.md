@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Training had ended, and 24 peers stayed. The five holders left, 30 s apart. Nineteen peers said "saved", and none had it. With no
 quorum the same happened while training went on, and on throttled links a copy never finished.
 

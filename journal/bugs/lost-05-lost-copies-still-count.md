@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Three peers rested on a saved checkpoint, and its file went bad on one after another. The status went on saying three holders. All
 three had the state in memory, left with SIGTERM, and the model was gone.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One EIO at a start made a lone peer train on from its first weights, as backed, and later delete its sound state. After a blackout one
 failed read hid the saved checkpoint until a restart, or deleted it if `export` asked meanwhile.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `scp` left the first peer's folder behind. Started after epoch 300, it told epoch 0 as backed, and newcomers saved a second history
 with it. Two of four voters were restored from backups beside one that had been off: they went on at once, and saved checkpoints
 were lost though the sound voter was back 50 s later.

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `invite --out run/organiser.key` replaced the key. `join --dir .` deleted `states/best.safetensors` as "torn or damaged". `export`
 replaced another run's model, an empty file and a pipe. Going through every other write showed more: `invite --out ada.txt` deleted
 `ada.unfinished`; `init` and `join` wrote over files with names such as `peers` and `history`; a peer deleted another run's states;

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One of three voters left, and another slept now and then. When the first came back, or a holder restarted, the swarm went
 back to the last anchored head. Of 330 updates, 320 were lost in one case and 130 in the other.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One of two voters was away while the other trained on. Past the limit a newcomer stayed at epoch 0, the returning voter never met the
 other, `recover` found no sound state, and `export --newest` wrote epoch 22 of 66,112.
 

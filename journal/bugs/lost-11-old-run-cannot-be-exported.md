@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With half a year's handovers, 17,500 and 69 MB, `export --dir` said "no peer has answered" beside a running peer, and `export --invitation`
 and `recover` gave up on 10 Mbit/s uplinks.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Three peers shared a disk, which filled. They told twenty more epochs as backed, with no warning, and lost them all at the next start.
 
 ## Cause

@@ -4,6 +4,8 @@
 
 ## How it showed
 
+The review of b89677d found it.
+
 - The power failed after an epoch was anchored and before any holder had written its update. A peer that had slept since epoch 10
   trained on, its branch became the longest, and epochs 11 to 18 were lost, though five holders had 17.
 - In seeds 77006690 and 14018074 the sleeper had the newest state or needed it, woke in time, and did not meet the restarted peers.

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 By reading: at 400M parameters three states fit in `--history`, and they were the newest three past floors, 40 to 120 minutes old.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With the README's run file, two trainers with 8,192 and 20,000 rows counted up to 73 rows twice in an epoch, with no warning.
 
 ## Cause

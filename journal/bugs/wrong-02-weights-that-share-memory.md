@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 An autoencoder with `decoder.weight = nn.Parameter(encoder.weight.t())` reached a loss of 0.11 in PyTorch, and of 4.40 as exported from a run.
 
 ## Cause

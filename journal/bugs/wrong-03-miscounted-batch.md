@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A loop left out one batch without `skip()`. From then on every seal named other rows than were trained on, and with two batch sizes each got the other's weight.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 A second-round owner signed 1e30 where the limit was 1,000, and every peer applied it. With NaN the step failed, nobody was
 blamed, and no epoch closed in ten minutes.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In `python -m outside --case deciders-cut-off`, 14 of 16 cuts that took most of the deciders near a close lost one backed epoch. Clients saw two
 states as backed under one number. After a first fix, which waited for one anchor, three cuts in a row still lost one in four of six seeds.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 The outside check's `old-disk-behind-a-cut` told epoch 23 after 70, and `one-old-disk-of-three` 10 after 40. Those answers were not backed. In 153 of 2,926
 simulated storms a wiped or old disk told a lower epoch; in 93 it called it backed, and in 14 of those there was no order or fork (seed 12000404).
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 One volunteer with the stock package gave a count of a million. The other three had none of 20,000,000 samples in 20 epochs.
 
 ## Cause

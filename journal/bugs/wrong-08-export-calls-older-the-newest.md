@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Just behind a cut, `export` wrote epoch 20 as "the newest saved checkpoint" after 30 was saved. `--offline` called a state "the newest on
 this disk" when the journal beside it was up to 16 epochs further.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 After pauses under 1.5 s, 45 answers in 13 runs of the outside check's `blinks` were backed and below `saved`; so were those of seeds 11001102 and 10320146.
 With the boot clock stopped too, as in a paused virtual machine (emulated), a peer called epoch 15 backed for some 14 s while 125 was saved.
 A true suspend is noticed. The state was always on the right branch.

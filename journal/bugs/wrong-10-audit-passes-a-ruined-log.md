@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 `audit` exited with 0 when the last twelve records were zeroed, or all of `seals.log` or `older-seals.log` was random.
 
 ## Cause

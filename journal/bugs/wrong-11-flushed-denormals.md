@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 With two of six peers flushing, 39 epochs closed in two minutes, against 140. Their steps differed from the others' once a moment was subnormal.
 
 ## Cause

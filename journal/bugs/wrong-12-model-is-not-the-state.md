@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Three ways. After `load_state_dict(assign=True)` the gradients of a private model counted. Ctrl-C during a load left half of each state. After Ctrl-C in `GradScaler.step`, one gradient was 65,536 times too small.
 
 ## Cause

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 In fuzz seed 11058289 a leader died within milliseconds of the anchor that saved a checkpoint, and lost its state. It then found only a cut-off
 peer's round, and answered from below what it had called saved.
 

@@ -4,6 +4,7 @@
 
 ## How it showed
 
+The review of b89677d found it.
 Three of six voters lost their folders, and nobody trained. `recover` reported the new voters' anchor. For the two minutes that they were watched, all
 said "not backed", warned that it takes 4 of the 6 voters and they reach 6, and advised another recovery.
 

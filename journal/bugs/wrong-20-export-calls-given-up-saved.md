@@ -4,6 +4,7 @@
 
 ## How it showed
 
+A test that failed now and then found it.
 The test `a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_and_gone_back_to` failed once under load: `export --offline --seal` said "a saved
 checkpoint" of one that a recovery had given up. With 0.4 s added to each sync of that peer's vote file, it failed four times of four.
 
