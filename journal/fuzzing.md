@@ -265,6 +265,16 @@ name its seal. This is read from the code: no seed is known for it.
 
 The last three are from new seeds at ace7f90: 1 failed of the 400 plain ones of 70000000..70000400, and 2 of the 400 with all five of 70000400..70000800.
 
+At b22b046, 2 failed of the 2,000 plain seeds of 80000000..80002000, and 3 of the 800 with all five of 80002000..80002800. **None of these is traced.** No rule on lost data or wrong answers failed.
+
+| seed | added | the checker said | at 3e1efd7 |
+| --- | --- | --- | --- |
+| 80000259 | none | waits for quorum, at 62.5 s | passes |
+| 80000420 | none | waits for votes, at 60.3 s | passes |
+| 80002190 | all five | stale voters: 5 of 6 are online at the end | passes |
+| 80002499 | all five | waits for quorum, at 60.0 s | fails too |
+| 80002543 | all five | waits for quorum, at 136.1 s | fails too |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -328,3 +328,17 @@ The checker judged 90,534 answers and 559 saved checkpoints, and recomputed all 
   That of WRONG 15 and the two of LOST 10 were not run, and nor were the cases that `make bugs` lists beside the scripts, but as part of `after-fixes`.
 
 The cut that lost backed epochs at 3e1efd7 is in no case, and was not played again. The rows that were "not checked" after the fixes were not checked here, and nor were the other reproductions of holes, hangs and lateness run.
+
+## At b22b046
+
+On 2027-01-06, on a release build, by another who wrote none of the code. All of `after-fixes` was played with seed 6601: each once, four at a time, at a load average of 5 to 27.
+**Of 33 runs 28 held and 5 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 88,385 answers and 565 saved checkpoints, and recomputed all 4,698 updates,
+through 596 kills, 648 pauses, 54 blackouts and 31 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `storm` | LIMIT 11 | A voter was wiped just before a blackout. All waited for it, said so, and answered 68.3 s into the calm |
+| `home-storm`, `blinks` | WRONG 9 | After pauses of 0.65 to 1.30 s, six backed answers are one or two epochs below what is saved |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+Outside those cases, the same tester still lost saved epochs to `recover`: see [LOST 18](bugs/lost-18-recovery-puts-the-floor-back.md#what-is-left). One start of 16 peers, among 53, did not get them all to epoch 3 in 150 s. Its logs were not kept.

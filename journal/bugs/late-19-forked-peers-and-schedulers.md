@@ -1,6 +1,6 @@
 # LATE 19: a peer in a forked child was mute and did not leave in good order, and two schedulers raised
 
-**Fixed.**
+**Narrowed.** A peer that a child's thread makes late still does not leave in good order.
 
 ## How it showed
 
@@ -30,3 +30,8 @@ The handler now closes the peer itself: `test_and_leaves_in_good_order_if_it_is_
 
 None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:
 it looks the same as a loop that moves the weights, computes a gradient there, and moves them back.
+
+## What is left
+
+A fourth tester found that a peer which a thread makes after a forked child's target has returned is never closed, since the finalizers have run by then. With three voters no newcomer can then start.
+No fix was tried. Call `close()`. The expected failure is `test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned`.

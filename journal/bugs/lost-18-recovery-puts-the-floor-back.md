@@ -32,7 +32,7 @@ A second tester of the operator's tools got past that in two ways, on real proce
 - Without `--force`, a quorum came back during the prompt and backed more epochs, but saved none. The command signed, and backed epochs were lost in 2 runs of 2.
   Now a recovery that was drafted with no quorum at work stops if one is at work and has made an anchor since, with or without `--force`.
 
-Each change has a test with scripted peers that failed without it. **The tester's scripts were not run again**, and nobody has attacked these two changes.
+Each change has a test with scripted peers that failed without it. A third tester ran both scripts again, twice each: the command stopped, and nothing was lost. That tester's own finds are below.
 
 ## Tests
 
@@ -55,5 +55,11 @@ recovery whose head that floor descends from. That changes the rules for anchors
 From reading the code, that window begins earlier in two cases. A voter counts as having answered until it has been silent for 6 s, so the second look misses a cut that is
 only seconds old. And if too few voters answered for the draft, the look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 These have no tests of their own.
+
+A third tester showed two more ways past the second look, on real processes at b22b046. Neither fix has been tried, and neither has a test of its own.
+
+- **Eleven saved epochs were lost**, in three runs of three. The organiser's link dropped during the prompt, a helper was off when it came back, and the draft had met an open vote, as 5 of 32 did. `still_holds` then skips its check for silent voters.
+  It should make that check whenever those voters had answered for the draft.
+- **Four backed epochs were lost without `--force`**, in two runs of two, when a quorum came back during the prompt and went again. Only a quorum that is still at work stops the order. A newer backed seal should too.
 
 Stop the trainers before you replace working voters.

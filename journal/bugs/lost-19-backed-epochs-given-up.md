@@ -40,7 +40,7 @@ seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery f
 
 A second tester lost 9 or 10 backed updates with whole disks, in three runs of eight. Sleepers woke after the voters' minute with a roster that still listed the absent holders, and a skip kept it.
 Now a voter believes no roster that lacks its present life or came with a seal from before the backed epochs, and a skip on a branch that lacks the backed epochs keeps only those who have checked in. The tester's script, `lost_19_sleepers_roster.py`, then held in eight runs of eight.
-**This mend has no test in CI**: 150 simulated plays of that story did not show the bug. A host that skips before it has the newest anchor could still keep the absent; that is from reading. Nobody has attacked this mend.
+**This mend has no test in CI**: 150 simulated plays of that story did not show the bug. A host that skips before it has the newest anchor could still keep the absent; that is from reading. A third tester found nothing: the script held five more times, and so did holders that came and went, or had damaged journals.
 
 That tester also found that the way out did not say what it gave up, if a peer was running on the stale branch. That branch skips to the run's epoch, and `recover` compared only numbers.
 It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` names this wait. The test is `a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number`.

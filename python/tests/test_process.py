@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from runs import COMMAND, PATIENCE_S, ROOT, command, wait_until
+from runs import COMMAND, PATIENCE_S, ROOT, KnownIssue, command, wait_until
 
 
 def test_the_package_and_the_peer_need_no_torch(office):
@@ -247,6 +247,29 @@ def test_and_leaves_in_good_order_if_it_is_terminated_then(office):
     """
     office.script(code, env=with_faults(office)).wait(PATIENCE_S)
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: the child's finalizers have run by then")
+def test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned(office):
+    office.init(1)
+    code = f"""
+        import multiprocessing, threading
+
+        def train():
+            global peer
+            threading.main_thread().join()
+            peer = swarmstep.Peer(**first)
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            with open({str(office.folder / "faults")!r}, "w") as rules:
+                print("sync first-peer slow 300 0 -1", file=rules)
+            print("trained")
+
+        multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
+    """
+    assert office.script(code, env=with_faults(office)).communicate(timeout=PATIENCE_S)[0] == "trained\n"
+    if not list((office.first_folder / "states").glob(f"{3:012}-*")):
+        raise KnownIssue("it has not stored its state")
 
 
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
