@@ -44,7 +44,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | **narrowed** |
 | [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
 | [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
-| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | **narrowed** |
+| [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
 | [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | **narrowed** |
@@ -129,7 +129,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
-| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | **narrowed** |
+| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | fixed |
 | [LATE 30](late-30-minute-begins-anew-after-an-order.md) | after an order, a swarm at rest can wait again for those who are away | **open** |
 | [LATE 31](late-31-wrong-wait-beside-a-sleeper.md) | beside a sleeper, a voter whose own minute was over named the wrong wait | fixed |
 | [LATE 32](late-32-invitations-address-seldom-tried.md) | a peer that had restarted behind a cut seldom tried its invitation's address | fixed |

@@ -1,6 +1,6 @@
 # LATE 19: a peer in a forked child was mute and did not leave in good order, and two schedulers raised
 
-**Narrowed.** A peer that a child's thread makes late still does not leave in good order.
+**Fixed.** A child's peer speaks, and leaves in good order whichever thread makes it, and when.
 
 ## How it showed
 
@@ -26,12 +26,12 @@ A second tester found that the fix closed the peer under a thread that was still
 The test is `test_a_child_of_multiprocessing_keeps_its_peer_while_a_thread_trains`. A third found that SIGTERM during that wait ended the child at once.
 The handler now closes the peer itself: `test_and_leaves_in_good_order_if_it_is_terminated_then`.
 
+A fourth found that a peer which a thread makes after the child's target has returned was never closed, since the finalizers have run by then. With three voters no newcomer could then start.
+Such a peer now starts the waiting thread itself: `test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned`. Mending that showed that the wait was only for the threads
+that ran when it began, so the peer was closed under one that those had started. It now lasts until none is left: `test_a_childs_peer_stays_open_for_a_thread_that_another_thread_has_started`.
+Both failed before.
+
 ## Cost
 
 None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:
 it looks the same as a loop that moves the weights, computes a gradient there, and moves them back.
-
-## What is left
-
-A fourth tester found that a peer which a thread makes after a forked child's target has returned is never closed, since the finalizers have run by then. With three voters no newcomer can then start.
-No fix was tried. Call `close()`. The expected failure is `test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned`.

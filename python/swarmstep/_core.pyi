@@ -1,6 +1,6 @@
 """The Rust half of the package, which is crates/python."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from ipaddress import IPv4Address, IPv6Address
 from pathlib import Path
 
@@ -9,6 +9,7 @@ from typing_extensions import Unpack
 from .member import Settings
 from .records import Values
 
+def call_without_handlers(work: Callable[[], None]) -> None: ...
 def command(program: Path, arguments: list[str]) -> int: ...
 def fingerprint(values: Values) -> int: ...
 

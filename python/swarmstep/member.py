@@ -1,5 +1,6 @@
 """What `Peer` and `Optimizer` share: a running node, from joining to leaving."""
 
+import functools
 import json
 import multiprocessing.util
 import os
@@ -9,6 +10,7 @@ import time
 import warnings
 import weakref
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
@@ -28,6 +30,9 @@ Invitation = str | os.PathLike[str] | None
 MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
+
+MOST_LOAD_TRIES = 4
+"""Signals do not reach a load, but a device can fail, and a debugger can throw an exception into a thread."""
 
 _UNANCHORED_S = 1.5
 _ANCHOR_WAIT_S = 2.0
@@ -84,6 +89,9 @@ class Member:
         if multiprocessing.parent_process() is not None:
             # Such a child ends without the interpreter's exit.
             multiprocessing.util.Finalize(None, _leave_after_other_threads, [node], exitpriority=0)
+            if multiprocessing.util.is_exiting():
+                # Its target has returned, so its finalizers may have run already.
+                _Closer(node).start()
         signals.leave_on_sigterm(lambda: (it := node()) is not None and it.is_open())
         forks.guard(self._node)
         self.run = _run(self._node.run())
@@ -110,18 +118,25 @@ class Member:
         turn = self._node.wait()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
-            # After a second interrupt the user may have half of each state, on which nothing may be computed.
-            self._loaded_state = None
-            try:
-                self._load(*planes)
-                self._last_turn = turn
-            except BaseException:
-                # Whoever catches an interrupt may save the model, so it must be the state that `epoch` names.
-                self._load(*planes)
-                self._loaded_state, self._last_turn = turn.state, turn
-                raise
-        self._loaded_state, self._last_turn = turn.state, turn
-        self._turn = turn
+            adopt = functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES)
+            # A signal's handler may save the model, or raise so that the loop does. It must find a whole state.
+            if threading.current_thread() is threading.main_thread():
+                _core.call_without_handlers(adopt)
+            else:
+                adopt()
+        self._turn = self._last_turn = turn
+
+    def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
+        """Loads a turn's state. If that raises it is done again, so that the model is the state that `epoch` names."""
+        # If every try fails the user may have half of each state, on which nothing may be computed.
+        self._loaded_state = None
+        try:
+            self._load(*planes)
+            self._loaded_state, self._last_turn = turn.state, turn
+        except BaseException:
+            if tries > 1:
+                self._adopt(turn, planes, tries - 1)
+            raise
 
     def _hand_in(
         self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
@@ -264,22 +279,38 @@ def _leave(node: _core.Node) -> None:
 
 def _leave_after_other_threads(node: "weakref.ref[_core.Node]") -> None:
     """`multiprocessing` runs its finalizers before it waits for threads, which may be training still."""
-    others = [it for it in threading.enumerate() if not it.daemon and it is not threading.current_thread()]
+    if _awaited_threads():
+        # Some, such as a pool's workers, end only once this thread has moved on.
+        _Closer(node).start()
+    elif (alive := node()) is not None:
+        _leave(alive)
 
-    def leave() -> None:
-        if (alive := node()) is not None:
+
+def _awaited_threads() -> list[threading.Thread]:
+    """The program's threads for which its main thread waits as it exits."""
+    others = [it for it in threading.enumerate() if it is not threading.main_thread()]
+    return [it for it in others if not it.daemon and not isinstance(it, _Closer)]
+
+
+class _Closer(threading.Thread):
+    """Closes a peer once the program's threads have ended, and those that they have started meanwhile."""
+
+    def __init__(self, node: "weakref.ref[_core.Node]") -> None:
+        super().__init__(daemon=False)
+        self._node = node
+        signals.last_acts.append(self._leave)
+
+    def run(self) -> None:
+        threading.main_thread().join()
+        while threads := _awaited_threads():
+            # One that is being started cannot be joined yet.
+            with suppress(RuntimeError):
+                threads[0].join()
+        self._leave()
+
+    def _leave(self) -> None:
+        if (alive := self._node()) is not None:
             _leave(alive)
-
-    def wait_and_leave() -> None:
-        for thread in others:
-            thread.join()
-        leave()
-
-    if not others:
-        return leave()
-    signals.last_acts.append(leave)
-    # Some, such as a pool's workers, end only once this thread has moved on.
-    threading.Thread(target=wait_and_leave).start()
 
 
 def read(plane: _core.Plane, size: int) -> Values:

@@ -102,11 +102,14 @@ class Optimizer(Member, torch.optim.Optimizer):
                 _copy(plane, tensor.offset, ours)
         self._versions = self._current_versions()
         self.zero_grad()
-        # A step inside an autocast region would otherwise leave it computing on casts of the old parameters.
-        torch.clear_autocast_cache()
 
     def _take_turn(self, reload: bool = False) -> None:
-        super()._take_turn(reload)
+        try:
+            super()._take_turn(reload)
+        finally:
+            # A step inside an autocast region would otherwise leave it computing on casts of the old parameters.
+            # The cache may be this thread's own, and `_load` may run on another.
+            torch.clear_autocast_cache()
         self._show_groups()
 
     def sampler(

@@ -1,7 +1,7 @@
 """What a loop hands in is handled rightly or refused at once, and the model is the state that `epoch` names."""
 
 import signal
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -406,7 +406,6 @@ def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_
     assert (model["first"].item(), model["second"].item(), optimizer.epoch) == (-1, -1, 1)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 12: a load is done again only once")
 def test_so_does_a_second_interrupt_in_the_same_load(office, monkeypatch):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
     copy, interrupts = optimizer_module._copy, [KeyboardInterrupt] * 2
@@ -420,8 +419,29 @@ def test_so_does_a_second_interrupt_in_the_same_load(office, monkeypatch):
     (model["first"] + model["second"]).backward()
     with pytest.raises(KeyboardInterrupt):
         optimizer.step(samples=16)
-    if {model["first"].item(), model["second"].item()} != {-optimizer.epoch}:
-        raise KnownIssue("the model has half of each state")
+    assert (model["first"].item(), model["second"].item(), optimizer.epoch) == (-1, -1, 1)
+
+
+@pytest.mark.parametrize("raises", [True, False])
+def test_a_signals_handler_sees_only_whole_states_however_many_signals_come_in_a_load(office, monkeypatch, raises):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    copy, saved = optimizer_module._copy, []
+
+    def save(*_):
+        saved.append((model["first"].item(), model["second"].item(), optimizer.epoch))
+        if raises:
+            raise KeyboardInterrupt
+
+    def copy_and_be_signalled(*arguments):
+        copy(*arguments)
+        signal.raise_signal(signal.SIGUSR1)
+
+    office.cleanup.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, save))
+    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_signalled)
+    (model["first"] + model["second"]).backward()
+    with pytest.raises(KeyboardInterrupt) if raises else nullcontext():
+        optimizer.step(samples=16)
+    assert set(saved) == {(-1, -1, 1)}
 
 
 def test_an_interrupted_step_of_a_grad_scaler_does_not_scale_the_next_twice(office, monkeypatch):

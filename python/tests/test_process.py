@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from runs import COMMAND, PATIENCE_S, ROOT, KnownIssue, command, wait_until
+from runs import COMMAND, PATIENCE_S, ROOT, command, wait_until
 
 
 def test_the_package_and_the_peer_need_no_torch(office):
@@ -249,7 +249,6 @@ def test_and_leaves_in_good_order_if_it_is_terminated_then(office):
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: the child's finalizers have run by then")
 def test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned(office):
     office.init(1)
     code = f"""
@@ -268,8 +267,40 @@ def test_and_so_it_does_if_a_thread_makes_it_once_the_target_has_returned(office
         multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
     """
     assert office.script(code, env=with_faults(office)).communicate(timeout=PATIENCE_S)[0] == "trained\n"
-    if not list((office.first_folder / "states").glob(f"{3:012}-*")):
-        raise KnownIssue("it has not stored its state")
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+@pytest.mark.parametrize("is_made_late", [False, True])
+def test_a_childs_peer_stays_open_for_a_thread_that_another_thread_has_started(office, is_made_late):
+    office.init(1)
+    process = office.script(f"""
+        import multiprocessing, threading
+
+        def make():
+            global peer
+            peer = swarmstep.Peer(**first)
+
+        def train(starter):
+            starter.join()
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            print("trained")
+
+        def hand_on():
+            threading.main_thread().join()
+            if {is_made_late}:
+                make()
+            threading.Thread(target=train, args=[threading.current_thread()]).start()
+
+        def begin():
+            if not {is_made_late}:
+                make()
+            threading.Thread(target=hand_on).start()
+
+        multiprocessing.get_context("fork").Process(target=begin).start()
+    """)
+    assert process.communicate(timeout=PATIENCE_S)[0] == "trained\n"
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):

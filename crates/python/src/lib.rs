@@ -1,7 +1,8 @@
 //! `swarmstep._core`: a node that a Python loop drives, and the command. python/swarmstep is what users see.
 //!
 //! A node asks its trainer for batches, and a training loop asks its optimizer for steps. The two meet at the
-//! [`desk`]. No thread but the caller's ever runs Python, so nothing here can outlive or hold up the interpreter.
+//! [`desk`]. Python runs only on the caller's thread, or on one that the caller waits for, so nothing here can outlive
+//! or hold up the interpreter.
 
 mod calls;
 mod describe;
@@ -17,10 +18,14 @@ mod turn;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::{panic, thread};
 
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
 use twox_hash::XxHash3_64;
+
+/// What a main thread has on Linux. Rust's default is less than Python counts on.
+const PYTHON_STACK_BYTES: usize = 8 << 20;
 
 /// Carries out a command line, and gives its exit code. `program` is a file that does the same.
 #[pyfunction]
@@ -36,10 +41,28 @@ fn fingerprint(py: Python<'_>, values: PyReadonlyArray1<'_, f32>) -> PyResult<u6
     Ok(py.detach(|| XxHash3_64::oneshot(bytemuck::cast_slice(values))))
 }
 
+/// Calls `work`, and lets no signal's handler run until it has ended.
+///
+/// Python runs handlers only on the main thread, between that thread's bytecodes. So the work is done on another, while
+/// this one waits here. Swapping the handlers out instead would undo those that other libraries have set natively.
+#[pyfunction]
+fn call_without_handlers(py: Python<'_>, work: Py<PyAny>) -> PyResult<()> {
+    let call = || Python::attach(|py| work.call0(py).map(drop));
+    py.detach(|| {
+        thread::scope(|scope| {
+            match thread::Builder::new().name("loader".into()).stack_size(PYTHON_STACK_BYTES).spawn_scoped(scope, call)
+            {
+                Ok(thread) => thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause)),
+                Err(error) => Err(error.into()),
+            }
+        })
+    })
+}
+
 #[pymodule]
 mod _core {
     #[pymodule_export]
-    use super::{command, fingerprint};
+    use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]
