@@ -30,7 +30,7 @@ const MAX_MISSING: usize = 32;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Retry {
     due: Time,
-    failures: u32,
+    pub failures: u32,
 }
 
 impl Retry {

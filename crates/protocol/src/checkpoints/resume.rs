@@ -17,6 +17,9 @@ use crate::payload::{Manifest, Payload};
 use crate::replica::Replica;
 use crate::seal::Seal;
 
+/// A machine that has so often got another state from a sound update gives that update up.
+const MAX_WRONG_STEPS: u32 = 3;
+
 #[derive(Default)]
 enum Stage {
     #[default]
@@ -34,7 +37,7 @@ pub(super) struct Resume {
     stage: Stage,
     /// The seals that are still to be replayed.
     updates: VecDeque<Seal>,
-    /// The update that could not be read, if one could not.
+    /// The update that could not be read or applied, if one could not.
     unreadable_update: Option<(Rank, Retry)>,
     /// The epoch that the disk would lead to, while a file on the way there cannot be read.
     awaited: Option<Epoch>,
@@ -68,6 +71,14 @@ impl Resume {
             self.stage = Stage::Planning;
             it.into_iter().for_each(|(seal, state)| self.go_on(cx, replica, seal, state));
         }
+    }
+
+    /// Notes that an update could not be read or applied.
+    fn try_later(&mut self, cx: &Context, update: &Seal) -> Retry {
+        self.unreadable_update.take_if(|(rank, _)| *rank != update.rank());
+        let (_, retry) = self.unreadable_update.get_or_insert((update.rank(), Retry::default()));
+        retry.fail(cx);
+        *retry
     }
 
     /// Takes the next update on a verified state, or gives that to the replica if there is none worth taking.
@@ -160,8 +171,7 @@ impl Checkpoints {
             Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
                 Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, next.closed)),
                 None if output.is_none() => {
-                    self.resume.unreadable_update.take_if(|(rank, _)| *rank != next.rank());
-                    self.resume.unreadable_update.get_or_insert((next.rank(), Retry::default())).1.fail(cx);
+                    self.resume.try_later(cx, &next);
                     replica.resume(cx, seal, state);
                 }
                 None => {
@@ -175,9 +185,13 @@ impl Checkpoints {
                     self.resume.updates.pop_front();
                     self.resume.go_on(cx, replica, next, state.into());
                 }
+                // The state is still in its file, so a step reads from the disk too.
+                None if output.is_none() => _ = self.resume.try_later(cx, &next),
                 None => {
                     cx.refuse(None, Refusal::WrongStep);
-                    self.journal.forget(next.rank());
+                    if self.resume.try_later(cx, &next).failures >= MAX_WRONG_STEPS {
+                        self.journal.forget(next.rank());
+                    }
                 }
             },
         }

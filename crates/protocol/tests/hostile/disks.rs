@@ -212,3 +212,19 @@ fn a_peer_whose_file_never_reads_again_goes_on_from_the_state_of_the_others() {
     assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}));
     assert_eq!(sound_copies(&mut swarm, saved), PEERS);
 }
+
+/// A stored state is left in its file, so the step reads that again.
+#[test]
+fn a_step_that_fails_or_goes_wrong_during_the_replay_is_taken_again() {
+    for (outcome, times) in [(None, 1), (None, 6), (Some(uniform(7.0)), 1)] {
+        let (mut swarm, _) = ended(1);
+        let (closed, mut failures) = (swarm.closed(), [times; PEERS]);
+        swarm.meddle = Box::new(move |peer, work| {
+            let fails = matches!(work, Work::Step { .. }) && failures[peer] > 0;
+            failures[peer] -= usize::from(fails);
+            fails.then(|| Mishap::Gives(outcome.clone()))
+        });
+        (0..PEERS).for_each(|index| swarm.reboot(index));
+        assert!(swarm.run(5 * MINUTE, |swarm| swarm.closed() == closed, |_, _| {}), "after {times} failures");
+    }
+}
