@@ -23,7 +23,7 @@ seals until its next start. The log is left as it is.
 
 ## Cost
 
-`swarmstep status` does not find a peer that started on a full disk, and shows what its folder last had. The peer says so.
+`swarmstep status` does not find a peer that started on a full disk [until that has room](wrong-30-status-misses-a-running-peer.md), and shows what its folder last had. The peer says so.
 
 ## Attacks
 

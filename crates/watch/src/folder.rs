@@ -2,8 +2,9 @@
 
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, thread};
 
 use swarmstep_node::{Handle, Status};
 
@@ -13,22 +14,29 @@ use crate::stderr::AboveBar;
 /// Holds the port and the peer's key. A killed peer leaves it behind, and the port may by now be another peer's.
 const PORT_FILE: &str = "status.port";
 const PATIENCE: Duration = Duration::from_secs(3);
+const RETRY_EVERY: Duration = Duration::from_secs(1);
 
 /// A peer's status is served until this is dropped.
 pub struct Published {
     server: Server,
     file: PathBuf,
+    /// Keeps the thread going that writes the file, if that failed at first.
+    _retries: Sender<()>,
 }
 
 /// Serves the status of the `peer` that runs in `folder`, at any free port if `port` is 0.
 pub fn publish(peer: Handle, folder: &Path, port: u16) -> io::Result<Published> {
     let (key, file) = (peer.status().peer, folder.join(PORT_FILE));
     let server = Server::start(port, move || Some(peer.status()))?;
-    if let Err(error) = fs::write(&file, format!("{} {key}\n", server.address().port())) {
-        let warning = format!("`swarmstep status` will not find this peer: cannot write {}: {error}\n", file.display());
+    let (line, (_retries, end)) = (format!("{} {key}\n", server.address().port()), channel());
+    if let Err(error) = fs::write(&file, &line) {
+        let warning =
+            format!("`swarmstep status` will not find this peer until it can write {}: {error}\n", file.display());
         let _ = AboveBar.write_all(warning.as_bytes());
+        let (file, is_due) = (file.clone(), move || end.recv_timeout(RETRY_EVERY) == Err(RecvTimeoutError::Timeout));
+        thread::Builder::new().spawn(move || while is_due() && fs::write(&file, &line).is_err() {})?;
     }
-    Ok(Published { server, file })
+    Ok(Published { server, file, _retries })
 }
 
 impl Published {

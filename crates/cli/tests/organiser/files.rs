@@ -111,3 +111,18 @@ fn an_export_replaces_only_an_export_of_the_same_run_and_never_a_key_or_a_pipe()
     run.succeed("export theirs --dir first --newest --force");
     run.succeed("export theirs --dir first --newest");
 }
+
+#[test]
+fn status_finds_a_peer_that_could_not_write_down_its_port_at_its_start() {
+    let run = Run::describe(RECIPE);
+    run.succeed("init run.toml --dir office");
+    let obstacle = run.path("office/first-peer/status.port");
+    fs::create_dir(&obstacle).unwrap();
+    let mut peer = Program::start(run.command("join --dir office/first-peer --listen 127.0.0.1:0"));
+    peer.says("will not find this peer");
+    fs::remove_dir(obstacle).unwrap();
+    let is_found = |said: String| said.contains("\"phase\"") && !said.contains("\"stopped\"");
+    eventually("the peer to be found", || {
+        is_found(run.attempt("status --json --dir office/first-peer").said).then_some(())
+    });
+}
