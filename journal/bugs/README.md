@@ -28,6 +28,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
 | [LOST 18](lost-18-recovery-puts-the-floor-back.md) | `recover --force` beside a working quorum loses what was saved during its prompt | **narrowed** |
 | [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
+| [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
 
 ## Wrong answers
 
@@ -47,12 +48,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
 | [WRONG 13](wrong-13-saved-before-the-disk-knows.md) | a leader says "saved" before its disk knows | fixed |
 | [WRONG 14](wrong-14-idle-swarm-never-backed.md) | where nobody trains, a peer is never backed again | fixed |
-| [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | **narrowed** |
+| [WRONG 15](wrong-15-order-in-force-unsaid.md) | `rollback` says that its order is not in force when it is | fixed |
 | [WRONG 16](wrong-16-interrupt-in-pytorchs-wrapper.md) | after a caught Ctrl-C, the next batch could be sealed with a wrong gradient | fixed |
 | [WRONG 20](wrong-20-export-calls-given-up-saved.md) | `export --offline` calls a checkpoint saved that an order on the same disk has given up | fixed |
 | [WRONG 21](wrong-21-saved-falls-after-a-recovery.md) | `saved` falls to `None` after a recovery that lost nothing | fixed |
 | [WRONG 25](wrong-25-rollback-warns-of-another-history.md) | `rollback` says that a checkpoint of the run's own history may be of another | fixed |
-| [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | **narrowed** |
+| [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | fixed |
+| [WRONG 30](wrong-30-status-misses-a-running-peer.md) | after a start on a full disk, `status` called the peer "not running" for good | fixed |
 
 ## Security holes
 

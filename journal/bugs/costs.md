@@ -20,7 +20,7 @@ The fall in the second was not traced. With HANG 8's fix alone, open-lexicon mad
 With the fixes of LOST 15 to 19, LATE 3 and LATE 14 too, village makes 181.9 and death-mid-round 261.8, in one run each. Those fixes add a wait: a swarm whose holders all stay away after a blackout
 [stops until one is back, or `recover`](lost-19-backed-epochs-given-up.md).
 
-The wire version is 17. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
+The wire version is 18. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
 refused untouched. Export its model with the old version, and begin a new run from that.
 
 ## Fuzzing

@@ -44,6 +44,6 @@ such a machine has any trace of the revocation, and to refuse would stop every i
 
 A folder that [cannot tell that it is out of date](lost-16-restored-organiser-undoes-an-order.md#what-is-left) still does 1 and 2.
 
-**A folder with an old list of volunteers warns of forgotten revocations only until its first order.** A second tester of the operator's tools found it. The second order, with no
-`--force` and no warning, [made a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation had been signed, never delivered, and lost with the list.
-`UndoesOrder::of` asks whether the folder knows all orders, and not whether it knows all volunteers. No fix has been tried, and this has no test of its own. Revoke such names again.
+**An order can [make a voter](hole-13-order-names-a-revoked-voter.md) of a volunteer whose revocation was signed, never delivered, and lost with the list.** A second tester of the operator's tools found it. Nothing has any trace of that revocation.
+The warning used to end with the folder's first order, and now comes with each until the folder is claimed: `a_folder_that_may_have_forgotten_a_revocation_says_so_with_every_order_until_it_is_claimed`. That is no fix.
+To refuse would make every order take `--force`, which also gives up saved checkpoints. Revoke such names again.

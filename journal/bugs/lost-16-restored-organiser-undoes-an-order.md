@@ -21,19 +21,23 @@ change to a list. So it is out of place in a copy, and in a folder that a backup
 
 The doubt ends with the first order that the copy signs, which outranks the forgotten ones. For a folder that was only moved, `swarmstep claim` ends it.
 
-At first that order's era was the time in seconds. The same tester then restored a folder on a machine whose clock was an hour behind. The new order lost to the
-forgotten one when its peers came back, with 51 epochs that had been saved since. So a copy's era is now 2³² seconds, or 136 years, ahead of its clock.
+An order's era is a time in seconds, and three rules for it have been tried.
+
+1. The signer's clock. The same tester restored a folder on a machine whose clock was an hour behind. The new order lost to the forgotten one when its peers came back, with 51 epochs that had been saved since.
+2. For a copy, 136 years ahead of its clock. That caused a new bug, which a second tester of the operator's tools found. From then on each folder's next era was the last plus one. Two folders gave two orders one era,
+   which split the run, and the original's later order lost to the copy's earlier one, with 35 saved epochs.
+3. Now it is the middle one of the clocks of the order's voters and of the machine that surveyed them. Each hello tells its sender's time, and a request carries the result to the key. The lead is gone.
 
 ## Tests
 
-`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, and a clock that is behind.
-The reproduction is `lost_16_restored_organiser.py`.
+`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, two folders that sign in turn, and a real `recover` whose clock is an hour off either way.
+The reproduction is `lost_16_restored_organiser.py`. The testers' three scripts for the eras were run again with the third rule, and passed.
 
 ## Cost
 
 One more file, synced with each invitation, revocation and order. A folder that is moved to another disk must be claimed, and so must one from before this change.
 On a file system that keeps neither numbers nor times of birth for its files, every order takes `--force`.
-Once a copy has signed, a folder that takes itself for the original outranks that order only if a peer in reach has it.
+A hello and a request have one more number, so the wire version is 18, and a request of an earlier version is not read.
 
 ## What is left
 
@@ -42,18 +46,7 @@ or if a backup was claimed. Among peers that have all missed the order, it undoe
 a backup is read just as a copy is, so a witness like the first peer's would be set off by every backup. The only sure rule is to make every order take `--force`, which would then mean nothing.
 The expected failure is `a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order`.
 
-**Between two copies the clocks still decide.** If the forgotten order was signed by a copy too, or by a folder that once was one, a copy whose clock is behind it signs an order that
-loses to it, with all that is saved meanwhile. Two copies of one backup differ in nothing but their clocks. The expected failure is
-`a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind`. Set the clock before you sign from a backup.
-
-**Once a copy has signed, the clock no longer orders the eras of folders that take themselves for the original.** That came with the 136 years' lead: such a folder's next era is
-just the last one plus one. A second tester of the operator's tools showed two results, with two folders in use and all clocks right. Neither happened with eras from the clock.
-
-- The copy and the original each recovered among different peers, with no warning, and both orders got one era. The run had two histories until a third order.
-- The copy gave a rollback that only some peers got. The original later recovered among the others, and said that nothing saved was lost. When the first peers came back,
-  the earlier order won, and 35 saved epochs were gone.
-
-The remedy that the tester proposed for the first is for `Office::approve` to add the lead whenever an era that it knows has it. That has not been tried. Both come from a
-folder that cannot tell that it is out of date, and have no expected failure besides that one's.
+**If most of those clocks are wrong, they still decide** between orders that know nothing of each other. A run in which a copy signed under the second rule keeps eras that are ahead of every clock.
+Both matter only to a folder that is out of date, and have no expected failure besides that one's.
 
 Sign from one folder only. Delete `original` in any other before you use it, and after going back to a snapshot.

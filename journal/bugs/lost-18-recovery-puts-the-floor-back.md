@@ -32,7 +32,13 @@ A second tester of the operator's tools got past that in two ways, on real proce
 - Without `--force`, a quorum came back during the prompt and backed more epochs, but saved none. The command signed, and backed epochs were lost in 2 runs of 2.
   Now a recovery that was drafted with no quorum at work stops if one is at work and has made an anchor since, with or without `--force`.
 
-Each change has a test with scripted peers that failed without it. A third tester ran both scripts again, twice each: the command stopped, and nothing was lost. That tester's own finds are below.
+Each change has a test with scripted peers that failed without it. A third tester ran both scripts again, twice each: the command stopped, and nothing was lost. That tester showed two more ways, at b22b046.
+
+- Eleven saved epochs were lost, in three runs of three. The organiser's link dropped during the prompt, and the draft had met an open vote, for which the check for silent voters was skipped.
+  Now it is made whenever those voters had answered for the draft. And a voter counts only if it has answered since the second look began, where one that was cut off used to count for 6 s more.
+- Four backed epochs were lost without `--force`, in two runs of two, when a quorum came back during the prompt and went again. Now any newer anchor stops the order, unless a quorum has been at work all along.
+
+`a_recovery_no_longer_holds_once_the_voters_are_cut_off_…` and `nor_once_a_quorum_has_come_back_and_gone_again` failed before. Both scripts were run again, once each: the command stopped, and gave no order.
 
 ## Tests
 
@@ -42,7 +48,7 @@ Each change has a test with scripted peers that failed without it. A third teste
 ## Cost
 
 With `--offline` the request is signed before the second look, so the command stops if a checkpoint was saved while it waited. Stop the trainers first.
-The second tester found that its message says only to run it again, which fails alike while they train. Each such try leaves an order in the folder's list, so the next `sign`
+Its message says so. Each such try leaves an order in the folder's list, so the next `sign`
 warns that an earlier order is undone, and takes `--force`.
 
 ## What is left
@@ -52,14 +58,6 @@ the quorum is cut off just then. It is lost if a longer branch turns up before t
 recovery whose head that floor descends from. That changes the rules for anchors and their models, and has not been tried. The expected failure is
 `a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch`.
 
-From reading the code, that window begins earlier in two cases. A voter counts as having answered until it has been silent for 6 s, so the second look misses a cut that is
-only seconds old. And if too few voters answered for the draft, the look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
-These have no tests of their own.
-
-A third tester showed two more ways past the second look, on real processes at b22b046. Neither fix has been tried, and neither has a test of its own.
-
-- **Eleven saved epochs were lost**, in three runs of three. The organiser's link dropped during the prompt, a helper was off when it came back, and the draft had met an open vote, as 5 of 32 did. `still_holds` then skips its check for silent voters.
-  It should make that check whenever those voters had answered for the draft.
-- **Four backed epochs were lost without `--force`**, in two runs of two, when a quorum came back during the prompt and went again. Only a quorum that is still at work stops the order. A newer backed seal should too.
+If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 
 Stop the trainers before you replace working voters.

@@ -1,6 +1,6 @@
 # WRONG 15: `rollback` says that its order is not in force when it is
 
-**Narrowed.** An order whose fate is unknown is said to be so, and a rollback that is in force is repeated only with `--force`.
+**Fixed.** An order whose fate is unknown is said to be so, and a rollback that is in force is repeated only with `--force`.
 
 ## How it showed
 
@@ -19,19 +19,15 @@ The command counted the takers among the peers that were in reach at the end, an
 - The same tester found two gaps in that. If the checkpoint had been dropped since, `rollback` said only that it was not kept. And once a recovery had followed, the rollback
   was repeated without a word. Now it tells of the last rollback whether or not the checkpoint can be had. After a recovery the anchors say only that there was a rollback, so it says
   **THE RUN MAY ALREADY HAVE BEEN ROLLED BACK** of any checkpoint from before that, and refuses.
+- A second tester found that warning given even for an epoch that the run had never reached. It no longer is. For any other epoch that is not kept the anchors cannot tell, so it still says "may".
 
 ## Tests
 
 In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_of_reach_is_not_said_to_be_out_of_force` and
 `a_rollback_that_is_in_effect_is_repeated_only_by_force`. The gaps have
-`a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed`. The reproduction is `wrong_15_order_in_force.py`.
+`a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed`. The last has
+`a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat`, in `crates/protocol/src/visit/tests/in_time.rs`. The reproduction is `wrong_15_order_in_force.py`.
 
 ## Cost
 
 To go back to one checkpoint twice running takes `--force`, and so does going back beyond a rollback that a recovery has followed. The first test waits out the command's 90 s.
-
-## What is left
-
-A second tester of the operator's tools found that **after a rollback and a recovery, the warning is given for any epoch that is not kept**, even for one that the run never
-reached. Nothing is signed, but the warning is false. `Visitor::repeat` takes a checkpoint whose seal it lacks to be from before the rollback. A bound on the epoch has not been tried.
-The expected failure is `a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat`.

@@ -70,6 +70,11 @@ enum Problem {
          another name, or replace it with --force"
     )]
     Later { file: PathBuf, theirs: u64, ours: Epoch },
+    #[error(
+        "{0} was exported after a recovery or a rollback that is unknown here, and that may have undone what can be had \
+         here: name a peer that has it with --peer HOST:PORT, choose another name, or replace it with --force"
+    )]
+    MissedOrder(PathBuf),
     #[error("{0} is a secret key, or is not an ordinary file, and is never replaced: choose another name")]
     Untouchable(PathBuf),
     #[error("{0}: {remedy}", remedy = remedy(.0))]
@@ -105,7 +110,11 @@ impl Command {
         };
         self.may_replace(&destination, Some(fetched.charter.id()))?;
         // Unless the user has named it, an older state is better only if a quorum says so, as after a rollback.
-        let may_be_stale = matches!(wish, Wish::Saved | Wish::Newest) && !fetched.is_current && !self.force;
+        let is_guarded = matches!(wish, Wish::Saved | Wish::Newest) && !self.force;
+        if is_guarded && destination.era().is_some_and(|theirs| theirs > fetched.era) {
+            return Err(Problem::MissedOrder(self.file).into());
+        }
+        let may_be_stale = is_guarded && !fetched.is_current;
         let ours = fetched.seal.epoch;
         if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
             return Err(Problem::Later { file: self.file, theirs, ours }.into());

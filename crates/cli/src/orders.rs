@@ -36,6 +36,9 @@ const REPEATS: &str = "  THE RUN HAS ALREADY BEEN ROLLED BACK to that checkpoint
 const MAY_REPEAT: &str = "  THE RUN MAY ALREADY HAVE BEEN ROLLED BACK to that checkpoint: a rollback is in force, and a recovery has \
     followed it. This one would undo all that has been trained and saved since.";
 
+const MAY_NAME_REVOKED: &str = "  A NEW VOTER MAY HAVE BEEN REVOKED: the organiser's folder is a copy, or its list of volunteers is out of date. If a \
+    revocation has been signed since and was never delivered, revoke that name again first. If the list is whole, run `swarmstep claim --dir DIR`.";
+
 /// Whether an order undoes an earlier one, as far as the organiser's folder knows.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum UndoesOrder {
@@ -144,7 +147,9 @@ enum Problem {
     Declined,
     #[error("that is not the organiser's approval of this request, so nothing was ordered")]
     Forged,
-    #[error("the swarm has changed since it was surveyed, so nothing was ordered: run this again")]
+    #[error(
+        "the swarm has changed since it was surveyed, so nothing was ordered: run this again, with the trainers stopped if a quorum is at work"
+    )]
     Stale,
     #[error("the swarm has a later order, so this one has no effect")]
     Outranked,
@@ -187,7 +192,10 @@ impl Sign {
         let office = Office::open(&self.dir)?;
         office.check(&request)?;
         let undoes_order = UndoesOrder::of(&request, &office)?;
-        eprintln!("{}", summary(&office.charter().charter().name, &request.0));
+        eprintln!("{}", summary(&office.charter().charter().name, &request.order));
+        if !office.knows_all_volunteers()? {
+            eprintln!("{MAY_NAME_REVOKED}");
+        }
         drop(office);
         eprintln!("  Saved checkpoints may be lost by it: the command that made the request has said what is known.");
         if let Some(warning) = undoes_order.warning() {
@@ -232,11 +240,15 @@ impl Options {
         if !draft.order.is_rollback() && draft.is_at_work && !self.force && visit.quorum()? == Quorum::Working {
             return Err(Problem::Working.into());
         }
-        let request = Request(draft.order.clone());
+        let request = visit.request(&draft);
         let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
         let undoes_order = office.as_ref().map(|office| UndoesOrder::of(&request, office)).transpose()?;
+        let knows_all_volunteers = office.as_ref().map(Office::knows_all_volunteers).transpose()?;
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
         explain(&visit, &invited, &draft, undoes_order);
+        if knows_all_volunteers == Some(false) {
+            println!("{MAY_NAME_REVOKED}");
+        }
         let undoes_order = undoes_order.unwrap_or(UndoesOrder::No);
         if (draft.stakes.is_loss() || repeat != Repeat::No || undoes_order != UndoesOrder::No) && !self.force {
             return Err(Problem::Loss.into());
@@ -265,7 +277,7 @@ impl Options {
     /// Has the order signed, if it still does what was said once the organiser has answered.
     fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: UndoesOrder) -> Result<Anchor, Failure> {
         let (request, approval) = if self.offline {
-            let request = Request(draft.order.clone());
+            let request = visit.request(draft);
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
             let approval = text_or_file(visit.meanwhile(read_line)??.trim())?;
@@ -274,7 +286,8 @@ impl Options {
             if !self.yes {
                 visit.meanwhile(confirm)??;
             }
-            let request = Request(visit.renew(draft)?.ok_or(Problem::Stale)?.order);
+            let draft = visit.renew(draft)?.ok_or(Problem::Stale)?;
+            let request = visit.request(&draft);
             let approval = approve(&self.dir, &request, undoes_order)?;
             (request, approval)
         };

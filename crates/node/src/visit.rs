@@ -13,12 +13,12 @@ use swarmstep_protocol::{
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
-use swarmstep_trust::{Invitation, Name, Place, Revocation, SignedCharter};
+use swarmstep_trust::{Invitation, Name, Place, Request, Revocation, SignedCharter};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::admission::Admission;
-use crate::clock::Clock;
+use crate::clock::{Clock, wall_seconds};
 use crate::disk::{self, Addresses, Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
@@ -30,6 +30,8 @@ const TICK: Duration = Duration::from_millis(100);
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
+/// No clock is believed beyond this, which is in 35,000 years. So none can use up the eras.
+const LAST_SECOND: u64 = 1 << 40;
 
 /// A visit in progress. Each method blocks, and the connections are served only meanwhile.
 pub struct Visit {
@@ -80,6 +82,8 @@ pub struct Fetched {
     pub has_answer: bool,
     /// The newest epoch that has been heard of.
     pub run_epoch: Epoch,
+    /// The era of the last order that has been heard of.
+    pub era: u64,
 }
 
 /// Why there is no state. Each message is one line for the user.
@@ -170,7 +174,7 @@ impl Visit {
         self.total_bytes = Some(values * size_of::<f32>() as u64);
         self.visitor.fetch(wish, wanted);
         loop {
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch } =
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, era } =
                 self.outcome()?;
             let state = match chunks {
                 Some(chunks) => {
@@ -192,6 +196,7 @@ impl Visit {
                     has_conflict,
                     has_answer,
                     run_epoch,
+                    era,
                 });
             }
         }
@@ -213,6 +218,14 @@ impl Visit {
         self.outcome()?;
         self.finish_progress();
         Ok(self.visitor.draft())
+    }
+
+    /// What to have signed for a draft. Its time is the middle one of this machine's clock and its voters', so that one
+    /// clock that is wrong does not decide which of two orders is the later.
+    pub fn request(&self, draft: &Draft) -> Request {
+        let voters = draft.order.voters.iter().flat_map(|voters| voters.list());
+        let theirs = voters.filter_map(|voter| self.network.as_ref()?.wall_seconds_of(&voter.peer));
+        Request { order: draft.order.clone(), seconds: middle_time(theirs.chain([wall_seconds()])) }
     }
 
     /// See [`Visitor::repeat`].
@@ -306,6 +319,13 @@ impl Drop for Visit {
     }
 }
 
+/// Of two in the middle it is the later, since an order must above all outrank those before it.
+fn middle_time(clocks: impl Iterator<Item = u64>) -> u64 {
+    let mut clocks = Vec::from_iter(clocks.map(|seconds| seconds.min(LAST_SECOND)));
+    clocks.sort_unstable();
+    clocks[clocks.len() / 2]
+}
+
 /// What can be read, and the errors for what cannot.
 fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
     let mut errors = Vec::new();
@@ -388,5 +408,6 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
     let (is_current, has_conflict, has_answer) = (false, false, false);
-    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch })
+    let era = anchor.id.era;
+    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, era })
 }

@@ -14,7 +14,6 @@ use tempfile::NamedTempFile;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
 const RUN_KEY: &str = "\"swarmstep.run\":\"";
-const EPOCH_KEY: &str = "\"swarmstep.epoch\":\"";
 /// The safetensors format allows no more.
 const MAX_HEADER_BYTES: u64 = 100_000_000;
 
@@ -70,7 +69,16 @@ impl Destination {
 
     /// The epoch of the export that is at the path now.
     pub fn epoch(&self) -> Option<u64> {
-        self.header().ok()?.split_once(EPOCH_KEY)?.1.split_once('"')?.0.parse().ok()
+        self.number("epoch")
+    }
+
+    /// The era of the last order that was known when that was written.
+    pub fn era(&self) -> Option<u64> {
+        self.number("era")
+    }
+
+    fn number(&self, key: &str) -> Option<u64> {
+        self.header().ok()?.split_once(&format!("\"swarmstep.{key}\":\""))?.1.split_once('"')?.0.parse().ok()
     }
 
     fn header(&self) -> io::Result<String> {
@@ -81,10 +89,11 @@ impl Destination {
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
-        let Fetched { charter, seal, state, .. } = fetched;
+        let Fetched { charter, seal, state, era, .. } = fetched;
         let facts = [
             ("run", charter.id().to_string()),
             ("epoch", seal.epoch.to_string()),
+            ("era", era.to_string()),
             ("steps", seal.closed.to_string()),
             ("seal_hash", seal.hash().to_string()),
             ("state_root", seal.state_root().to_string()),

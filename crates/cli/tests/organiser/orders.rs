@@ -189,8 +189,8 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
     let sign =
         |request: &str| run.succeed(&format!("sign {request} --dir office --yes")).lines().last().unwrap().into();
     assert!(!roll_back(&|request| {
-        let Request(order) = request.parse().unwrap();
-        sign(&Request(AnchorBody { reached: Epoch(1000), ..order }).to_string())
+        let Request { order, seconds } = request.parse().unwrap();
+        sign(&Request { order: AnchorBody { reached: Epoch(1000), ..order }, seconds }.to_string())
     }));
     assert_eq!(run.anchor("ada").id.era, 0);
 
@@ -218,7 +218,8 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     let invitation = Office::open(&run.path("office")).unwrap().own_invitation(&[]).unwrap();
     let mut visit = Visit::begin(&run.path("office"), Some(invitation), &[], drop).unwrap();
     visit.verify(Wish::Epoch(target.epoch));
-    let request = Request(visit.draft().unwrap().unwrap().order);
+    let draft = visit.draft().unwrap().unwrap();
+    let request = visit.request(&draft);
     let patience = Duration::from_secs(8);
 
     let forger = Organiser::new(visit.charter().charter().clone());
@@ -269,7 +270,8 @@ fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_ha
     // Without the key's folder, nothing tells the visitor.
     let mut visit = Visit::begin(&run.path("ben"), None, &[], drop).unwrap();
     visit.verify(Wish::Best);
-    let request = Request(visit.draft().unwrap().unwrap().order);
+    let draft = visit.draft().unwrap().unwrap();
+    let request = visit.request(&draft);
     run.attempt(&format!("sign {request} --dir office --yes --force")).assert_refused("\"ben\" as a voter");
     assert!(Office::open(&run.path("office")).unwrap().approve(&request).is_err());
     assert!(!run.path("office/orders").exists());
@@ -386,7 +388,6 @@ fn a_checkpoint_that_the_anchors_drop_during_its_download_is_not_said_to_be_of_a
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 26")]
 fn a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone() {
     let (run, [first, ada, ben], trainer, steps) = swarm("");
     name_in_office(&run, &first);
@@ -397,6 +398,10 @@ fn a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone
     run.succeed("export model.safetensors --dir first");
     let good = run.exported_steps();
     drop((first, ada, trainer));
-    run.attempt("export model.safetensors --dir ben --offline");
-    assert_eq!(run.exported_steps(), good, "known issue WRONG 26: the undone model has replaced the export");
+    for options in ["--offline", ""] {
+        run.attempt(&format!("export model.safetensors --dir ben {options}"))
+            .assert_refused("rollback that is unknown");
+        assert_eq!(run.exported_steps(), good);
+    }
+    run.succeed("export model.safetensors --dir first --offline");
 }

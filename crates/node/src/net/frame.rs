@@ -13,7 +13,7 @@ use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
-pub(crate) const VERSION: u32 = 17;
+pub(crate) const VERSION: u32 = 18;
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 2048;
@@ -100,6 +100,8 @@ pub(super) struct Hello {
     pub incarnation: u64,
     /// For how long that life has been running.
     pub up_ms: u64,
+    /// What its wall clock says.
+    pub wall_seconds: u64,
     /// Where the sender can be dialled, if it knows that it can.
     pub address: Option<SocketAddr>,
     /// The port at which the sender hopes to be dialled, until a call back has come or failed.

@@ -113,6 +113,11 @@ impl Survey {
         self.sources.iter().filter_map(|(&peer, source)| Some((peer, source.holdings.as_ref()?)))
     }
 
+    /// The same, but for those who have said nothing since the survey was renewed. They may have been cut off just now.
+    fn answers(&self) -> impl Iterator<Item = (PeerId, &Holdings)> {
+        self.holdings().filter(|(peer, _)| self.sources[peer].has_answered)
+    }
+
     /// Those who say that they have a state.
     pub fn holders_of(&self, state: Rank) -> impl Iterator<Item = PeerId> {
         let has = move |it: &Holdings| it.held.is_some_and(|(_, held)| held == state) || it.stored.contains(&state);
@@ -166,7 +171,7 @@ impl Survey {
     /// The voters who have not answered with the vote file that the list of voters names.
     pub fn silent_voters(&self) -> Vec<Voter> {
         let answered =
-            Vec::from_iter(self.holdings().filter_map(|(peer, it)| Some((peer.key, it.voter.as_ref()?.0.file))));
+            Vec::from_iter(self.answers().filter_map(|(peer, it)| Some((peer.key, it.voter.as_ref()?.0.file))));
         self.anchors
             .voters()
             .list()
@@ -180,7 +185,7 @@ impl Survey {
     /// who has answered, remembers its votes, and has cast none for another floor or for other voters.
     pub fn knows_last_floor(&self) -> bool {
         let (voters, ours) = (self.anchors.voters(), self.anchors.id());
-        let witnesses = self.holdings().filter(|(peer, holdings)| {
+        let witnesses = self.answers().filter(|(peer, holdings)| {
             let file = holdings.voter.as_ref().map(|(voter, _)| voter.file);
             let has_voted_on = holdings.anchor > ours || holdings.anchor == ours && holdings.has_open_vote;
             !has_voted_on && voters.get(&peer.key).is_some_and(|voter| Some(voter.file) == file)

@@ -190,6 +190,7 @@ impl Visitor {
             has_conflict: self.survey.has_conflict,
             has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
+            era,
             seal,
             chunks,
         }

@@ -76,6 +76,8 @@ pub struct StateCopy {
     pub has_answer: bool,
     /// The newest epoch that the visitor has heard of.
     pub run_epoch: Epoch,
+    /// The era of the last order that it has heard of.
+    pub era: u64,
 }
 
 /// Why a visitor leaves with nothing.

@@ -328,7 +328,31 @@ fn a_recovery_no_longer_holds_once_a_quorum_has_come_back_though_it_has_saved_no
 }
 
 #[test]
-#[should_panic(expected = "known issue WRONG 15")]
+fn nor_once_a_quorum_has_come_back_and_gone_again() {
+    let mut scene = Scene::new(vec![honest(2, &[1]); 3]);
+    let draft = scene.draft(Wish::Best);
+    let (id, head) = (AnchorId { era: 0, number: 3 }, history()[4].rank());
+    let body = AnchorBody { id, head, backed: head, synced: head, lasting: head, ..draft.overruled.clone() };
+    let mut gone = honest(4, &[2]);
+    gone.anchors.push(certified(body, &Voters::new((0..3).map(voter))));
+    scene.peers.fill(gone);
+    scene.pass(3);
+    assert!(!scene.still_holds(&draft));
+}
+
+#[test]
+fn a_recovery_no_longer_holds_once_the_voters_are_cut_off_however_lately_and_though_its_draft_met_an_open_vote() {
+    for (has_open_vote, cut_seconds) in [(true, 14), (false, 0), (true, 0)] {
+        let mut scene = Scene::new(vec![Script { has_open_vote, ..at_work(&[1], 2) }; 4]);
+        let draft = scene.draft(Wish::Best);
+        assert!(scene.still_holds(&draft));
+        scene.peers[..3].iter_mut().for_each(|peer| peer.conduct = Conduct::Dead);
+        scene.pass(cut_seconds);
+        assert!(!scene.still_holds(&draft), "open vote: {has_open_vote}, after {cut_seconds} s");
+    }
+}
+
+#[test]
 fn a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat() {
     let mut holder = honest(1, &[1]);
     for wish in [Wish::Epoch(Epoch(1)), Wish::Best] {
@@ -339,5 +363,5 @@ fn a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat(
     let mut scene = Scene::new(vec![holder; 3]);
     scene.visitor.verify(Wish::Epoch(Epoch(99_999)));
     assert!(scene.until(Visitor::outcome).is_err());
-    assert_eq!(scene.visitor.repeat(), Repeat::No, "known issue WRONG 15");
+    assert_eq!(scene.visitor.repeat(), Repeat::No);
 }

@@ -157,6 +157,7 @@ impl Visitor {
         let is_same = match (self.wish, seal) {
             (None | Some(Wish::Newest | Wish::Best), _) => return Repeat::No,
             (_, Some(seal)) => seal.checkpoint() == last.floor,
+            (Some(Wish::Epoch(epoch)), None) if epoch > last.reached => return Repeat::No,
             (Some(Wish::Epoch(epoch)), None) => epoch == last.floor.rank.epoch,
             (Some(Wish::Seal(name)), None) => name == SealName::of(last.floor.rank.seal),
             (Some(Wish::Saved), None) => false,
@@ -226,17 +227,18 @@ impl Visitor {
         let (said, is_at_work) = (&draft.stakes, draft.is_at_work && self.survey.is_fresh());
         let is_as_said = |now: Stakes| {
             // An anchor stays fresh for a while behind a cut, where voters who are silent may be saving more.
-            let may_miss_floor =
-                !draft.order.is_rollback() && now.silent.len() >= self.survey.anchors.voters().quorum();
-            let is_as_sure = now.is_complete || !said.is_complete || is_at_work && !may_miss_floor;
+            let quorum = self.survey.anchors.voters().quorum();
+            let has_lost_voters =
+                !draft.order.is_rollback() && now.silent.len() >= quorum && said.silent.len() < quorum;
+            let is_as_sure = (now.is_complete || !said.is_complete || is_at_work) && !has_lost_voters;
             now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
         };
         // The organiser was told how far the run had come, and that it goes further only if a quorum was at work.
         let undoes_more = draft.order.is_rollback() && !draft.is_at_work && newest.floor != draft.overruled.floor;
         // A recovery would put the floor back, after which a longer branch could win over what has been saved since.
-        // It would also end a quorum that has come back, of which the organiser was not told.
-        let is_back = !draft.is_at_work && self.survey.is_fresh() && newest.id > draft.overruled.id;
-        let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || is_back);
+        // The organiser was not told either of what a quorum has backed that has come back, or has gone, meanwhile.
+        let has_news = !is_at_work && newest.id > draft.overruled.id;
+        let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || has_news);
         let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind;
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
