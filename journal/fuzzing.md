@@ -259,21 +259,21 @@ name its seal. This is read from the code: no seed is known for it.
 | 440 | `empty-folders,old-disks`, or `empty-folders,full-disks,hung-disks` | waits for votes, or for voters | The checker took a lost key for a live one: [CHECK 6](bugs/check-06-false-alarms-with-disk-faults.md) | mended |
 | 291 | `full-disks,hung-disks` | waits for state | It missed the end of a hang on a full disk: CHECK 6 | mended |
 | 20000226 | all five | waits for seat | The only live address was tried every 30 s: [LATE 32](bugs/late-32-invitations-address-seldom-tried.md). Then a thin uplink | the first is mended, but the seed already passed by chance |
-| 70000302 | none | waits for voters | A swarm waited again after a recovery: [LATE 30](bugs/late-30-minute-begins-anew-after-an-order.md) | open |
+| 70000302 | none | waits for voters | A swarm waited again after a recovery: [LATE 30](bugs/late-30-minute-begins-anew-after-an-order.md) | mended |
 | 70000516 | all five | has not caught up | A first answer waited for the newest update: [LATE 14](bugs/late-14-first-answer-waits-for-a-seat.md) | open |
 | 70000619 | all five | waits for newer_state | The checker did not count a hung disk's peer as away: CHECK 6 | mended |
 
 The last three are from new seeds at ace7f90: 1 failed of the 400 plain ones of 70000000..70000400, and 2 of the 400 with all five of 70000400..70000800.
 
-At b22b046, 2 failed of the 2,000 plain seeds of 80000000..80002000, and 3 of the 800 with all five of 80002000..80002800. **None of these is traced.** No rule on lost data or wrong answers failed.
+At b22b046, 2 failed of the 2,000 plain seeds of 80000000..80002000, and 3 of the 800 with all five of 80002000..80002800. No rule on lost data or wrong answers failed. Each has an aimed test that failed before its fix.
 
-| seed | added | the checker said | at 3e1efd7 |
-| --- | --- | --- | --- |
-| 80000259 | none | waits for quorum, at 62.5 s | passes |
-| 80000420 | none | waits for votes, at 60.3 s | passes |
-| 80002190 | all five | stale voters: 5 of 6 are online at the end | passes |
-| 80002499 | all five | waits for quorum, at 60.0 s | fails too |
-| 80002543 | all five | waits for quorum, at 136.1 s | fails too |
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 80000259 | none | waits for quorum, at 62.5 s | An old anchor was called fresh, and held each voter on its own branch: [LATE 34](bugs/late-34-old-anchor-called-fresh.md) | mended |
+| 80000420 | none | waits for votes, at 60.3 s | A pause came between a seat and the first answer: [LATE 33](bugs/late-33-paused-before-its-first-answer.md) | mended |
+| 80002190 | all five | stale voters: 5 of 6 are online at the end | Every handover timed out while the update spread: [LATE 35](bugs/late-35-absent-voters-kept-on-slow-links.md) | mended |
+| 80002499, 80002543 | all five | waits for quorum, at 60.0 and 136.1 s | The only dialable peer could not read its state: [LATE 11](bugs/late-11-hung-voters-hide-a-lost-quorum.md#when-the-only-dialable-peer-cannot-read-its-state) | they meet and answer, and train once it can |
+| 2061, from an earlier batch | `empty-folders,old-disks,full-disks` | waits for voters, at 60.0 s | LATE 30 | mended |
 
 ## Wrong guesses
 

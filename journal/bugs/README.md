@@ -132,9 +132,12 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
 | [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | fixed |
-| [LATE 30](late-30-minute-begins-anew-after-an-order.md) | after an order, a swarm at rest can wait again for those who are away | **open** |
+| [LATE 30](late-30-minute-begins-anew-after-an-order.md) | after an order, a swarm at rest could wait again for those who are away | fixed |
 | [LATE 31](late-31-wrong-wait-beside-a-sleeper.md) | beside a sleeper, a voter whose own minute was over named the wrong wait | fixed |
 | [LATE 32](late-32-invitations-address-seldom-tried.md) | a peer that had restarted behind a cut seldom tried its invitation's address | fixed |
+| [LATE 33](late-33-paused-before-its-first-answer.md) | a peer that was paused between its seat and its first answer waited a minute | fixed |
+| [LATE 34](late-34-old-anchor-called-fresh.md) | an anchor that was finished long after its round kept its voters apart | fixed |
+| [LATE 35](late-35-absent-voters-kept-on-slow-links.md) | where updates spread slowly, voters who had gone were never replaced | fixed |
 
 ## The checks themselves
 

@@ -1,6 +1,6 @@
 # LATE 11: a swarm that lacks a quorum because disks hang names the wrong wait
 
-**Narrowed.** Such a swarm now says that it waits for a quorum. It still cannot meet while the disks of all its dialable peers hang.
+**Narrowed.** Such a swarm now says that it waits for a quorum. It can meet and answer while the disks of all its dialable peers hang from their start, but it cannot train.
 
 ## How it showed
 
@@ -31,10 +31,23 @@ A new roster when such a write becomes overdue in a swarm at rest, and another w
 
 The change was only read, and its test run. Nothing was found.
 
+## When the only dialable peer cannot read its state
+
+A peer mustered nobody until it had read its own state. If the disks of all who can be dialled hung as they started, the others could not meet, and said that they waited for a quorum although they were one.
+The fuzzer found that with seed 31000054 and `--add full-disks,failed-reads,hung-disks`, and again at b22b046 with 80002499 and 80002543 and all five disk faults.
+
+Now a dialable peer whose read has taken 10 s, and a second for each 25 MB, fetches a state and takes a seat if no other member can be dialled (`Peer::hosts_unread`). It neither votes nor answers until the read has ended. Its card says so
+(`FileId::UNREAD`), and the others count it as away. So they give it their minute, as they would an absent holder. If their state lacks any backed epoch, even the last, they wait for it without limit and say so.
+
+`a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`, in `crates/lab/tests/meeting_again.rs`, was the expected failure, and the three seeds pass.
+`no_backed_epoch_is_given_up_while_the_only_dialable_peer_has_it_on_a_disk_that_hangs`, in `crates/protocol/tests/hostile/blackouts.rs`, guards the wait.
+
+The cost: a card has a new meaning, in version 18 of the wire. Unbacked epochs that only the hung disk has are given up after the minute, where nobody could go on before. This was not tried on real processes, which do not get as far as
+the network if the disk hangs from the very first read.
+
 ## What is left
 
 A voter's disk is seen to hang only once it has something to write, which may be after the minute for absent voters.
 
-A peer musters nobody until it has read its own state. If the disks of all who can be dialled hang as they start, the others cannot meet, and say that they wait for a quorum although
-they are one. They go on once one of those disks works. That is seed 31000054 with `--add full-disks,failed-reads,hung-disks`, and the expected failure
-`a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`. No fix was tried: such a peer would have to give its read up, and fetch the state.
+A peer sums nothing until it has answered, so no epoch closes until the disk of a dialable peer works. The expected failure is `a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts`.
+The checker allows a wait for backed epochs only if more than the last is lacking, so it will blame the wait above if just that one is on the hung disk.

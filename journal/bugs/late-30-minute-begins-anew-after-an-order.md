@@ -1,30 +1,37 @@
-# LATE 30: after an order, a swarm at rest can wait again for those who are away
+# LATE 30: after an order, a swarm at rest could wait again for those who are away
 
-**Open.** It costs time only: up to a minute more before the first answer. The swarm goes on by itself.
+**Fixed.** It cost time only: up to a minute more before the first answer.
 
 ## How it showed
 
 The fuzzer found it, with seed 70000302 at ace7f90. After a recovery 63 peers answered in 61.4 s. They took 30 s to muster 50, who made an anchor and sealed a skip. Those then waited for the voters that had missed the muster,
-and for 24 s those stayed out. The one that was traced asked for the skip again and again, and dropped it.
+and for 24 s those stayed out. Seed 2061 with `--add empty-folders,old-disks,full-disks` went the same way: 45 of its 131 peers mustered alone in the instant of the order, they needed 28 s to merge, and then waited for 32 s more.
 
 ## Cause
 
-From the trace of one of those voters, and from reading.
-
-- A swarm at rest waits for nobody while the newest anchor is an order (`lack` in `crates/protocol/src/peer/waiting.rs`). That ends with its own first anchor. If it needs another round before anybody
-  has answered, as it does after a skip, that round is at rest again. Its minute for those who are away begins only then.
-- That first anchor's head is still the order's. A voter that missed the muster gets the anchor, and its own tip is that head, so its branch counts as vouched for. The skip is by a mustered round that it
-  never saw, so it counts for less (`tier_of` in `peer/branches.rs`). The voter follows only when a newer anchor names the skip, or after the 24 s for which an anchor is fresh. But the swarm makes no anchor while it waits for that voter.
+- A peer without a state searches, and cannot muster. An order can give many such peers a state at once. Each had long since used up its patience, so each mustered alone, and rounds that work merge only by probes.
+- A swarm at rest waits for nobody while the newest anchor is an order (`lack` in `crates/protocol/src/peer/waiting.rs`). That ended with its own first anchor. If it needed another round before anybody
+  had answered, as it does after a skip, that round was at rest again, and its minute for those who are away began only then.
+- That first anchor's head is still the order's. A voter that missed the muster gets the anchor, and its own tip is that head, so its branch counts as vouched for. It follows the skip only when a newer anchor names that, or after
+  the 24 s for which an anchor is fresh. But the swarm made no anchor while it waited for that voter.
 
 ## Fix
 
-None was tried. A peer that has seen a quorum meet under an order could count its minute as over. That changes when voters vote, so it needs the models and an attack. The second rule keeps forged seals out, and should stay.
+- A peer that searches, and has a state for the first time under a new order, gives others the usual time to enlist (`Lobby::search`).
+- A peer does not wait for those who are away if the newest anchor names a round in which it has had a seat, and its branch has that anchor's head. The quorum that made that anchor had done its waiting, and but for the skip
+  would be running, in which case nobody waits either. The wait for backed epochs is as it was.
+
+The third rule keeps forged seals out, and stays. It holds the swarm up, for 24 s at most, only if a voter that made the first anchor is lost just then.
 
 ## Tests
 
-`a_swarm_at_rest_goes_on_after_a_rollback_though_one_of_its_voters_misses_the_muster`, in `crates/lab/tests/known_issues.rs`, is expected to fail. One voter of seven falls asleep just after a rollback, and an earlier member is gone.
-With a sleep of 10 s, five plays of twenty answered 28 to 77 s after the order, and most others within 7 s. The test tries sixty.
+In `crates/lab/tests/meeting_again.rs`, and both failed before:
 
-## What is left
+- `a_swarm_at_rest_goes_on_after_a_rollback_though_one_of_its_voters_misses_the_muster` was the expected failure.
+- `peers_that_have_long_waited_for_a_state_muster_together_after_a_recovery`. In five plays, 61 peers answered 6 to 24 s after the order, and now 4 to 6 s.
 
-All of it. Why 63 peers that start alone need 30 s to muster was not looked into.
+Both seeds pass. The models have no waits for a minute, so they say nothing of this.
+
+## Cost
+
+A lone peer that an order gives a state musters 1.5 s later.

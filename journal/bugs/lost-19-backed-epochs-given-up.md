@@ -32,7 +32,7 @@ A swarm whose holders all stay away after a blackout used to go on after a minut
 and one of those peers is away, has a new key, or cannot write. Peers that are running on such a branch train unbacked, and save nothing.
 
 In the fuzzer's seeds 0 to 999 that wait outlasted a minute of calm once, and needed no recovery. None failed. That was before former voters were counted. With emptied folders and old and full disks added,
-seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery for want of a state, 131 peers took just over 60 s to come together. That is not traced.
+seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery for want of a state, 131 peers took just over 60 s to come together. That was [LATE 30](late-30-minute-begins-anew-after-an-order.md).
 
 [Two tests and the checker](../changed-tests.md) required the old behaviour, and were changed.
 

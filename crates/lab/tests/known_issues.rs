@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use swarmstep_lab::record::{Digest, Entry, History, Line};
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Intervention, Options, Played};
+use swarmstep_lab::sim::{self, Options, Played};
 
 const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
@@ -252,32 +252,13 @@ fn no_epoch_is_sealed_twice_though_the_swarm_is_cut() {
 
 #[test]
 #[should_panic(expected = "known issue LATE 11")]
-fn a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts() {
+fn a_swarm_trains_though_the_disk_of_the_only_dialable_peer_hangs_as_it_starts() {
     let classes = [class("server", 1, 0), class("hidden", 7, 0).replace(" }", ", reachable = false }")];
     let events = "{ at_s = 30, do = 'kill', share = 1.0, for_s = 5 },
-                  { at_s = 35.001, do = 'stall', class = 'server', for_s = 150 }";
-    let meet = plays(RUN, &classes, events, 180).all(|played| told(&played, "hidden").any(|(t, ..)| t > 35.0));
-    assert!(meet, "known issue LATE 11: seven of eight voters are back, and wait for a quorum");
-}
-
-/// Most plays answer within 7 s of the order, without the sleeper. About one in five waits for it, or for the one that is gone.
-#[test]
-#[should_panic(expected = "known issue LATE 30")]
-fn a_swarm_at_rest_goes_on_after_a_rollback_though_one_of_its_voters_misses_the_muster() {
-    let far = class("far", 1, 0).replace("latency_ms = 10", "latency_ms = 400");
-    let classes = [class("near", 6, 0), far, class("gone", 1, 0)];
-    let waits = [10, 11, 12].into_iter().any(|nap_s| {
-        let events = format!(
-            "{{ at_s = 60, do = 'kill', class = 'gone' }}, {{ at_s = 60, do = 'kill', class = 'near', share = 1.0, for_s = 2 }},
-             {{ at_s = 60, do = 'kill', class = 'far', for_s = 2 }}, {{ at_s = 71, do = 'sleep', class = 'far', for_s = {nap_s} }}"
-        );
-        let options = Options { interventions: vec![(70.0, Intervention::Rollback { back: 1 })], ..Options::default() };
-        plays_with(RUN, &classes, &events, 160, options).any(|played| {
-            let answered_at_s = told(&played, "near").find(|told| told.0 > 70.0).expect("they go on").0;
-            answered_at_s > f64::from(71 + nap_s + 15)
-        })
-    });
-    assert!(!waits, "known issue LATE 30: all that the order names have been back for 15 s, and none has answered");
+                  { at_s = 35.001, do = 'stall', class = 'server', for_s = 250 }";
+    let is_step = |line: &Line| line.t > 35.0 && matches!(line.entry, Entry::Applied { .. });
+    let trains = plays(RUN, &classes, events, 280).all(|played| played.lines.iter().any(is_step));
+    assert!(trains, "known issue LATE 11: seven of eight voters have been back for four minutes, and close no epoch");
 }
 
 #[test]

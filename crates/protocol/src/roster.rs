@@ -45,13 +45,18 @@ pub struct Card {
 pub struct Started {
     /// Its high-water mark, or 0 if that is from a branch that has lost: nobody should wait for those epochs.
     pub mark: Epoch,
-    /// Its vote file, unless it cannot write that.
+    /// Its vote file, unless it cannot write that. [`FileId::UNREAD`] while the reading of its state hangs.
     pub file: Option<FileId>,
 }
 
 impl Card {
     pub(crate) fn is_well_formed(&self) -> bool {
         self.checkpoints.len() <= MAX_CARD_CHECKPOINTS
+    }
+
+    /// Whether its disk may have a better state than the one that it has. It is there only for others to call on.
+    pub(crate) fn has_unread_disk(&self) -> bool {
+        self.started.is_some_and(|started| started.file == Some(FileId::UNREAD))
     }
 
     /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.

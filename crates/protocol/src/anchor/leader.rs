@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
 use super::Position;
 use super::body::{Anchor, AnchorBody, Proof};
 use super::follower::is_genuine;
@@ -60,6 +62,8 @@ pub(super) struct Leader {
     proposal: Option<(AnchorProposal, Time)>,
     /// That of its last proposal that failed.
     last_ballot: Ballot,
+    /// The log's last handover when its proposal of the next failed, on a head that the voters may not have reached in time.
+    stalled_handover: Option<Hash>,
     /// Since when it has had a quorum's precommits.
     decided_at: Option<Time>,
     /// Since when voters who have resigned have been needed for a quorum.
@@ -131,6 +135,9 @@ impl Leader {
         }
         if let Some((failed, _)) = self.proposal.take_if(|(_, moved_at)| cx.since(*moved_at) > BALLOT_LIFE) {
             self.last_ballot = failed.ballot;
+            if failed.body.voters.is_some() {
+                self.stalled_handover = (failed.body.head != cx.anchors.newest().head).then(|| cx.anchors.handover());
+            }
         }
         if self.proposal.is_none() {
             self.proposal = self.propose(cx, position, rounds).map(|proposal| (proposal, cx.now));
@@ -282,6 +289,9 @@ impl Leader {
         let floor = self.floor(cx, position);
         let is_prompt = floor != log.newest().floor || position.at_rest;
         let may_wait = !is_prompt && self.short_since.is_none();
+        if let Some((body, consents)) = self.handover_on_anchored_head(cx, position, rounds).filter(|_| may_wait) {
+            return Some(AnchorProposal { ballot, body: Arc::new(body), consents });
+        }
         if may_wait && age.is_some_and(|age| age < HEARTBEAT) {
             // A head is backed only by the anchor after its own, so that follows at once, and names the same round.
             let newest = log.newest();
@@ -307,6 +317,23 @@ impl Leader {
             let consents = consents.unwrap_or_default();
             AnchorProposal { ballot, body: Arc::new(body.naming(self.nonces.list())), consents }
         })
+    }
+
+    /// Where an update takes longer to spread than a ballot lasts, the first proposal on each new head fails, and later
+    /// ones drop nobody. So a handover that has failed is tried once on the head that the voters have since backed.
+    fn handover_on_anchored_head(
+        &self,
+        cx: &Context,
+        position: &Position,
+        rounds: &Rounds,
+    ) -> Option<(AnchorBody, Vec<Consent>)> {
+        let (log, newest) = (&cx.anchors, cx.anchors.newest());
+        let is_due = self.stalled_handover == Some(log.handover()) && self.last_ballot == Ballot::default();
+        let is_backed = newest.backed == newest.head && position.head.has_behind_it(newest.head);
+        let round = rounds.anchored(cx).filter(|_| is_due && is_backed)?;
+        let (voters, consents) = self.handover(cx, &Position { plan: &round.plan, head: &round.head, ..*position })?;
+        let body = log.next(&round.head, newest.round, newest.floor, Some(voters));
+        Some((body.with_synced(&round.head, self.synced(cx)), consents))
     }
 
     /// How far the voters' disks have got. No vote waits for that, so a disk that hangs holds up no anchor.

@@ -36,12 +36,16 @@ impl Rounds {
         self.0.iter().rfind(|entered| entered.plan.id == round)
     }
 
+    /// Whether this peer is in a round, or has only lately left it.
+    pub fn is_recent(&self, now: Time, round: RoundId) -> bool {
+        let next = self.0.iter().rev().take_while(|entered| entered.plan.id != round).last();
+        self.get(round).is_some() && next.is_none_or(|next| now - next.at <= KEPT_FOR)
+    }
+
     /// Whether the newest anchor is fresh, and names a round that this peer is in or has only lately left. A quorum that
     /// cannot train stays in one round, and goes on naming it long after the others have gone their own way.
     pub fn was_lately_anchored(&self, cx: &Context) -> bool {
-        let named = cx.anchors.newest().round;
-        let next = self.0.iter().rev().take_while(|entered| entered.plan.id != named).last();
-        self.anchored(cx).is_some() && next.is_none_or(|next| cx.now - next.at <= KEPT_FOR)
+        cx.anchors.age(cx.now).is_some() && self.is_recent(cx.now, cx.anchors.newest().round)
     }
 
     /// The round that the newest anchor names, if that is fresh and this peer has been in it.

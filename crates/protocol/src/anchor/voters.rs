@@ -35,6 +35,8 @@ pub struct FileId(pub u64);
 impl FileId {
     /// That of the charter's founder. No peer draws it.
     pub const FOUNDER: Self = Self(0);
+    /// Stands on a card for the file of a peer that has yet to read its disk, and so does not vote.
+    pub const UNREAD: Self = Self(u64::MAX);
 }
 
 /// Names an invitation that may vote.

@@ -266,6 +266,7 @@ impl Checkpoints {
             let next = next.and_then(|rank| self.stored.get(&rank));
             self.loading = next.map(|stored| (cx.run(Work::Load(stored.seal.clone())), stored.seal.rank()));
         }
+        self.time_reading(cx);
         self.remind(cx, replica, plan);
         self.advance_copies(cx, replica, exchange);
         self.review(cx, &outlook);

@@ -10,12 +10,13 @@ use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
 use crate::anchor::Tier;
 use crate::branch::Rank;
-use crate::context::Context;
+use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
 use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
 use crate::replica::Replica;
 use crate::seal::Seal;
+use crate::time::Time;
 
 /// A machine that has so often got another state from a sound update gives that update up.
 const MAX_WRONG_STEPS: u32 = 3;
@@ -41,6 +42,10 @@ pub(super) struct Resume {
     unreadable_update: Option<(Rank, Retry)>,
     /// The epoch that the disk would lead to, while a file on the way there cannot be read.
     awaited: Option<Epoch>,
+    /// The read that it waits for, and since when.
+    read: Option<(JobId, Time)>,
+    /// Whether one has taken far too long, since it began to read.
+    has_hung: bool,
 }
 
 impl Resume {
@@ -106,6 +111,22 @@ impl Checkpoints {
     /// Whether the disk may yet turn out to hold a better state than the peer has.
     pub fn is_reading(&self) -> bool {
         !matches!(self.resume.stage, Stage::Idle)
+    }
+
+    /// Whether it is reading, and its disk has hung meanwhile.
+    pub fn has_hung(&self) -> bool {
+        self.resume.has_hung && self.is_reading()
+    }
+
+    pub(super) fn time_reading(&mut self, cx: &Context) {
+        let job = match self.resume.stage {
+            Stage::Loading(_) => self.loading.map(|(job, _)| job),
+            Stage::Reading(job, ..) => Some(job),
+            _ => None,
+        };
+        self.resume.read = job.map(|job| self.resume.read.filter(|(timed, _)| *timed == job).unwrap_or((job, cx.now)));
+        let is_overdue = |(_, at)| cx.since(at) > work_patience(cx.charter.state_bytes());
+        self.resume.has_hung = self.has_hung() || self.resume.read.is_some_and(is_overdue);
     }
 
     /// How far a file leads that it cannot read, and that the peer does not go on without.

@@ -35,6 +35,8 @@ const LONGEST_HOPE: Duration = ms(20_000);
 
 pub(super) struct Search {
     since: Time,
+    /// The era of the newest order when it began, or when this peer last had a state to muster on.
+    era: u64,
     swept: Option<Time>,
     /// Whom this peer looks to, and since when.
     pub host: Option<(Contact, Time)>,
@@ -98,6 +100,7 @@ impl Lobby {
             self.looked_up = (cx.now - LOOKUP_GAP * 3 / 4).max(self.looked_up);
             Search {
                 since: cx.now,
+                era: standing.anchor.era,
                 swept: None,
                 host: None,
                 referred_to: cx.me.id,
@@ -109,6 +112,12 @@ impl Lobby {
                 hope_left: LONGEST_HOPE + 2 * Turns::time_for(last.roster.0.len()),
             }
         });
+        // An order can give a state to many at once who have long searched without one. Each would muster alone.
+        if standing.held == Some(standing.tip)
+            && std::mem::replace(&mut search.era, standing.anchor.era) < standing.anchor.era
+        {
+            (search.stirred, search.host) = (cx.now, None);
+        }
         let host = self.host(cx, standing.tip);
         if search.swept.is_none_or(|at| cx.now - at >= SEARCH_GAP) {
             search.swept = Some(cx.now);

@@ -19,7 +19,9 @@ impl Peer {
     /// Votes and leads, while it is in a round that works. As a guest that has yet to answer, it asks to be named.
     pub(super) fn make_anchors(&mut self) {
         let (may_vote, works) = (self.is_ready() && !self.withholds_vote(), self.turnout().is_some());
-        let is_guest = |round: &&Round| round.seat.is_none() && works && round.has_worked();
+        // A seat from before it last woke shows no more than none.
+        let is_unlisted = |round: &Round| round.seat.is_none_or(|seat| round.plan.card(seat).wakes != self.cx.wakes);
+        let is_guest = |round: &&Round| is_unlisted(round) && works && round.has_worked();
         if let Some(round) = self.round.as_ref().filter(is_guest).filter(|_| !self.replica.has_announced()) {
             self.anchoring.challenge.advance(&mut self.cx, &round.plan, &round.parent);
         }
@@ -34,7 +36,10 @@ impl Peer {
         });
         if let Some(anchor) = self.anchoring.advance(&mut self.cx, position.as_ref()) {
             self.note_made(&anchor);
-            let news = News { anchors: vec![anchor], after: self.cx.anchors.id(), age: Some(Millis::default()) };
+            // An old lock must be finished, but that does not show where its voters are now. Called fresh, it would hold
+            // each of them on the branch that it has begun since, and no next anchor could be made.
+            let age = self.anchoring.rounds.is_recent(self.cx.now, anchor.body.round).then(Millis::default);
+            let news = News { anchors: vec![anchor], after: self.cx.anchors.id(), age };
             self.on_news(self.cx.me.id, news);
         }
         let (me, is_fresh) = (self.cx.me.id, self.cx.anchors.age(self.cx.now).is_some());

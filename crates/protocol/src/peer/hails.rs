@@ -35,7 +35,7 @@ impl Peer {
     fn standing(&self) -> Standing {
         let round = self.turnout();
         let tier = self.tier(round.is_some_and(|round| round.lively));
-        let usable = tier > Tier::BelowFloor && !self.checkpoints.is_reading();
+        let usable = tier > Tier::BelowFloor && (!self.checkpoints.is_reading() || self.hosts_unread());
         let held = self.replica.position().filter(|_| usable).map(|seal| seal.rank());
         Standing { card: self.card(), tip: self.replica.tip().rank(), anchor: self.cx.anchors.id(), tier, held, round }
     }

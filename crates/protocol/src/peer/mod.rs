@@ -24,7 +24,7 @@ pub use self::snapshot::{RoundSnapshot, Snapshot};
 pub use self::waiting::Assurance;
 use self::waiting::{Clearance, Hearsay};
 use crate::action::{Action, JobId};
-use crate::anchor::Anchoring;
+use crate::anchor::{Anchoring, FileId};
 use crate::checkpoints::Checkpoints;
 use crate::context::{Context, HEARTBEAT};
 use crate::detour::Detours;
@@ -270,7 +270,8 @@ impl Peer {
     fn card(&self) -> Card {
         let cx = &self.cx;
         let mark = Some(self.replica.mark.epoch()).filter(|&mark| !self.checkpoints.reached_off_branch(cx, mark));
-        let started = Started { mark: mark.unwrap_or_default(), file: self.anchoring.working_file(cx) };
+        let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
+        let started = Started { mark: mark.unwrap_or_default(), file };
         Card {
             contact: cx.me,
             uplink: self.uplink.promised(cx),
@@ -285,6 +286,16 @@ impl Peer {
     /// Whether it is within one epoch of its tip, and its disk has nothing better.
     fn is_ready(&self) -> bool {
         self.replica.is_ready() && !self.checkpoints.is_reading()
+    }
+
+    /// Whether it takes a seat though the reading of its state hangs, since the others may have nobody else to call on.
+    /// It neither votes nor answers until that has ended, and they count it as away.
+    fn hosts_unread(&self) -> bool {
+        let is_sole = |round: &Round| round.plan.dialable().all(|card| card.contact.id == self.cx.me.id);
+        self.checkpoints.has_hung()
+            && self.replica.is_held_back
+            && self.cx.me.address.is_some()
+            && self.round.as_ref().is_none_or(is_sole)
     }
 
     /// Brings every state machine up to date with the others, and with the time.
@@ -355,7 +366,8 @@ impl Peer {
 
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
-        let (card, upload, ready) = (self.card(), self.upload_time(self.round.as_ref()?), self.is_ready());
+        let (card, upload) = (self.card(), self.upload_time(self.round.as_ref()?));
+        let ready = self.is_ready() || self.replica.is_ready() && self.hosts_unread();
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let ready = ready && !self.replica.mark.is_failing(&self.cx);

@@ -14,6 +14,7 @@ use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
 use crate::plan::Plan;
+use crate::roster::Card;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 
@@ -52,6 +53,8 @@ pub(super) struct Clearance {
     quorate_since: Option<Time>,
     /// What the roster of its round says, and of which round and anchor that is.
     lack: Option<((RoundId, AnchorId), Option<Wait>)>,
+    /// The newest anchor, if that names a round in which it has had a seat.
+    met_in: Option<AnchorId>,
     /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
     /// Since when its rosters have had a quorum of the voters, if the last one had.
@@ -223,6 +226,9 @@ impl Peer {
         if !self.replica.is_held_back && anchor.is_at_limit(self.replica.tip()) {
             return Some(unanchored);
         }
+        if let Some(round) = self.round.as_ref().filter(|round| self.hosts_unread() && !round.is_running(cx)) {
+            return lack(&cx.anchors, &round.plan, &round.parent, false);
+        }
         let Some(round) = self.round.as_ref().filter(|_| self.is_ready()) else {
             // Between two rounds it still lacks what it did.
             return self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| self.replica.is_held_back);
@@ -240,9 +246,15 @@ impl Peer {
             let is_out_of_reach = mark > anchor.skip_limit(&round.parent).max(round.parent.epoch);
             return (is_out_of_reach && cx.anchors.age(cx.now).is_none()).then_some(unanchored);
         }
+        // The quorum that made this anchor had done its waiting. But for a skip or a new roster, it would be running now.
+        if self.anchoring.rounds.get(anchor.round).is_some_and(|it| it.plan.seat_of(cx.me.id).is_some()) {
+            self.clearance.met_in = Some(anchor.id);
+        }
+        let has_met = self.clearance.met_in == Some(anchor.id) && anchor.tier(&round.parent) >= Tier::HasHead;
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of);
-        let (_, lack) = self.clearance.lack.get_or_insert_with(|| (of, lack(&cx.anchors, &round.plan, &round.parent)));
+        let work_out = || (of, lack(&cx.anchors, &round.plan, &round.parent, has_met));
+        let (_, lack) = self.clearance.lack.get_or_insert_with(work_out);
         if let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
             self.clearance.quorate_since.get_or_insert(cx.now);
         }
@@ -301,7 +313,7 @@ impl Peer {
         let mut all = expected.iter().chain(self.cx.anchors.voters_and_holders());
         self.clearance.astray_since.is_some()
             && self.clearance.was_near == Some(anchor.head)
-            && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed))
+            && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed && !it.has_unread_disk()))
     }
 
     pub(super) fn is_voter(&self) -> bool {
@@ -312,15 +324,25 @@ impl Peer {
 
 /// Whether to anchor a round on `head` would give up backed epochs that somebody who is not in it may still have.
 fn lacks_backed(log: &AnchorLog, plan: &Plan, head: &Seal) -> bool {
-    log.newest().lacks_lasting(head)
-        && log.voters_and_holders().chain(log.former_voters()).any(|peer| plan.card_of(peer).is_none())
+    let (anchor, keepers) = (log.newest(), || log.voters_and_holders().chain(log.former_voters()));
+    // A blackout may cost the last of them, but not to make haste past a disk that is there, and has yet to be read.
+    let lacks_any = anchor.tier(head) < Tier::HasHead && !head.has_behind_it(anchor.lasting);
+    anchor.lacks_lasting(head) && keepers().any(|peer| is_away(plan, peer))
+        || lacks_any && keepers().any(|peer| plan.card_of(peer).is_some_and(Card::has_unread_disk))
 }
 
-/// What a round on `head` lacks in order to begin, if all its members have just started.
-fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
+/// One that has yet to read its disk may still bring what is on it.
+fn is_away(plan: &Plan, peer: &PeerKey) -> bool {
+    plan.card_of(peer).is_none_or(Card::has_unread_disk)
+}
+
+/// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
+/// are away if a quorum `has_met` on that branch since this peer started.
+fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait> {
     let (voters, anchor) = (log.voters(), log.newest());
     let forgot = |voter: &Voter| Some(plan.card_of(&voter.peer)?.started?.file? != voter.file);
-    let present = voters.list().iter().filter(|voter| voter.is_in(plan)).filter_map(forgot);
+    let present =
+        voters.list().iter().filter(|voter| voter.is_in(plan) && !is_away(plan, &voter.peer)).filter_map(forgot);
     if !voters.suffice(present.clone()) {
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
@@ -332,11 +354,11 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal) -> Option<Wait> {
     let mark = marks.filter(|&mark| mark <= anchor.epoch_limit()).max().unwrap_or(Epoch(0));
     let was_further = mark > head.epoch || anchor.tier(head) < Tier::HasHead;
     let mut known = head.plan().elders().map(|card| &card.contact.id.key).chain(log.voters_and_holders());
-    let may_come = known.any(|peer| plan.card_of(peer).is_none()) && !anchor.is_order();
+    let may_come = known.any(|peer| is_away(plan, peer)) && !anchor.is_order() && !has_met;
     if was_further && may_come {
         return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });
     }
     // Disks that have gone back to a snapshot cannot know that the run was further.
-    let away = voters.list().iter().filter(|voter| plan.card_of(&voter.peer).is_none()).count() as u32;
+    let away = voters.list().iter().filter(|voter| is_away(plan, &voter.peer)).count() as u32;
     (away > 0 && may_come).then_some(Wait::Voters { away })
 }

@@ -461,3 +461,31 @@ fn lose_the_heads_update(swarm: &mut Swarm, disks: &[usize]) -> Seal {
     }
     head
 }
+
+/// The others are a quorum, and meet because that peer hosts them meanwhile.
+#[test]
+fn no_backed_epoch_is_given_up_while_the_only_dialable_peer_has_it_on_a_disk_that_hangs() {
+    const HANG: Duration = Duration::from_secs(150);
+    for lacking in [1, 4] {
+        let mut swarm =
+            Swarm::of(lacking, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
+        (1..PEERS).for_each(|index| swarm.hide(index));
+        assert!(swarm.closes(8, RECOVERY));
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|peer| peer.snapshot().is_backed()), |_, _| {}));
+        let told = swarm.peer(0).snapshot().held.expect("it is backed");
+        for index in 1..PEERS {
+            swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed + lacking <= told.closed);
+        }
+        let has_hung = Cell::new(false);
+        swarm.meddle = Box::new(move |at, work| {
+            (at == 0 && matches!(work, Work::Load(_)) && !has_hung.replace(true)).then_some(Mishap::Takes(HANG))
+        });
+        (0..PEERS).for_each(|index| swarm.reboot(index));
+        (1..PEERS).for_each(|index| swarm.hide(index));
+
+        swarm.run(HANG - Duration::from_secs(1), |_| false, |_, _| {});
+        assert_eq!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::Backed { epoch: told.epoch }));
+        assert!(swarm.closes(2, RECOVERY));
+        assert_eq!(lost_of(&swarm, &told), 0);
+    }
+}
