@@ -1,6 +1,6 @@
 # WRONG 1: data sets of different lengths are accepted, and rows count twice
 
-**Narrowed.** Rows are drawn only in a run whose charter says how many there are. Their contents and their order are not checked.
+**Narrowed.** Rows are drawn only in a run whose charter says how many there are. If it has a fingerprint too, a data set with other contents or in another order is refused, as far as 32 rows show that.
 
 ## How it showed
 
@@ -15,19 +15,49 @@ A sample's id is a place in a shuffle that depends on the count of rows. Without
 
 `sampler` and `draw` raise `DataSetError` in such a run, and say what the organiser must do. The README's run file has `rows`.
 
+That left data sets of one length with other contents or in another order. The organiser now puts a fingerprint in the charter (`python/swarmstep/fingerprint.py`), and each peer holds its own data to that
+before it draws a row. Peers do not compare with each other, as two could not tell which of them is right, and a wrong one could shut others out.
+
+A hash would refuse sound loops. So each part of 32 fixed rows is reduced to 32 signed sums, which keep distances, and both sides read each row twice. A row is foreign if it is further from the organiser's
+than nine rows in ten moved between two readings, with room for rounding, and is no nearer to that than to another of the organiser's rows. Over eight foreign rows are refused, and any clear difference is warned of.
+
+Rows are read where the loader reads them, since a file that a data set opens at its first reading would otherwise be shared by later workers. In the loop's own process the generators of Python, NumPy and
+PyTorch are put back, and those that the data set holds.
+
 ## Tests
 
 `test_rows_are_not_drawn_in_a_run_that_does_not_say_how_many_there_are` (`python/tests/test_inputs.py`), which failed before.
+`python/tests/test_fingerprint.py` has the wrong data sets that are refused, and the sound ones that are not. With the comparison switched off, its tests of refusals fail. The first reproduction passes.
 
 ## Cost
 
 A run without `rows` can be trained only by loops with data of their own.
 
+With a fingerprint, each sampler reads 64 rows once, and starts a worker for that if its loader has workers. The charter grows by 11 kB for each part of a row, up to eight. That is version 18 of the wire.
+A charter without one keeps its bytes and its id, so folders stay at format 3. An older program takes a charter that has one for unsigned.
+
+Augmentation that is the same at each reading, but differs between peers, cannot be told from other contents. If it is strong the peer is refused, and told to give `sampler` the rows as they were before it.
+
 ## Attacks
 
 `Peer.draw` with a count of its own is refused too, and now has a test. The examples and the README's walk-through still run.
 
+Data sets of 1,024 rows were compared with themselves, and with a shuffle of themselves, under 200 seeds each:
+
+| rows | the same order: refused | shuffled: refused |
+| --- | --- | --- |
+| masked, scaled or given noise at random; beside a label, cropped, or flipped often or seldom; with noisy labels | 0 of 1,400 (one warning) | 1,400 |
+| masked by a seed of the peer's and the row's number | 1 of 200 (the rest are warned) | 200 |
+| flipped by such a seed | 197 of 200 | 200 |
+| flipped one time in ten, with no label | 0 of 147 | 121 |
+
+In that row's other 53, `save_fingerprint` had said that the rows change too much to be told apart. A first rule allowed for the largest change between two readings,
+and so missed 7 of 198 shuffles of masked rows.
+
 ## What is left
 
-Data sets of one length but other contents, or another order, cannot be told apart. One row then has different ids at two peers, and can count twice in an epoch, with no warning.
-No fix was tried. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
+One row can still have different ids at two peers, and count twice in an epoch with no warning:
+
+- In a run without `fingerprint`. `init` says so. It is not demanded, since older runs have none and some data sets cannot have one. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
+- If the difference is in rows that are not read. Reading all would take a pass over the data set at each start. The expected failure is `test_a_data_set_with_two_rows_swapped_is_refused`.
+- If the only parts that differ are those that augmentation changes as much, or the loop gives `sampler` or `draw` only a length.

@@ -22,6 +22,7 @@ from .errors import (
 )
 
 if TYPE_CHECKING:
+    from .fingerprint import save_fingerprint as save_fingerprint
     from .optimizer import Optimizer as Optimizer
     from .peer import Peer as Peer
     from .records import Batch as Batch
@@ -38,6 +39,7 @@ _MODULES = {
     "Optimizer": "optimizer",
     "Peer": "peer",
     "Sampler": "sampler",
+    "save_fingerprint": "fingerprint",
     "save_weights": "weights",
     **dict.fromkeys(["Batch", "Contribution", "Run", "Seal", "Span", "Tensor"], "records"),
 }

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 import torch
 from torch import nn
 
-from . import _core, weights
+from . import _core, fingerprint, weights
 from .errors import DataSetError, ModelMismatchError
 from .member import Invitation, Member, Settings
 from .records import Batch, Run, Values
@@ -120,9 +120,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         Every peer must have the same data in the same order. A sequence of sizes is gone through over and over. The
         sampler has no end, unless `batches` gives it a length. It replaces any that was made before. If a prefetcher
         stands between the DataLoader and the loop, `ahead` is the number of batches that it holds at each step.
+
+        If the run has a fingerprint, the first pass begins by comparing a few rows of `data` with it.
         """
         self._node.use_rows(len(data))
-        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, batch_size, batches, ahead)
+        check = functools.partial(fingerprint.check, self.run.fingerprint, data)
+        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, check, batch_size, batches, ahead)
         if replaced is not None:
             replaced.abandon()
         return self._sampler

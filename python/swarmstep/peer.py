@@ -1,12 +1,12 @@
 """A peer over flat numpy arrays."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Sized
 from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _core
+from . import _core, fingerprint
 from .errors import ModelMismatchError
 from .member import Invitation, Member, Settings, read
 from .records import Batch, Values
@@ -31,6 +31,7 @@ class Peer(Member):
     """What the next gradient must be computed on, laid out as `run.tensors` says. Read-only; new with each state."""
     fixed: Values
     """The frozen parameters and buffers, laid out as `run.fixed` says."""
+    _checked_data: Sized | None = None
 
     # `keep_parameters` shows every epoch's parameters, which the check from outside needs to recompute each update. Off
     # because each unread epoch keeps a copy in memory; neither gain nor cost was measured. Turn it on to audit a run,
@@ -45,12 +46,18 @@ class Peer(Member):
             self.fixed = read(fixed, sum(tensor.size for tensor in self.run.fixed))
         self.parameters = read(parameters, self.run.size)
 
-    def draw(self, count: int, *, rows: int | None = None) -> Batch:
+    def draw(self, count: int, *, rows: int | None = None, data: Sized | None = None) -> Batch:
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
 
-        `rows` is the size of the data set, which is then checked against the run's.
+        `rows` is the size of the data set, which is then checked against the run's. `data` is the data set itself:
+        its size is checked, and the first time a few rows are compared with the run's fingerprint, if it has one.
         """
         self._node.use_rows(rows)
+        if data is not None:
+            self._node.use_rows(len(data))
+            if data is not self._checked_data:
+                fingerprint.check(self.run.fingerprint, data, fingerprint.read_here)
+                self._checked_data = data
         return self._draw(count)
 
     def step(self, gradient: ArrayLike, batch: Batch | Sequence[Batch] | int, *, loss: float | None = None) -> Values:

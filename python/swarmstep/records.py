@@ -50,6 +50,8 @@ class Run:
     """The other names of tied tensors, each with the name that its tensor is listed under."""
     groups: tuple[Mapping[str, Any], ...]
     """The settings of each parameter group, under PyTorch's names for them."""
+    fingerprint: str | None = field(default=None, repr=False)
+    """What `save_fingerprint` wrote of the data set, if the organiser has given it."""
 
     @property
     def size(self) -> int:

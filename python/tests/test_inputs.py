@@ -36,7 +36,7 @@ def test_nor_does_a_peer_draw_them_by_a_count_of_its_own(office):
             peer.draw(4, rows=rows)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: a run knows only how many rows there are")
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: this run has no fingerprint")
 def test_a_peer_that_has_the_rows_in_another_order_is_refused(office):
     _, first = begin(office)
     first.sampler(DATA, 4)

@@ -79,6 +79,12 @@ fn describe(out: &mut impl Write, Founded { charter, resumed, .. }: &Founded) ->
             "  alone     a peer that starts and finds no quorum trains after a minute, on epochs that may be lost"
         )?;
     }
+    if charter.rows.is_some() && charter.fingerprint.is_none() {
+        writeln!(
+            out,
+            "Note: with no `fingerprint`, a volunteer who has other rows, or has them in another order, is not noticed."
+        )?;
+    }
     if let Some(fixed) = model.fixed().iter().find(|fixed| fixed.name.ends_with("running_mean")) {
         writeln!(out, "Note: buffers never change, so recompute statistics such as {} after the export.", fixed.name)?;
     }

@@ -26,6 +26,10 @@ pub enum Flaw {
     Impossible { key: &'static str, rule: &'static str },
     #[error("an epoch's rows must be distinct, which takes at least {fewest}: use more data, or fewer target_samples")]
     TooFewRows { fewest: u64 },
+    #[error("cannot read {path}: {cause}")]
+    NoFingerprint { path: PathBuf, cause: io::Error },
+    #[error("this is the fingerprint of a data set of {0} rows: say `rows = {0}`, or make it anew from the run's data")]
+    OtherRows(u64),
     #[error(
         "with LAMB a state of over 1 GB cannot be fetched while epochs close, so newcomers would never catch up: \
          use `kind = \"adamw\"`, or a smaller model"

@@ -1,6 +1,7 @@
 //! The organiser's TOML file, and the charter and first state that follow from it.
 
 mod error;
+mod fingerprint;
 mod settings;
 mod tensors;
 
@@ -40,6 +41,10 @@ struct File {
     weights: Spanned<PathBuf>,
     target_samples: Spanned<u64>,
     rows: Option<Spanned<u64>>,
+    // Gains: a peer whose data set has other rows, or another order, is refused. Off unless it is given, because only
+    // Python can read a data set. Give it in every run that has `rows`. See
+    // journal/bugs/wrong-01-data-sets-of-different-lengths.md.
+    fingerprint: Option<Spanned<PathBuf>>,
     staleness: Option<Spanned<u8>>,
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
@@ -84,6 +89,12 @@ impl Recipe {
         if let Some(rows) = file.rows.as_ref().filter(|rows| *rows.get_ref() < fewest) {
             return Err(Mistake::at(rows, Flaw::TooFewRows { fewest }));
         }
+        let rows = file.rows.as_ref().map(|rows| *rows.get_ref());
+        let fingerprint = file
+            .fingerprint
+            .as_ref()
+            .map(|name| fingerprint::read(&folder.join(name.get_ref()), rows).map_err(|flaw| Mistake::at(name, flaw)));
+        let fingerprint = fingerprint.transpose()?;
         let staleness = match checked(file.staleness.as_ref(), "staleness", "0 or 1", |&epochs| epochs <= 1)? {
             None => Staleness::default(),
             Some(0) => Staleness::Zero,
@@ -117,7 +128,7 @@ impl Recipe {
             model,
             initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
             target,
-            rows: file.rows.map(Spanned::into_inner),
+            rows,
             staleness,
             checkpoint_every: every.unwrap_or(DEFAULT_CHECKPOINT_EVERY),
             gradient_limit: limit.unwrap_or(DEFAULT_GRADIENT_LIMIT) as f32,
@@ -125,6 +136,7 @@ impl Recipe {
             // `init` names the founder, whose key it makes.
             founder: PeerKey([0; 32]),
             go_on_alone: file.go_on_alone,
+            fingerprint,
         };
         if !charter.lets_newcomers_catch_up() {
             return Err(in_weights(Flaw::TooLargeForLamb));
