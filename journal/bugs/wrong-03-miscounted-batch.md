@@ -54,8 +54,31 @@ Those mends made a sound loop lose steps in silence. With persistent workers, on
 The sampler cannot tell that from a look at the loader, so the third such pass in a row now brings a warning: `test_a_loop_that_loses_the_first_step_of_pass_after_pass_is_told`, which failed before.
 Seven habits of a loop, under four kinds of loader, named no wrong rows, and each that lost steps was warned. With persistent workers and a pass so short that they have drawn all of it, a `break` loses the next step too.
 
+## Attempts on a kept batch
+
+Four rules were tried as prototypes, on loops of 64 steps on one state. Each cell is how many steps the rule objects to.
+
+| loop | the gradient's bits have come before | so have those of the model's input | that input is the same tensor object | nothing has read the drawn batch |
+| --- | --- | --- | --- | --- |
+| wrong: computes on a kept batch | 63 | 63 | 63 | 63 |
+| wrong: the same, with dropout | 4 | 63 | 63 | 63 |
+| wrong: adds noise to the kept batch, and moves the new one to its device | 0 | 0 | 0 | 0 |
+| sound: plain | 0 | 0 | 0 | 0 |
+| sound: the README's, with batches of one row | **7** | **7** | 0 | 0 |
+| sound: a data set with two kinds of row | **62** | **62** | 0 | 0 |
+| sound: the input is a whole graph, and the rows choose the loss | 0 | **63** | **63** | 0 |
+| sound: copies each batch into one buffer | 0 | 0 | **63** | 0 |
+| sound: hands the batch to native code by DLPack | 0 | 0 | 0 | **64** |
+
+Each objects to a sound loop, and all miss an ordinary wrong one, so none was kept. Dropping the steps in place of refusing them is no better: it would give common rows less than their weight, and
+the README's data set, which has 256 kinds of row, could not fill an epoch of 1,024 with batches of one. The last rule would also have to replace every loader's tensors by a subclass that notes each use.
+
+No rule can be both sound and complete. Take a loop that draws rows B and computes on the kept rows A. Take another whose data set has A's contents in the rows B, and which computes on what it drew.
+They draw the same ids, give the model the same values, and hand in the same bits. The second must count, so the first does. Looking at the rows does not end that, as the loss is the loop's own function
+of them, and may be the same for different rows. Only a library that computed the gradient itself, from rows that it had read, would know, and that is no longer a PyTorch loop with three lines changed.
+
 ## What is left
 
 The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.
-The seal then names other rows than were trained on, and a row can count several times in an epoch. No fix was tried, since a gradient does not show its rows.
+The seal then names other rows than were trained on, and a row can count several times in an epoch. The rules above were tried, and are unsound.
 The expected failure is `test_no_row_counts_twice_though_the_loop_computes_on_a_batch_that_it_has_kept`, in which four rows count four times each.
