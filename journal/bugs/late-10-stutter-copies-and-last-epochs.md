@@ -39,6 +39,18 @@ Each failed before its fix.
 3. `a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other`, in `crates/lab/tests/last_update.rs`. On uplinks of 4 Mbit/s the other gets the last state in 20 plays of 20, and did in 8.
    The expected failure, in `crates/lab/tests/known_issues.rs`, is the same play on 2 Mbit/s.
 
+The review's Python script for the third was not kept, so `outside/bugs/late_10_trainers_stop_together.py` was written from its description, and run on real processes at b89677d and at 74e1b15.
+These are the runs in which the two trainers ended on different models:
+
+| capped at 500 kB/s | an update takes | b89677d | 74e1b15 |
+| --- | --- | --- | --- |
+| the first peer, as in that script | 2 s | 2 of 4 | 0 of 4 |
+| the other | 2 s | 2 of 4 | 0 of 4 |
+| both | 2 s | 2 of 12 | 0 of 12 |
+| both | 8 s | 1 of 3 | 0 of 3 |
+
+So few runs at 8 s do not show that the rest of the bug is gone: the simulator still has it. The first reproduction of the first fault, `stutter` with seed 3, was rerun too, and held.
+
 ## Cost
 
 1. Where every dialable peer stutters, the waits that follow from the uplinks are up to sixteen times as long.
