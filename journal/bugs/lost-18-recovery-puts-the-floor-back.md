@@ -23,6 +23,23 @@ descend from the floor. Peers take whatever has the head to have the floor.
 - Beside a quorum, the verified state is the order's head only if it descends from the anchored head.
 - Without `--force`, `recover` asks again after the download whether a quorum is at work.
 
+## The late floor
+
+No look can close the time between itself and the order's arrival. So the peers now keep what the order would have made them forget (`crates/protocol/src/anchor/log/late_floor.rs`).
+
+- A peer that takes a recovery notes the floor of its last anchor, or of its lock, since the leader may have made that anchor and told nobody but its own user. It writes that beside its handovers, so it outlasts a restart.
+- Until the next anchor, a branch that has this *late floor* outranks all others that the order allows, even one that has the order's head. A voter on it votes for no other.
+- Peers tell each other the latest that they know. Otherwise those who never saw it would stay on the longer branch, and neither side would have a quorum.
+- It rules no branch out, and nobody waits for it. To keep it as the peer's own floor, as was first proposed, would have stopped every recovery from a floor that nobody has.
+
+Holders needed no new rule: an order already makes them keep every checkpoint that was sealed before it.
+
+The model is `crates/protocol/src/anchor/models/overruling.rs`. It finds a loss without the new tier, without the locks, and without the writing. `crates/protocol/tests/hostile/recoveries.rs` plays the tester's story with five peers,
+also with a restart, and with a late floor that nobody has. The first two fail without the rule, and without the telling.
+
+It costs one more message and one more tier, in version 18 of the wire. `handovers.log` has one more kind of entry, so a folder that has taken an order cannot go back to an older program.
+Where two logs conflict and the organiser chooses one that has saved nothing since they parted, the other's saved checkpoint can now win, if it is heard of before the first anchor. A rollback ends either for certain.
+
 ## Attacks
 
 A second tester of the operator's tools got past that in two ways, on real processes.
@@ -53,10 +70,15 @@ warns that an earlier order is undone, and takes `--force`.
 
 ## What is left
 
-**A checkpoint that the old quorum saves between the second look and the order's arrival is no longer protected.** That is usually one message's time, and longer if
-the quorum is cut off just then. It is lost if a longer branch turns up before the new voters' first anchor. The remedy is for a peer to keep its own floor when it takes a
-recovery whose head that floor descends from. That changes the rules for anchors and their models, and has not been tried. The expected failure is
-`a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch`.
+**A checkpoint that the old quorum saves between the second look and the order's arrival is still lost if a quorum of the new voters makes an anchor without it.** That takes a quorum in which nobody
+both knows of the checkpoint and is on a branch that has it:
+
+- The new voters are others than those who saved it, as when the old quorum is behind a cut. No rule can mend that, since a recovery exists to go on without them.
+- Those who know of it have restarted with no state, and its holders are away. They could wait, but they cannot tell that from a checkpoint that is gone for good, and the recovery would then need another.
+  The expected failure is `it_is_kept_though_its_holders_are_away_until_the_new_voters_have_made_an_anchor`.
+- They had only the lock, and were drawn to the longer branch before the order came. The model's expected failure is `it_is_kept_though_the_voters_who_are_locked_on_it_have_left_its_branch`.
+
+Its holders then set it aside, and warn. The late floor counts only until the first anchor, which names it as the floor if three of the new voters hold it. Backed epochs beyond it have no such protection.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

@@ -40,11 +40,14 @@ seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery f
 
 A second tester lost 9 or 10 backed updates with whole disks, in three runs of eight. Sleepers woke after the voters' minute with a roster that still listed the absent holders, and a skip kept it.
 Now a voter believes no roster that lacks its present life or came with a seal from before the backed epochs, and a skip on a branch that lacks the backed epochs keeps only those who have checked in. The tester's script, `lost_19_sleepers_roster.py`, then held in eight runs of eight.
-**This mend has no test in CI**: 150 simulated plays of that story did not show the bug. A host that skips before it has the newest anchor could still keep the absent; that is from reading. A third tester found nothing: the script held five more times, and so did holders that came and went, or had damaged journals.
+150 simulated plays of that story did not show the bug, so each rule has a unit test in `crates/protocol/src/anchor/absent.rs`, which fails without it. A third tester found nothing: the script held five more times, and so did holders that came and went, or had damaged journals.
+
+From reading, a host that skipped before it had the newest anchor could still keep the absent. So on such a branch a voter now believes no roster that came with a skip. If that alone keeps the voters waiting, the host begins the round again
+after 3 s, with those who have checked in. Both decisions have unit tests there. No play has shown that case.
 
 That tester also found that the way out did not say what it gave up, if a peer was running on the stale branch. That branch skips to the run's epoch, and `recover` compared only numbers.
-It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` names this wait. The test is `a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number`.
-Peers that were running on that branch still warn of a lacking quorum, which is the wrong cause. That was not mended. Those that have restarted name the right one.
+It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` names this wait. The test is `a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number`, which fails if numbers are compared.
+Peers that were running on that branch warned of a lacking quorum, which was the wrong cause. Their warning now names the backed epoch (its kind is `lacks_backed`): see `a_quorum_that_waits_for_backed_epochs_is_not_said_to_be_lacking`.
 
 ## What is left
 

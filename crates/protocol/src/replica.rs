@@ -213,7 +213,7 @@ impl Replica {
 
     /// Starts from a verified state of this peer's own, unless it already has a better one.
     pub fn resume(&mut self, cx: &mut Context, seal: Seal, state: Arc<[Payload]>) {
-        let merit = |seal: &Seal| cx.anchors.newest().merit(seal);
+        let merit = |seal: &Seal| cx.anchors.merit(seal);
         if self.position().is_none_or(|ours| merit(ours) < merit(&seal)) {
             if merit(&seal) > merit(self.tip()) {
                 self.chain = Chain::new(seal.clone());

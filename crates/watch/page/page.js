@@ -37,6 +37,9 @@ const WARNINGS = {
     `and this peer reaches ${present}. ` +
     (present < needed ? "Start the absent ones, or check this machine's connection. " : "Check that they still run, that one peer can be dialled, and that their disks have room. ") +
     "If voters are gone for good, the organiser can run swarmstep recover.",
+  lacks_backed: ({ epoch }) =>
+    `This peer's epochs are not being saved and may be lost: the voters wait for a peer that has the backed epoch ${epoch}, which this branch lacks. ` +
+    "Start the peers that were online last. If they are gone for good, the organiser can run swarmstep recover --force, which gives up the epochs that only they had.",
   conflict: () =>
     "Another peer's anchors conflict with this one's, so the run has two histories that will not merge. " +
     "The organiser can choose one with swarmstep recover.",

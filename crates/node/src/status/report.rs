@@ -235,6 +235,11 @@ pub enum Warning {
         /// How many there are.
         voters: u32,
     },
+    /// It goes on along a branch that lacks backed epochs, and the voters wait for somebody who may have them.
+    LacksBacked {
+        /// The newest of them.
+        epoch: u64,
+    },
     /// It has lately met a peer whose anchors conflict with its own.
     Conflict,
     /// It holds checkpoints that may have been saved, and that the run has gone on without.
@@ -310,6 +315,12 @@ impl fmt::Display for Warning {
                 "the swarm was split, and this peer's branch lost: {epochs} of its epochs {} discarded, and it goes on \
                  from the other branch's parameters",
                 if epochs == 1 { "was" } else { "were" },
+            ),
+            Self::LacksBacked { epoch } => write!(
+                f,
+                "this peer's epochs are not being saved and may be lost, as the voters wait for a peer that has the \
+                 backed epoch {epoch}, which this branch lacks: start the peers that were online last. If they are gone \
+                 for good, the organiser can run swarmstep recover --force, which gives up the epochs that only they had"
             ),
             Self::NotBacked { present, needed, voters } => write!(
                 f,

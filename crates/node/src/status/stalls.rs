@@ -29,6 +29,8 @@ pub(super) struct Look {
     pub present: u32,
     pub needed: u32,
     pub voters: u32,
+    /// The backed epoch that its branch lacks, if the voters wait for that.
+    pub awaits_backed: Option<u64>,
     /// Whether any trainer is expected to bring the epoch to its target.
     pub is_forecast: bool,
     pub longest_epoch: Option<Duration>,
@@ -63,9 +65,12 @@ impl Stalls {
         unbacked.or(is_unsaved.then_some(Warning::NotSaved { epochs, lacks_voters }))
     }
 
-    fn unbacked(&mut self, Look { now, backed, present, needed, voters, .. }: Look) -> Option<Warning> {
+    fn unbacked(&mut self, Look { now, backed, present, needed, voters, awaits_backed, .. }: Look) -> Option<Warning> {
         self.unbacked_since = (!backed).then(|| self.unbacked_since.unwrap_or(now));
-        (now - self.unbacked_since? >= UNBACKED_GRACE).then_some(Warning::NotBacked { present, needed, voters })
+        (now - self.unbacked_since? >= UNBACKED_GRACE).then_some(match awaits_backed {
+            Some(epoch) if present >= needed => Warning::LacksBacked { epoch },
+            _ => Warning::NotBacked { present, needed, voters },
+        })
     }
 }
 
@@ -92,6 +97,7 @@ mod tests {
                 present: 3,
                 needed: 3,
                 voters: 3,
+                awaits_backed: None,
                 is_forecast: true,
                 longest_epoch: Some(Duration::from_secs(1)),
             };
@@ -139,5 +145,13 @@ mod tests {
     fn a_run_that_has_lost_its_quorum_is_told_that_and_a_short_spell_passes_unmentioned() {
         let lost = |look: Look| Look { backed: !matches!(look.closed, 100..120 | 300..), present: 2, ..look };
         assert_eq!(first(Stalls::unsaved, lost), Some((330, Warning::NotBacked { present: 2, needed: 3, voters: 3 })));
+    }
+
+    #[test]
+    fn a_quorum_that_waits_for_backed_epochs_is_not_said_to_be_lacking() {
+        let warning =
+            |present| first(Stalls::unsaved, |it| Look { backed: false, present, awaits_backed: Some(7), ..it });
+        assert_eq!(warning(3), Some((30, Warning::LacksBacked { epoch: 7 })));
+        assert_eq!(warning(2), Some((30, Warning::NotBacked { present: 2, needed: 3, voters: 3 })));
     }
 }

@@ -326,6 +326,7 @@ impl Watcher {
             present: round.voters.min(round.heads),
             needed: voters.quorum() as u32,
             voters: voters.list().len() as u32,
+            awaits_backed: round.awaits_backed.map(|epoch| epoch.0),
             is_forecast: round.due_in.is_some(),
             longest_epoch: self.rhythm.longest(),
         };

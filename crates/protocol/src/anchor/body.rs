@@ -16,7 +16,7 @@ use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::charter::Charter;
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::keys::Signature;
-use crate::seal::Seal;
+use crate::seal::{Ballot, Seal};
 
 /// A branch stops after so many updates beyond the anchored head. Skips do not count, so no mark can bring that sooner.
 const MAX_UNANCHORED: u64 = 1 << 16;
@@ -111,6 +111,8 @@ pub enum Tier {
     HasHead,
     /// The anchor is fresh, and this is the branch that its voters were on.
     Vouched,
+    /// The anchor is a recovery, and this branch has a later floor of the voters whom that overruled.
+    HasLateFloor,
 }
 
 /// What the organiser orders when the voters cannot go on, or should not.
@@ -316,7 +318,7 @@ impl AnchorBody {
         parent.closed.saturating_sub(self.head.closed) >= MAX_UNANCHORED || parent.epoch >= self.epoch_limit()
     }
 
-    /// How a branch that ends in `seal` agrees with it. Only a peer can say that one is [`Tier::Vouched`].
+    /// How a branch that ends in `seal` agrees with it. Only a peer can give a tier above [`Tier::HasHead`].
     pub fn tier(&self, seal: &Seal) -> Tier {
         // The head descends from the floor, so a seal that has the one has the other, whatever it has forgotten.
         let has_head = seal.has_behind_it(self.head);
@@ -372,6 +374,8 @@ pub enum Proof {
     Votes(Certificate),
     /// The founder has signed that this handover is in its log. That is a *shortcut*, which only an empty log takes.
     Founder(Signature),
+    /// None: it was an anchor or a lock of this ballot when an order came. A peer keeps it on its own disk, for its floor.
+    Overruled(Ballot),
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.

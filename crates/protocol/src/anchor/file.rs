@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Anchor, AnchorId};
 use super::voters::{FileId, Voter};
-use super::votes::Votes;
+use super::votes::{Lock, Votes};
 use crate::action::{JobId, Work};
 use crate::branch::Checkpoint;
 use crate::checkpoints::Records;
@@ -205,7 +205,12 @@ impl FileWriter {
         self.synced.as_ref().filter(|file| file.anchor_id() == self.wanted.anchor_id()).map(|file| &file.votes)
     }
 
-    pub fn on_new_anchor(&mut self, cx: &Context) {
+    pub fn on_new_anchor(&mut self, cx: &mut Context) {
+        if let Some(before) = &self.wanted.newest {
+            cx.anchors.overrule_anchor(before);
+            let moves_floor = |lock: &&Lock| lock.body.floor != before.body.floor;
+            self.wanted.votes.lock().filter(moves_floor).into_iter().for_each(|lock| cx.anchors.overrule_lock(lock));
+        }
         let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
         let records = std::mem::take(&mut self.wanted.records);
         let former = listed(cx, self.wanted.former);

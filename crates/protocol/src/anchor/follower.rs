@@ -122,7 +122,7 @@ impl Follower {
                 .prevote(proposal.ballot, &proposal.body, || is_valid(cx, position, rounds, proposal))
         });
         let holds = position.checkpoints.newest_and_floor(cx, position.replica.tip(), Report::MAX_HOLDS - 1);
-        let synced = position.checkpoints.synced(position.replica.tip()).map(|synced| synced.end);
+        let synced = position.checkpoints.synced(position.replica.tip());
         // New voters can be a quorum by themselves, so each must have what the handover will make backed.
         let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
         // One that stays only to vote, or to serve its last update, must not be seated.
@@ -243,7 +243,7 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
     *body == next.with_synced(&round.head, [body.synced]).naming(body.nonces.clone())
         && position.replica.has_passed(body.head.seal)
         && position.replica.tip().has_behind_it(body.head)
-        && log.newest().tier(&round.head) >= log.newest().tier(position.replica.tip()).max(Tier::LacksBacked)
+        && log.tier(&round.head) >= log.tier(position.replica.tip()).max(Tier::LacksBacked)
         && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
         && body.voters.as_ref().map_or_else(|| !log.voters().has_revoked(cx), voters_follow)
 }

@@ -1,5 +1,6 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
+mod late_floor;
 mod shortcut;
 
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+pub use self::late_floor::LateFloor;
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 use super::body::{Anchor, AnchorBody, AnchorId, Proof};
 use super::voters::Voters;
@@ -56,7 +58,7 @@ pub struct AnchorLog {
     shortcut: Option<Anchor>,
     /// The latest genuine shortcut that it has been shown.
     outrun_by: AnchorId,
-    /// The shortcuts, and the handovers from a gap, that are not yet on the disk.
+    /// The shortcuts, the handovers from a gap and the overruled anchors that are not yet on the disk.
     pub(super) unwritten: Vec<Anchor>,
     newest: Anchor,
     /// When that was made, if this peer has been told.
@@ -64,6 +66,8 @@ pub struct AnchorLog {
     saved: Option<Checkpoint>,
     /// What the newest anchor said when the last order came.
     overruled: Option<Arc<AnchorBody>>,
+    /// While the newest anchor is an order, the latest floor from before it that this peer knows of.
+    late: Option<LateFloor>,
 }
 
 impl AnchorLog {
@@ -85,6 +89,7 @@ impl AnchorLog {
             made_at: None,
             saved: None,
             overruled: None,
+            late: None,
         }
     }
 
@@ -235,7 +240,10 @@ impl AnchorLog {
         if anchor.saves() {
             self.saved = Some(anchor.body.floor);
         }
-        (self.newest, self.made_at) = (anchor, None);
+        self.late.take_if(|_| !anchor.body.is_order());
+        self.made_at = None;
+        let before = std::mem::replace(&mut self.newest, anchor);
+        self.overrule_anchor(&before);
     }
 
     /// The handovers that are later than `id`, and than any gap.

@@ -8,6 +8,7 @@
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes in a [`file`].
 //! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named.
 
+mod absent;
 mod body;
 mod file;
 mod follower;
@@ -27,13 +28,14 @@ mod witnesses;
 
 use std::sync::Arc;
 
+pub(crate) use self::absent::is_away;
 pub use self::body::{Anchor, AnchorBody, AnchorId, Order, PastFloor, Proof, Tier};
 use self::file::FileWriter;
 pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
-pub use self::log::{AnchorError, AnchorLog};
+pub use self::log::{AnchorError, AnchorLog, LateFloor};
 pub(crate) use self::nonces::Challenge;
 pub use self::nonces::Nonce;
 pub use self::resignations::Resignation;

@@ -31,12 +31,6 @@ struct Entry {
     was_found: bool,
 }
 
-/// A synced state, and the last of the synced updates that follow from it.
-pub(crate) struct Synced {
-    pub base: Rank,
-    pub end: Rank,
-}
-
 #[derive(Default)]
 pub(super) struct Journal {
     updates: BTreeMap<Rank, Entry>,
@@ -113,11 +107,22 @@ impl Checkpoints {
     }
 
     /// How much of `tip`'s history the disk could bring back after a blackout.
-    pub fn synced(&self, tip: &Seal) -> Option<Synced> {
+    pub fn synced(&self, tip: &Seal) -> Option<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
         let base = &self.stored.values().rfind(|it| it.condition == Condition::Verified && is_ours(&it.seal))?.seal;
         let end = self.journal.sound_after(base).take_while(|seal| is_ours(seal)).last().unwrap_or(base);
-        Some(Synced { base: base.rank(), end: end.rank() })
+        Some(end.rank())
+    }
+
+    /// The states from which the disk may lead beyond `floor` in `tip`'s history. What was found at the start counts too,
+    /// since epochs may have been backed on its word in an earlier life. Those before the newest that is verified do not.
+    pub(super) fn bases_beyond(&self, floor: Rank, tip: &Seal) -> Vec<Rank> {
+        let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
+        let ours = || self.stored.iter().filter(|(_, it)| is_ours(&it.seal));
+        let verified = ours().rfind(|(_, it)| it.condition == Condition::Verified).map(|(rank, _)| rank);
+        let end = |base| self.journal.after(base).take_while(|seal| is_ours(seal)).last().unwrap_or(base).rank();
+        let bases = ours().filter(|(rank, it)| Some(*rank) >= verified && end(&it.seal) > floor);
+        bases.map(|(&rank, _)| rank).collect()
     }
 
     /// Syncs a holder's new state: as an update if it has the one before, and whole if not or if it `is_stored` anyway.
@@ -170,7 +175,7 @@ impl Checkpoints {
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
-        let merit = |cx: &Context, seal: &Seal| cx.anchors.newest().merit(seal);
+        let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
         let guarded: Vec<Rank> = self.stored.keys().copied().filter(|&it| self.may_have_been_saved(it)).collect();
         self.delete(cx, |cx, old| {
             let is_replaced = !old.checkpoint || checkpoint && !old.is_savable();

@@ -113,9 +113,7 @@ impl Checkpoints {
 
     /// Whether its disk showed at the start that it had reached this epoch on a branch that lacks the anchored head.
     pub fn reached_off_branch(&self, cx: &Context, epoch: Epoch) -> bool {
-        self.last_found
-            .as_ref()
-            .is_some_and(|seal| seal.epoch == epoch && cx.anchors.newest().tier(seal) < Tier::HasHead)
+        self.last_found.as_ref().is_some_and(|seal| seal.epoch == epoch && cx.anchors.tier(seal) < Tier::HasHead)
     }
 
     pub fn is_writing(&self) -> bool {

@@ -104,7 +104,7 @@ impl Resume {
 
 /// Replaying is slow, and for nothing if the swarm is known to be further on.
 fn is_worth_it(cx: &Context, replica: &Replica, end: &Seal) -> bool {
-    cx.anchors.newest().merit(end) >= cx.anchors.newest().merit(replica.tip())
+    cx.anchors.merit(end) >= cx.anchors.merit(replica.tip())
 }
 
 impl Checkpoints {
@@ -141,7 +141,7 @@ impl Checkpoints {
             return;
         }
         let needs = replica.is_held_back && !replica.has_lost_state() || replica.is_bereft();
-        let merit = |seal: &Seal| cx.anchors.newest().merit(seal);
+        let merit = |seal: &Seal| cx.anchors.merit(seal);
         let bases = self.stored.values().filter(|it| needs && !matches!(it.condition, Condition::Writing(_)));
         let ends = bases.flat_map(|base| {
             let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));

@@ -83,11 +83,11 @@ impl Checkpoints {
         kept.extend(pinned.map(|pinned| pinned.rank).into_iter().chain(self.journal.base().filter(|_| holds)));
         kept.extend(&self.lent);
         // Epochs may have been backed on this disk's word, even if it is no longer a holder's or is writing a newer base.
-        let synced = self.synced(tip).filter(|synced| synced.end > anchor.body.floor.rank);
-        kept.extend(synced.as_ref().map(|synced| synced.base));
+        let bases = self.bases_beyond(anchor.body.floor.rank, tip);
+        kept.extend(&bases);
         self.delete(cx, |_, stored| stored.checkpoint && !kept.contains(&stored.seal.rank()));
         if !holds {
-            let spent = synced.map_or(anchor.body.floor.rank, |synced| synced.base.min(anchor.body.floor.rank));
+            let spent = bases.into_iter().fold(anchor.body.floor.rank, Rank::min);
             self.journal.delete(cx, |_, update| update.rank() <= spent);
             self.journal.base().into_iter().for_each(|base| self.journal.on_lost(base));
         }

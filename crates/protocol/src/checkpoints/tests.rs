@@ -244,7 +244,26 @@ fn a_former_holder_keeps_its_journal_until_the_floor_has_passed_it() {
         save(&mut cx, &seals[floor], 3);
         checkpoints.recall(&mut cx, Records::new(), &seals[30], None);
         checkpoints.delete_superseded(&mut cx, &seals[30], None, false);
-        assert_eq!(checkpoints.synced(&seals[30]).map(|synced| synced.end.closed), end);
+        assert_eq!(checkpoints.synced(&seals[30]).map(|synced| synced.closed), end);
+    }
+}
+
+#[test]
+fn a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floor() {
+    let seals = history(30);
+    for (is_read, holds) in [(true, false), (false, false), (true, true)] {
+        let mut cx = anchored(&[&seals[10]], 3);
+        let base = StoredState { seal: seals[10].unchecked(), checkpoint: true };
+        let mut checkpoints =
+            Checkpoints::new(&mut cx, vec![base], seals[11..=23].iter().map(Seal::unchecked).collect(), 0);
+        checkpoints.stored.values_mut().filter(|_| is_read).for_each(|it| it.condition = Condition::Verified);
+        for (floor, end) in [(20, Some(23)), (30, None)] {
+            save(&mut cx, &seals[floor], 3);
+            checkpoints.recall(&mut cx, Records::new(), &seals[30], None);
+            checkpoints.delete_superseded(&mut cx, &seals[30], None, holds);
+            let replayed = checkpoints.stored.values().flat_map(|base| checkpoints.journal.after(&base.seal));
+            assert_eq!(replayed.map(|seal| seal.closed).max(), end, "read: {is_read}, a holder: {holds}");
+        }
     }
 }
 

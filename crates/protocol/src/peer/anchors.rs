@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use super::hails::ASK_GAP;
 use super::{Life, Peer};
-use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof, Witnesses};
+use crate::anchor::{
+    ANCHOR_DELAY, Anchor, AnchorError, AnchorId, LateFloor, MAX_ANCHORS_SENT, Position, Proof, Witnesses,
+};
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
@@ -77,6 +79,7 @@ impl Peer {
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
+            AnchorMessage::LateFloor(late) => self.on_late_floor(from, late),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);
@@ -135,7 +138,7 @@ impl Peer {
         }
     }
 
-    /// Sends a peer the anchors after `theirs`, if there are any.
+    /// Sends a peer the anchors after `theirs`, if there are any, and the late floor.
     pub(super) fn send_anchors(&mut self, to: PeerId, theirs: AnchorId) {
         let log = &self.cx.anchors;
         let anchors = log.shortest_news_for(theirs);
@@ -146,6 +149,22 @@ impl Peer {
             if passes_shortcut {
                 self.send_shortcut(to);
             }
+        }
+        self.send_late_floor(to);
+    }
+
+    /// Peers that rank branches by different floors would never come together.
+    pub(super) fn send_late_floor(&mut self, to: PeerId) {
+        if let Some(late) = self.cx.anchors.late_floor() {
+            self.cx.send_anchoring(to.into(), AnchorMessage::LateFloor(late));
+        }
+    }
+
+    fn on_late_floor(&mut self, from: PeerId, theirs: LateFloor) {
+        if self.cx.anchors.hear_late_floor(theirs) {
+            self.next_to_hear(from).into_iter().for_each(|receiver| self.send_late_floor(receiver));
+        } else if let Some(ours) = self.cx.anchors.late_floor_after(theirs) {
+            self.cx.send_anchoring(from.into(), AnchorMessage::LateFloor(ours));
         }
     }
 

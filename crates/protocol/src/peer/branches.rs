@@ -65,11 +65,17 @@ impl Peer {
 
     /// The tier of a branch, by its seals alone.
     fn tier_of(&self, chain: &Chain, is_alive: bool) -> Tier {
-        let (anchor, is_fresh) = (self.cx.anchors.newest(), self.cx.anchors.age(self.cx.now).is_some());
-        match anchor.tier(chain.tip()) {
-            Tier::HasHead if is_alive && is_fresh && chain.is_inherited_from(anchor.head.seal, None) => Tier::Vouched,
+        match self.cx.anchors.tier(chain.tip()) {
+            Tier::HasHead if self.is_vouched(chain, is_alive) => Tier::Vouched,
             tier => tier,
         }
+    }
+
+    /// Whether a branch that `is_alive` goes on from the head of a fresh anchor, by rounds that nobody could have made up.
+    fn is_vouched(&self, chain: &Chain, is_alive: bool) -> bool {
+        let (anchor, is_fresh) = (self.cx.anchors.newest(), self.cx.anchors.age(self.cx.now).is_some());
+        let has_head = || anchor.tier(chain.tip()) == Tier::HasHead;
+        is_alive && is_fresh && has_head() && chain.is_inherited_from(anchor.head.seal, None)
     }
 
     /// Whether a peer's seals are worth asking for, if what it says is true.
@@ -104,8 +110,8 @@ impl Peer {
         let is_behind = tip.lineage == ours.lineage && tip.rank() < ours.rank() && self.may_go_on();
         // Any seal can claim the head. While there is a quorum, a peer in a working round waits for seals that prove it.
         let is_fresh = self.cx.anchors.age(self.cx.now).is_some();
-        let is_proven =
-            tier == Tier::Vouched || !(is_fresh && self.replica.has_announced() && self.turnout().is_some());
+        let is_proven = self.is_vouched(theirs, is_alive)
+            || !(is_fresh && self.replica.has_announced() && self.turnout().is_some());
         let is_better = continues || !is_behind && is_proven && (tier, tip.rank()) > (self.tier(true), ours.rank());
         tier > Tier::BelowFloor && tip.hash() != ours.hash() && is_credible && is_better
     }

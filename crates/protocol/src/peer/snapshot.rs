@@ -7,7 +7,7 @@ use super::{Assurance, Life, Peer};
 use crate::anchor::{AnchorLog, Voter};
 use crate::branch::Rank;
 use crate::contribution::Unsound;
-use crate::ids::BytesPerSecond;
+use crate::ids::{BytesPerSecond, Epoch};
 use crate::note::Activity;
 use crate::rows::Seating;
 use crate::seal::Seal;
@@ -67,6 +67,8 @@ pub struct RoundSnapshot {
     pub heads: u32,
     /// How many of the voters its roster lists.
     pub voters: u32,
+    /// The newest backed epoch, if its branch lacks that and the voters wait for somebody who may have it.
+    pub awaits_backed: Option<Epoch>,
     /// How many of those present hold the saved checkpoint, if they have been counted.
     pub saved_copies: Option<u32>,
     /// When the swarm expects to have its target: zero once it has, and `None` if there is no forecast.
@@ -110,6 +112,7 @@ impl Peer {
                 seated: round.seat.is_some(),
                 heads,
                 voters: voters.count() as u32,
+                awaits_backed: self.awaits_backed().then_some(self.cx.anchors.newest().lasting.epoch),
                 saved_copies: round.copies.filter(|(epoch, _)| Some(*epoch) == saved).map(|(_, copies)| copies),
                 due_in: round.outlook(self.cx.now).within(),
             })

@@ -9,12 +9,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::{AnchorBody, AnchorId, AnchorLog, Tier, Voter};
+use crate::anchor::{AnchorBody, AnchorId, AnchorLog, Tier, Voter, is_away};
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
 use crate::plan::Plan;
-use crate::roster::Card;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 
@@ -100,7 +99,7 @@ impl Peer {
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
         let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
-        let is_astray = goes_on && self.cx.anchors.newest().tier(self.replica.tip()) < Tier::HasHead;
+        let is_astray = goes_on && self.cx.anchors.tier(self.replica.tip()) < Tier::HasHead;
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
         let is_complete = self.is_everybody_back();
         self.clearance.complete_since = is_complete.then(|| self.clearance.complete_since.unwrap_or(self.cx.now));
@@ -278,15 +277,9 @@ impl Peer {
     }
 
     /// No time makes it safe to give up backed epochs: those who have them may only be cut off.
-    fn awaits_backed(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| {
-            // A sleeper's roster lists those who have gone since. It may be one if it lacks this life of this peer, or
-            // came with a seal from before the backed epochs.
-            let anchor = self.cx.anchors.newest();
-            let is_passed = round.plan.term == 0 && round.parent.epoch < anchor.lasting.epoch;
-            let may_be_old = (round.seat.is_none() || is_passed) && anchor.lacks_lasting(&round.parent);
-            may_be_old || lacks_backed(&self.cx.anchors, &round.plan, &round.parent)
-        })
+    pub(super) fn awaits_backed(&self) -> bool {
+        let log = &self.cx.anchors;
+        self.round.as_ref().is_some_and(|it| log.may_lack_backed(&it.plan, &it.parent, it.seat.is_some()))
     }
 
     fn is_newly_astray(&self) -> bool {
@@ -322,20 +315,6 @@ impl Peer {
     }
 }
 
-/// Whether to anchor a round on `head` would give up backed epochs that somebody who is not in it may still have.
-fn lacks_backed(log: &AnchorLog, plan: &Plan, head: &Seal) -> bool {
-    let (anchor, keepers) = (log.newest(), || log.voters_and_holders().chain(log.former_voters()));
-    // A blackout may cost the last of them, but not to make haste past a disk that is there, and has yet to be read.
-    let lacks_any = anchor.tier(head) < Tier::HasHead && !head.has_behind_it(anchor.lasting);
-    anchor.lacks_lasting(head) && keepers().any(|peer| is_away(plan, peer))
-        || lacks_any && keepers().any(|peer| plan.card_of(peer).is_some_and(Card::has_unread_disk))
-}
-
-/// One that has yet to read its disk may still bring what is on it.
-fn is_away(plan: &Plan, peer: &PeerKey) -> bool {
-    plan.card_of(peer).is_none_or(Card::has_unread_disk)
-}
-
 /// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
 /// are away if a quorum `has_met` on that branch since this peer started.
 fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait> {
@@ -347,7 +326,7 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
     }
-    if lacks_backed(log, plan, head) {
+    if log.lacks_backed(plan, head) {
         return Some(Wait::Backed { epoch: anchor.lasting.epoch });
     }
     let marks = plan.elders().filter_map(|card| card.started).map(|started| started.mark);

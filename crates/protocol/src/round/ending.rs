@@ -64,7 +64,9 @@ impl Round {
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
-                if verdict::is_outdated(cx, host, plan) || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
+                if verdict::is_outdated(cx, host, plan)
+                    || verdict::is_doubted(cx, host, plan, parent)
+                    || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
                 {
                     return Some(Outcome::Regroup(roster(false)));
                 }
@@ -72,7 +74,7 @@ impl Round {
                 return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
                 // Voters go by this roster to tell whether anybody is away who may have the backed epochs.
-                let roster = roster(matches!(ending, Ending::Skip(_)) && !cx.anchors.newest().lacks_lasting(parent));
+                let roster = roster(matches!(ending, Ending::Skip(_)) && cx.anchors.skip_keeps_unheard(parent));
                 let body = verdict::body(cx, plan, parent, ending, roster);
                 match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
                     Ok(proposal) => decider.propose(proposal),
@@ -84,7 +86,8 @@ impl Round {
                     || verdict::is_shut(cx, host, plan)
                     || verdict::guests_bring_quorum(cx, host, plan)
                     || verdict::needs_upkeep(cx, host, plan, upload)
-                    || verdict::needs_new_cards(cx, host, plan, upload))
+                    || verdict::needs_new_cards(cx, host, plan, upload)
+                    || verdict::is_doubted(cx, host, plan, parent))
             {
                 return Some(Outcome::Regroup(roster(false)));
             }

@@ -154,6 +154,11 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
         && (others().any(|id| !host.register.has(id)) || host.register.cards().any(|card| has_changed(&card)))
 }
 
+/// Whether the round should begin again because its roster cannot show the voters that everybody is back.
+pub(super) fn is_doubted(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
+    host.age(cx) > YOUNG && is_gathered(cx, host, plan) && cx.anchors.doubts_roster(plan, parent)
+}
+
 /// Whether a rollback has come since the round's parent. Only a mustered round may seal under it.
 pub(super) fn predates_rollback(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
     plan.term == 0 && parent.eras.rollback < cx.anchors.newest().rollback && is_gathered(cx, host, plan)

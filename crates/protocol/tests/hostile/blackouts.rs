@@ -410,6 +410,16 @@ fn restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off(
 }
 
 #[test]
+fn peers_that_lack_backed_epochs_show_that_the_voters_wait_for_those() {
+    let (mut swarm, told, cut) = restarted_without_the_holders(0, false);
+    swarm.run(NAP, |_| false, |_, _| {});
+    for (index, peer) in swarm.peers().enumerate() {
+        let awaited = peer.snapshot().round.expect("each side has a round").awaits_backed;
+        assert_eq!(awaited >= Some(told.epoch), !cut.contains(&index), "peer {index}: {awaited:?}");
+    }
+}
+
+#[test]
 fn the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_without_them() {
     let (mut swarm, _, cut) = restarted_without_the_holders(0, false);
     swarm.run(Duration::from_secs(100), |_| false, |_, _| {});

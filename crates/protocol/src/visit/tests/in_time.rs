@@ -293,14 +293,13 @@ fn a_recovery_does_not_go_on_from_a_state_that_a_quorum_has_left_behind_during_t
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 18")]
 fn a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch() {
     let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
     let (mut log, signer) = (AnchorLog::new(&CHARTER, ORGANISER), FakeSigner(ORGANISER));
     let order = Anchor { proof: Proof::Organiser(signer.sign(&order.hash())), body: order.into() };
     anchors(&[1, 3]).into_iter().chain([order]).for_each(|anchor| assert!(log.accept(anchor, &signer).unwrap()));
-    let (saved, longer) = (log.newest().merit(&history()[3]), log.newest().merit(&loner().seals[9]));
-    assert!(saved > longer, "known issue LOST 18: the order has put the floor back");
+    let (saved, longer) = (log.merit(&history()[3]), log.merit(&loner().seals[9]));
+    assert!(saved > longer, "the order has put the floor back");
 }
 
 #[test]

@@ -1,0 +1,85 @@
+//! The floor that the old voters may have saved while a recovery was on its way to them.
+//!
+//! An order names the floor that the organiser knew of. If the overruled voters had a later one, that is the *late floor*.
+//! Until the new voters' first anchor, a branch that has it outranks all others. It rules no branch out, so a recovery
+//! goes on even if nobody has it. That is also why a peer's word for it will do: a liar can only make its branch win
+//! while there is no quorum, as it can by calling that the longest.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::AnchorLog;
+use crate::anchor::{Anchor, AnchorBody, AnchorId, Lock, Proof, Tier};
+use crate::branch::Rank;
+use crate::seal::{Ballot, Seal};
+
+/// The floor of an anchor or a lock that an order has overruled. The latest descends from all that its log has saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LateFloor {
+    anchor: AnchorId,
+    ballot: Ballot,
+    floor: Rank,
+}
+
+impl AnchorLog {
+    /// How a branch that ends in `seal` agrees with the newest anchor, and with the late floor.
+    pub fn tier(&self, seal: &Seal) -> Tier {
+        let (tier, late) = (self.newest().tier(seal), self.late_floor());
+        let has_it = tier > Tier::BelowFloor && late.is_some_and(|late| seal.has_behind_it(late.floor));
+        if has_it { Tier::HasLateFloor } else { tier }
+    }
+
+    /// Orders the states that a peer might go on from.
+    pub fn merit(&self, seal: &Seal) -> (Tier, Rank) {
+        (self.tier(seal), seal.rank())
+    }
+
+    /// The late floor, while the newest anchor is a recovery that names an earlier one.
+    pub(crate) fn late_floor(&self) -> Option<LateFloor> {
+        let order = self.newest();
+        self.late.filter(|late| order.is_order() && !order.is_rollback() && late.floor.epoch > order.floor.rank.epoch)
+    }
+
+    /// The latest that it knows of, if that is later than `theirs`. It may show that theirs was never saved.
+    pub(crate) fn late_floor_after(&self, theirs: LateFloor) -> Option<LateFloor> {
+        self.late.filter(|&ours| ours > theirs)
+    }
+
+    /// Takes a peer's word. True if it is news.
+    pub(crate) fn hear_late_floor(&mut self, late: LateFloor) -> bool {
+        let is_news = self.newest().is_order() && late.anchor.era < self.id().era && Some(late) > self.late;
+        if is_news {
+            self.late = Some(late);
+        }
+        is_news
+    }
+
+    /// Notes this peer's lock, if an order has overruled it. It may be an anchor that only its leader knows of.
+    pub(in crate::anchor) fn overrule_lock(&mut self, lock: &Lock) {
+        self.overrule(lock.body.clone(), lock.certificate.ballot);
+    }
+
+    /// The same for an anchor that the voters have made.
+    pub(in crate::anchor) fn overrule_anchor(&mut self, anchor: &Anchor) {
+        if let Proof::Votes(certificate) = &anchor.proof {
+            self.overrule(anchor.body.clone(), certificate.ballot);
+        }
+    }
+
+    /// What the vote file has is replaced by the order, so the late floor is written beside the handovers.
+    fn overrule(&mut self, body: Arc<AnchorBody>, ballot: Ballot) {
+        if self.hear_late_floor(LateFloor { anchor: body.id, ballot, floor: body.floor.rank }) {
+            self.unwritten.push(Anchor { body, proof: Proof::Overruled(ballot) });
+        }
+    }
+
+    /// Takes up what was so written, once the handovers are in the log.
+    pub(super) fn restore_late_floor(&mut self, written: &[Anchor]) {
+        for Anchor { body, proof } in written {
+            if let Proof::Overruled(ballot) = *proof {
+                self.hear_late_floor(LateFloor { anchor: body.id, ballot, floor: body.floor.rank });
+            }
+        }
+    }
+}
