@@ -275,6 +275,8 @@ At b22b046, 2 failed of the 2,000 plain seeds of 80000000..80002000, and 3 of th
 | 80002499, 80002543 | all five | waits for quorum, at 60.0 and 136.1 s | The only dialable peer could not read its state: [LATE 11](bugs/late-11-hung-voters-hide-a-lost-quorum.md#when-the-only-dialable-peer-cannot-read-its-state) | they meet and answer, and train once it can |
 | 2061, from an earlier batch | `empty-folders,old-disks,full-disks` | waits for voters, at 60.0 s | LATE 30 | mended |
 
+At aa6381d, which has those fixes, none failed of the 1,800 new seeds of 81000000..81001800. They were played in runs of 60, two with all five and then one plain. At the rates above about five would have.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and
