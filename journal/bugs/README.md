@@ -56,6 +56,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 25](wrong-25-rollback-warns-of-another-history.md) | `rollback` says that a checkpoint of the run's own history may be of another | fixed |
 | [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | fixed |
 | [WRONG 30](wrong-30-status-misses-a-running-peer.md) | after a start on a full disk, `status` called the peer "not running" for good | fixed |
+| [WRONG 31](wrong-31-resized-parameter.md) | after `resize_token_embeddings`, every batch put a wrong gradient into the run | fixed |
 
 ## Security holes
 

@@ -21,6 +21,9 @@ seals until its next start. The log is left as it is.
 `a_helper_starts_on_a_full_disk` and `a_helper_starts_although_a_file_that_it_can_do_without_is_unreadable`
 (`crates/cli/tests/volunteer/disks.rs`). Both failed before.
 
+A tester of the clients found at 0c8a5b6 that a Python peer still raised if it could not write down a new cap or `history_bytes`. It now warns as `join` does:
+`test_limits_that_cannot_be_written_down_are_only_a_warning` failed before.
+
 ## Cost
 
 `swarmstep status` does not find a peer that started on a full disk [until that has room](wrong-30-status-misses-a-running-peer.md), and shows what its folder last had. The peer says so.

@@ -14,13 +14,16 @@ A read of `backed` waited for the anchor only after five seconds of that.
 
 ## Fix
 
-It waits after a second and a half. The check from outside is unchanged.
+It waits after 0.9 s. The check from outside is unchanged.
+
+At first it waited after 1.5 s, which with the wait of 2 s could exceed the three that are allowed. A later check saw 3.8 s in two cases of 33, on a machine with three times as much work as cores.
+That could not be repeated at will, so no real process has shown that the shorter time ends it.
 
 ## Tests
 
-`test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most`, in `python/tests/test_branches.py`, failed before.
+`test_such_a_loop_waits_for_an_anchor_after_a_second_at_most`, in `python/tests/test_branches.py`, failed before.
 
 ## Cost
 
-A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every second and a half. A second tester measured a fifth fewer steps with epochs of 0.4 s, and no loss with epochs of 2 s.
+A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every 0.9 s. With 1.5 s a second tester measured a fifth fewer steps with epochs of 0.4 s, and no loss with epochs of 2 s. That was not measured again.
 `status()["backed_epoch"]` never waits.

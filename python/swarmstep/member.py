@@ -34,7 +34,7 @@ SAMPLES_ALWAYS_ALLOWED = 1024
 MOST_LOAD_TRIES = 4
 """Signals do not reach a load, but a device can fail, and a debugger can throw an exception into a thread."""
 
-_UNANCHORED_S = 1.5
+_UNANCHORED_S = 0.9
 _ANCHOR_WAIT_S = 2.0
 """See `Member.backed`."""
 
@@ -183,7 +183,7 @@ class Member:
         """Whether a quorum of the voters has reached `epoch`, and has been on its branch since this peer was there.
 
         It is false for about a second after each new epoch. A loop whose epochs are quicker than that would never see
-        it true. So after a second and a half of that, one read waits for up to two.
+        it true. So after 0.9 s of that, one read waits for up to two.
         """
         now = time.monotonic()
         if not self._awaits_anchor():

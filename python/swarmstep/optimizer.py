@@ -81,6 +81,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
         self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
         self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
+        self._places = self._current_places()
         if idle := [tensor.name for tensor, ours in self._frozen if ours.requires_grad]:
             advice = "it will never change, so save the work with requires_grad_(False)"
             others = f", like {len(idle) - 1} more," if len(idle) > 1 else ""
@@ -233,6 +234,16 @@ class Optimizer(Member, torch.optim.Optimizer):
                 "a parameter has been replaced, added or removed since the Optimizer was made, so the model is no "
                 "longer the run's: finish building it first, and load no weights into it afterwards"
             )
+        # `.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours.
+        if (places := self._current_places()) != self._places:
+            weights.match_again(self._trained + self._frozen, self.run)
+            self._places = places
+
+    def _current_places(self) -> list[tuple[object, ...]]:
+        return [
+            (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
+            for _, ours in self._trained + self._frozen
+        ]
 
     def _current_versions(self) -> list[tuple[int, int]]:
         """PyTorch counts a parameter's changes, but not those through `.data` or NumPy, so the values are hashed."""

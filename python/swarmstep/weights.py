@@ -9,7 +9,7 @@ import torch
 from torch import nn
 
 from .errors import ModelMismatchError
-from .records import Run
+from .records import Run, Tensor
 
 MOST_DIFFERENCES_NAMED = 6
 # Only a file from `save_weights` has this in its metadata. Exports and peers' own files do not.
@@ -55,12 +55,25 @@ def _is_first_weights(path: str | os.PathLike[str]) -> bool:
 def match(model: nn.Module, run: Run) -> dict[str, torch.Tensor]:
     """The model's tensors under the run's names. Raises `ModelMismatchError`, naming those that differ."""
     named = _named(model)
-    differences = list(_differences(named, run))
+    _refuse(list(_differences(named, run)), run)
+    return named
+
+
+def match_again(pairs: list[tuple[Tensor, torch.Tensor]], run: Run) -> None:
+    """Raises `ModelMismatchError` if tensors that did match now have another shape, or each other's memory."""
+    misshapen = [_misshapen(theirs, ours) for theirs, ours in pairs if tuple(ours.shape) != theirs.shape]
+    _refuse([*misshapen, *_shared_memory({theirs.name: ours for theirs, ours in pairs})], run)
+
+
+def _misshapen(theirs: Tensor, ours: torch.Tensor) -> str:
+    return f"{theirs.name} is {list(ours.shape)} here and {list(theirs.shape)} in the run"
+
+
+def _refuse(differences: list[str], run: Run) -> None:
     if differences:
         shown, more = differences[:MOST_DIFFERENCES_NAMED], len(differences) - MOST_DIFFERENCES_NAMED
         listed = "; ".join(shown) + (f"; and {more} more" if more > 0 else "")
         raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. Ask the organiser for its code")
-    return named
 
 
 def _named(model: nn.Module) -> dict[str, torch.Tensor]:
@@ -87,7 +100,7 @@ def _differences(named: dict[str, torch.Tensor], run: Run) -> Iterator[str]:
         if (ours := named.get(name)) is None:
             yield f"{name} is missing"
         elif tuple(ours.shape) != theirs.shape:
-            yield f"{name} is {list(ours.shape)} here and {list(theirs.shape)} in the run"
+            yield _misshapen(theirs, ours)
         elif theirs.group is not None and not ours.requires_grad:
             yield f"{name} is frozen here and trained in the run"
         elif (first := first_names.setdefault(id(ours), name)) != name:

@@ -6,6 +6,7 @@ import subprocess
 import time
 from types import SimpleNamespace
 
+import pytest
 from runs import PATIENCE_S, command, wait_until
 from swarmstep import member
 
@@ -70,14 +71,15 @@ def test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed(
     assert first.status()["backed_epoch"] >= first.epoch
 
 
-def test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most(office, monkeypatch):
+@pytest.mark.parametrize("second_read", [1.0, 2.0])
+def test_such_a_loop_waits_for_an_anchor_after_a_second_at_most(office, monkeypatch, second_read):
     office.init(1)
     first = office.first()
     clock = SimpleNamespace(now=0.0, sleep=lambda seconds: setattr(clock, "now", clock.now + seconds))
     clock.monotonic = lambda: clock.now
     monkeypatch.setattr(member, "time", clock)
     monkeypatch.setattr(first, "_awaits_anchor", lambda: clock.now < 2.5)
-    for clock.now in (0.0, 2.0):
+    for clock.now in (0.0, second_read):
         _ = first.backed
     assert clock.now >= 2.5
 

@@ -151,6 +151,13 @@ def test_the_monthly_cap(office):
             ann.skip()
 
 
+def test_limits_that_cannot_be_written_down_are_only_a_warning(office, capfd):
+    office.init(1)
+    (office.first_folder / "caps.unfinished").mkdir()
+    assert office.first(history_bytes=0).epoch == 0
+    assert "these limits again" in capfd.readouterr().err
+
+
 def test_a_folder_or_a_port_in_use(office):
     office.init(1)
     first = office.first()

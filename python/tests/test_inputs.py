@@ -371,6 +371,19 @@ def test_a_parameter_that_is_replaced_is_refused(office):
         optimizer.step(samples=16)
 
 
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("change", ["grown", "shrunk", "shared"])
+def test_so_is_one_that_is_given_another_shape_or_the_memory_of_another(office, change, is_frozen):
+    model = nn.Sequential(nn.Linear(2, 2), nn.Linear(2, 2))
+    model[0].bias.requires_grad_(not is_frozen)
+    model, optimizer = begin(office, model)
+    model[0].bias.data = {"grown": torch.zeros(3), "shrunk": torch.zeros(1), "shared": model[1].bias.data}[change]
+    for call in [lambda: optimizer.step(samples=16), optimizer.skip]:
+        sum(it.sum() for it in model.parameters()).backward()
+        with pytest.raises(swarmstep.ModelMismatchError, match=r"0\.bias"):
+            call()
+
+
 def set_data(tensor):
     tensor.data = tensor.data + 1
 

@@ -1,5 +1,6 @@
 //! The node as Python calls it. python/swarmstep/_core.pyi has the same methods.
 
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU64;
 use std::path::{self, Path, PathBuf};
@@ -14,6 +15,7 @@ use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::Phase;
 use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation, look_up};
 use swarmstep_protocol::{Computed, Rows, Unsound};
+use swarmstep_watch::AboveBar;
 
 use crate::desk::Ids;
 use crate::errors::{self, DataSetError, StoppedError};
@@ -85,7 +87,9 @@ impl PyNode {
         config.search_patience = search_patience;
         let life = patience::in_background(py, move || Life::start(config, keep_parameters, show_progress))?;
         let life = life.map_err(|error| errors::of_start(&error))?;
-        caps.keep_in(&life.folder).map_err(errors::of_folder)?;
+        if let Err(error) = caps.keep_in(&life.folder) {
+            let _ = AboveBar.write_all(format!("Give these limits again at the next start: {error}\n").as_bytes());
+        }
         Ok(Self {
             life,
             search_patience,
