@@ -415,4 +415,3 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_second_copy_of_the_first_peer_with_other_voters…` lets the later copy have left as a copy | Yes. It failed once under load because both copies had met one peer, after which the later is promised to leave | Yes, as a reviewer found by reading. The warning is demanded as before, and the other four must still leave without an error |
 | `a_backup_outranks_its_originals_orders_on_a_clock_that_is_sixty_years_behind` and the expected failure beside it become `whichever_folder_signs_and_whatever_its_clock_says…` (LOST 16) | Yes. Both demanded an era far ahead of the signer's clock, which caused the new bug | not yet |
 | `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | not yet |
-| The forged calls in `hostile/handovers.rs` have the new field `is_slow`, as false (HANG 31) | No | not yet |

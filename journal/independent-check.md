@@ -342,3 +342,25 @@ through 596 kills, 648 pauses, 54 blackouts and 31 old or empty disks.
 | `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
 
 Outside those cases, the same tester still lost saved epochs to `recover`: see [LOST 18](bugs/lost-18-recovery-puts-the-floor-back.md#what-is-left). One start of 16 peers, among 53, did not get them all to epoch 3 in 150 s. Its logs were not kept.
+
+## At 0c8a5b6
+
+On 2027-01-06, on a release build, by another who wrote none of the code. All of `after-fixes` was played with seed 7101, with no rule changed, at a load average of 17 to 69. It was then played with 7102, at 70 to 90, with
+new rules for `backed_epoch`. Each case was played once, four at a time. **Of 66 runs 57 held and 9 failed: 4 with 7101, and 5 with 7102. No check for lost data, a lower epoch or a wrong update failed.**
+The checker judged 168,937 answers and 1,029 saved checkpoints, and recomputed all 8,912 updates, through 1,142 kills, 1,190 pauses, 101 blackouts and 66 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `blinks`, both seeds; `home-storm` 7101 | WRONG 9 | After pauses of 0.41 to 1.37 s, seven backed answers are one or two epochs below what is saved |
+| `one-empty-disk-of-three`, `early-quitter`, both seeds | HANG 4 | As at 1182215 |
+| `home-storm`, `one-bad-pair`, both 7102 | [LATE 17](bugs/late-17-backed-false-for-seconds.md), which was listed as fixed | In a calm, with all in step and saving, five peers told nothing as backed for up to 3.8 s. A read begins to wait after 1.5 s, and may wait for 2 s, which is more than the check's 3 s. With 7101 no such gap was over 2.9 s |
+
+- **The checker now reads `backed_epoch`.** A client asks for its status after each step that it records. What that covers must be in the final history, as for `backed`. It must lapse in 24 s, and lie between `saved` and `epoch`.
+  All three held, in 31,679 answers. The last rule's first draft allowed no delay, and failed in three runs, on four answers in which a new epoch was saved and not yet backed. The documents allow that for about a second,
+  so the rule now gives a new `saved` 3 s, and the same records were judged again.
+- **What the rules excused,** with each seed: the blackout of `sleeper-and-last-update` lost one backed epoch, `rollback` undid what it named, and the order in `recovered-too-soon` gave up 38 saved updates, with a warning (L9).
+- **Thirty runs of other mixes lost nothing that was saved or that `backed_epoch` had covered,** but for what five rollbacks undid. They had slow, failing and hung disks, blackouts on those, damaged files, clocks up to 80 days apart,
+  holders cut off while the others restart, and orders in a storm. A second checker also read 90,046 statuses and 202 exports from folders. Neither it nor the mixes are in this repository. Thirteen of those runs failed a rule:
+  - In nine, a trainer read `backed` for parameters that the swarm had passed during its batch, just after a pause of 0.11 s or less. That is WRONG 9: backed is not newest.
+  - In one, `swarmstep status` called a running peer stopped, two minutes after its disk had room again. It had started on a full disk. That is [the cost of HANG 19](bugs/hang-19-refusals-to-start.md#cost), and lasts until the peer is restarted.
+  - In two, `audit` rightly refused a log that the mix had damaged. In one more, and in one of the nine, a rule of the second checker did not allow for rollbacks.
