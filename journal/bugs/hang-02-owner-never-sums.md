@@ -63,7 +63,7 @@ The first reproduction passes. Where all shared an invitation, one member that o
 `one_member_that_only_says_it_has_sent_does_not_bar_all_the_owners_of_its_invitation` failed before. A member of another invitation can still have them all barred, for that round.
 
 Four simulations of 6 to 10 peers with 40 MB on links of 2 to 8 Mbit/s, and no faults, closed these epochs, against cc74701: 1.8 an hour for 3.1, 9.7 for 12.6, 17.5 for 17.2, and 7.6 for 7.3. Those are single runs
-of few epochs. Both builds split into several histories there, or saved late, and the checker failed them. Why is not known. It still happens, and is part of [LATE 13](late-13-swamped-downlinks.md#on-thin-uplinks).
+of few epochs. Both builds split into several histories there, or saved late, and the checker failed them. That was part of [LATE 13](late-13-swamped-downlinks.md#on-thin-uplinks).
 
 Against that limit: one to four owners that hide what they hold, among two to seven peers, and one that also accuses the others. With one invitation, epochs closed at about the pace that they had with one each.
 

@@ -32,4 +32,6 @@ The test's case was played with other mixes of gigabit and DSL peers, on three s
 ## What is left
 
 Fast peers measure their uplinks against slow receivers, are barred as collapsed, and step down as hosts. Where two do so at once, the round may lose its host and be mustered again. Epochs go on closing, and nothing saved is lost. That mix also saves some checkpoints late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md).
+Two changes were tried together, and not kept: a peer that still reads three times as fast as most was not barred, and a delay that a connection was known to need was not held against the uplink.
+The median epoch was about a sixth shorter, but six plays of eight had musters, where five had before. The fix of [LATE 13](late-13-swamped-downlinks.md) does not end them either.
 The expected failure is `two_fast_peers_with_three_slow_ones_give_no_round_up`, in `crates/lab/tests/round_endings.rs`.

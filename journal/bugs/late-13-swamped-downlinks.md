@@ -1,30 +1,81 @@
-# LATE 13: a swarm on thin links keeps falling apart
+# LATE 13: a swarm on thin links kept falling apart
 
-**Open.** With no fault at all, peers muster in small groups and train on different branches for minutes.
+**Narrowed.** Such a swarm now stays together and saves. Now and then one peer still stops until it has the newest update, and says that it waits for a quorum.
 
 ## How it showed
 
 Whoever checked the other fixes found it, in the simulator.
-In the simulator, twelve peers that cannot be dialled send contributions of 100 MB at 100 Mbit/s to two that take 10. In 4,000 s there were 439 musters and 8 epochs, and promise 4 was broken.
-cc74701 had 186 and 6. Three peers of six whose uplinks fall from 200 Mbit/s to 1 do much the same, there and here. No real process was tried.
+Twelve peers that cannot be dialled send contributions of 100 MB at 100 Mbit/s to two that take 10. In 4,000 s there were 439 musters and 8 epochs, and promise 4 was broken.
 
 ## On thin uplinks
 
-An attack on the fix of [HANG 2](hang-02-owner-never-sums.md#attacks) found the same where everybody can be dialled, and all uplinks are thin. A reviewer played it again at 1096be3, with 40 MB, no faults,
-and 2,400 s on each of four seeds. Whether it has the same cause is not known.
+An attack on the fix of [HANG 2](hang-02-owner-never-sums.md#attacks) found the same where everybody can be dialled, and all uplinks are thin. A reviewer played it again at 1096be3, with 40 MB and no faults.
+Six peers on 2 Mbit/s had 31 to 128 musters in 2,400 s, all eight plays had peers out of step, and six saved nothing.
 
-| peers | up and down, Mbit/s | musters | plays with peers out of step | plays that saved nothing |
-| --- | --- | --- | --- | --- |
-| 6 | 2 and 2 | 31 to 87 | 4 | 4 |
-| 6 | 2 and 100 | 50 to 128 | 4 | 2 |
-| 8 | 4 and 4 | 22 to 71 | 4 | 0 |
-| 8 | 4 and 100 | 2 to 13 | 1 | 0 |
+Real processes did it too, behind the kernel's own queues (`lab run --kernel-links`). On the lab's emulated links, which lose no packet, one run did not.
 
 ## Cause
 
-Not traced. Owners are found gone while their links are full, so heartbeats probably wait behind the chunks. The round's deadline is never reached.
+A connection delivers in order, and a chunk of 256 kB takes 5 s on a fifth of 2 Mbit/s. Every message waits behind the chunks that were sent before it. Five things followed.
+
+1. Bytes excused a missing heartbeat for only 10 s, so hosts and owners that were sending at full speed were found gone. The waits for rolls, reports, vouchers, votes and ordered chunks were as short.
+   A peer whose questions were behind its own chunk heard nothing at all, and hung up.
+2. Nothing bounded the chunks on one connection. Filler ignored even the limit for slow connections, and put 30 s of itself ahead of a host's heartbeat.
+3. Acknowledgements came in bunches, so an uplink was read at up to four times its speed. When the reading fell again, its peer was barred as collapsed.
+4. After a seal, those who had the update put their next parts first, for minutes. Those who lacked it gave it up, and began a branch of their own.
+5. In real processes only: Noise made frames of 64 kB, and nothing of one can be read until all of it has come. On a share of a thin link that can take longer than the 3 s of silence after which a peer is gone.
+
+## Fix
+
+1. Each peer measures how long each connection holds its messages up (`hold_up.rs`), and adds that to those waits for as long as bytes keep coming. Whoever receives a slow chunk gives a sign of life each second.
+   A host does not call a round wedged while chunks of its draft arrive. **Three seconds without a byte still mean that a peer is gone.**
+2. A connection is given the chunks that it carries in about a second, and two at least. Filler counts.
+3. A speed is read over longer where acknowledgements are held up. Their wait behind the receiver's own chunks is not held against either link.
+4. A peer that has had nothing of an update for 6 s says so in its orders, and gets three chunks for each of its donor's parts.
+5. Encrypted frames carry 16 kB at most.
+
+## Tests
+
+In `crates/lab/tests/round_endings.rs`, `a_swarm_whose_only_owners_have_thin_downlinks_stays_together` and `a_swarm_whose_uplinks_are_all_thin_stays_in_step` were the expected failures.
+`an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_other_is` is new. `hold_up.rs` has unit tests, and `a_long_write_is_encrypted_in_short_pieces` fails without the fifth fix.
+
+Simulated with no faults, on seeds 1 to 4, at 0c8a5b6 and with the fix. Each play lasted 1,200 s after its first epoch, or 1,500 s in the first row, where no checkpoint was due.
+
+| peers, and Mbit/s up and down | musters after the first seal | now | plays with peers out of step | now | checkpoints saved | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 hidden, and 2 on 100 and 10 | 69 to 98, or no epoch | 0 or 1 | 2 | 0 | | |
+| 6 on 2 and 100 | 18 to 26 | 0 | 4 | 0 | 0 | 2 |
+| 6 on 2 and 2 | 22 to 48 | 0 | 3 | 0 | 0 | 2 |
+| 8 on 4 and 4 | 9 to 21 | 0 | 3 | 0 | 0 or 1 | 3 |
+
+Six real processes with 20 MB, on kernel links of 2 and 100 Mbit/s, on a busy machine:
+
+| | runs, and seconds of each | owners found gone | musters after the first | the second epoch, s |
+| --- | --- | --- | --- | --- |
+| 0c8a5b6 | one of 890 | 14 | 4 | 225 |
+| a draft of the first four fixes | one of 900 | 13 | 3 | 260 |
+| all five | two of 550 | 0 | 0 | 185 and 187 |
+
+Fuzz seeds 0 to 299 all pass, before and after, and close 5,652 and 5,649 epochs.
+
+## Cost
+
+- An order's `insists` has a second meaning (wire 18).
+- A peer that sends bytes and no longer does its work is given up later: up to 30 s later for a heartbeat, and a minute for an answer. A member can feign that. Where chunks take under a third of a second, nothing is added.
+- A member that says it is starved can take three quarters of another's uplink while that one uploads.
+- A chunk is encrypted and written in four times as many pieces. What that costs on a fast link was not measured.
+- Peers whose links keep stalling stay in their round for longer, so its parts compete for longer with a checkpoint that they are copying.
+- The rates of the standard scenarios were not measured again.
+
+## What was tried
+
+Up to 9 s of silence were allowed on connections with a long hold-up. Peers on links that stall for 20 s in every 30 then stayed owners, and parts took their downlinks from the copy of the saved checkpoint.
+`it_is_copied_over_links_that_stall_again_and_again` failed, so that was taken out.
 
 ## What is left
 
-No fix was tried. Have dialable peers whose downlinks match the others' uplinks, and a codec with which a contribution takes well under a minute to upload.
-The expected failures are `a_swarm_whose_only_owners_have_thin_downlinks_stays_together` and `a_swarm_whose_uplinks_are_all_thin_stays_in_step`, in `crates/lab/tests/round_endings.rs`.
+The anchor of a checkpoint can reach a peer seconds before the seal that it names, since the two come over different connections. That peer leaves its round. It then says that it waits for a quorum, and does not train,
+until it has the update: 28 s in the play that was traced. It goes on by itself. Five plays of 28 with eight peers on 4 Mbit/s had one. The expected failure is `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there`.
+
+A round is still mustered again now and then, and saves are often late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md). Messages would have to overtake chunks to end all of this. That was not tried.
+Three peers of six whose uplinks fall from 200 Mbit/s to 1 also fell apart, and were not played again.

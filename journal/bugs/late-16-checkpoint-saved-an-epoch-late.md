@@ -21,7 +21,7 @@ For the first: a checkpoint can be saved if its round had three deciders, whatev
 
 ## Tests
 
-`a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next`, in `checkpoints/tests.rs`. Seed 2 passes, and so do the models of retention.
+`a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next`, in `checkpoints/tests.rs`. It fails with the fix taken out. Seed 2 passes, and so do the models of retention.
 
 ## Cost
 
@@ -37,3 +37,5 @@ The second cause, for which no fix was tried. No voter signs for a state that it
 The expected failure is `two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute`, in `crates/lab/tests/round_endings.rs`.
 
 A reviewer also saw late saves where all links are alike, at 1096be3: eight peers of whom three can be dialled, with 40 MB on uplinks of 8 Mbit/s and no faults, had one on each of four seeds. Those were not traced.
+Since the fix of [LATE 13](late-13-swamped-downlinks.md), six peers on 2 Mbit/s save, but late in about a third of the plays. In the one that was traced, five had the state 26 s after the seal, and it was saved after 111 s.
+An anchor takes four trips between the leader and the voters, and each waited about 10 s behind chunks. The voters twice went over to the next leader meanwhile, probably because the anchor was overdue. No fix was tried.

@@ -3,6 +3,7 @@
 use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
+use swarmstep_protocol::Failing;
 
 fn play(seed: u64, text: &str, options: &Options) -> Played {
     let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), options);
@@ -91,7 +92,6 @@ fn epochs_close_on_time_in_a_swarm_of_many_groups_whose_owners_keep_dropping_out
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 13")]
 fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
     let text = "duration_s = 300
         run = { target_samples = 1500, padding_mb = 100, checkpoint_every = 10 }
@@ -101,13 +101,12 @@ fn a_swarm_whose_only_owners_have_thin_downlinks_stays_together() {
         let scenario = Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap();
         let lines = sim::play(&scenario, &Options::default()).lines;
         let musters = lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count();
-        assert!(musters == 0, "known issue LATE 13: {musters} musters, with no fault");
+        assert!(musters == 0, "{musters} musters, with no fault");
     }
 }
 
 /// A contribution takes 160 s to upload. Nobody's downlink is thin.
 #[test]
-#[should_panic(expected = "known issue LATE 13")]
 fn a_swarm_whose_uplinks_are_all_thin_stays_in_step() {
     let text = "duration_s = 1200
         run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
@@ -117,8 +116,38 @@ fn a_swarm_whose_uplinks_are_all_thin_stays_in_step() {
         let report = &played.report;
         let is_apart = report.violations.iter().any(|it| it.evidence.contains("after any churn"));
         assert!(played.halt.is_none(), "seed {seed}: {report}");
-        assert!(!is_apart, "known issue LATE 13: seed {seed}: {report}");
+        assert!(!is_apart, "seed {seed}: {report}");
     }
+}
+
+/// A checkpoint's anchor reaches some peer before the seal that it names. That is rare, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue LATE 13")]
+fn no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there() {
+    let text = "duration_s = 300
+        run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
+        class = [{ name = 'a', count = 8, samples_per_s = 3, up_mbit = 4, down_mbit = 4, latency_ms = 20 }]";
+    for seed in 10..70 {
+        let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &Options::default());
+        let report = &played.report;
+        let waits = report.violations.iter().any(|it| it.evidence.contains("waits for quorum without cause"));
+        assert!(played.halt.is_none(), "seed {seed}: {report}");
+        assert!(!waits, "known issue LATE 13: seed {seed}: {report}");
+    }
+}
+
+/// It falls asleep a minute into an upload, while everybody's heartbeats wait behind chunks for ten seconds.
+#[test]
+fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_other_is() {
+    let text = "seed = 1
+        duration_s = 150
+        run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
+        class = [{ name = 'a', count = 6, samples_per_s = 3, up_mbit = 2, down_mbit = 100, latency_ms = 20 }]
+        event = [{ at_s = 60, do = 'sleep', count = 1, for_s = 3000 }]";
+    let lines = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).lines;
+    let gone = lines.iter().filter(|line| matches!(line.entry, Entry::Replaced { failing: Failing::Gone, .. }));
+    let times: Vec<f64> = gone.map(|line| line.t).collect();
+    assert!(!times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t)), "{times:?}");
 }
 
 /// Few checkpoints are late, so this plays until it finds one.

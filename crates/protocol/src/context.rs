@@ -13,6 +13,7 @@ use crate::action::{Action, JobId, Work};
 use crate::anchor::{AnchorLog, InvitationId, Resignations, Witnesses};
 use crate::charter::Charter;
 use crate::detour::Detours;
+use crate::hold_up::HoldUp;
 use crate::ids::{Contact, PeerId, RoundId};
 use crate::keys::{Passes, Signer};
 use crate::message::{AnchorMessage, Message, RoundMessage};
@@ -32,7 +33,7 @@ const FROZEN: Duration = ms(1500);
 pub(crate) const HEARTBEAT: Duration = ms(1000);
 /// A peer from which not one byte has come for this long is taken for gone.
 pub(crate) const SILENCE: Duration = ms(3000);
-/// Bytes alone excuse a missing word for this long.
+/// Bytes alone excuse a missing word for this long, and for as long as it may be [held up](HoldUp).
 const PATIENCE: Duration = ms(10_000);
 /// A job that took longer than this allows for was held up, and says nothing of the next.
 const MAX_SLOWNESS: Duration = ms(600_000);
@@ -67,6 +68,7 @@ struct Signs {
     mute_since: Option<Time>,
     /// When it was last asked, at an address, for one that it would give at once.
     dialled: Option<Time>,
+    hold_up: HoldUp,
 }
 
 pub(crate) struct Context {
@@ -170,13 +172,66 @@ impl Context {
         self.now - then.max(self.thawed_at)
     }
 
+    /// A whole message has come from `peer`.
     pub fn heard(&mut self, peer: PeerId) {
-        self.signs.insert(peer, Signs { heard: self.now, ..Signs::default() });
+        self.sign_of_life(peer).on_end();
+    }
+
+    /// Bytes of an unfinished one have.
+    pub fn heard_bytes(&mut self, peer: PeerId) {
+        let (now, thawed_at) = (self.now, self.thawed_at);
+        let was_interrupted = self.signs.get(&peer).is_some_and(|it| it.heard < thawed_at || now - it.heard > SILENCE);
+        let hold_up = self.sign_of_life(peer);
+        // A cut or a freeze says nothing of the link.
+        if was_interrupted {
+            hold_up.on_end();
+        }
+        if hold_up.on_bytes(now) {
+            self.send(peer.into(), Message::Knock);
+        }
+    }
+
+    fn sign_of_life(&mut self, peer: PeerId) -> &mut HoldUp {
+        let signs = self.signs.entry(peer).or_default();
+        *signs = Signs { heard: self.now, hold_up: signs.hold_up, ..Signs::default() };
+        &mut signs.hold_up
+    }
+
+    /// See [`HoldUp::on_ack`].
+    pub fn acknowledged(&mut self, peer: PeerId, took: Duration, load: usize, quickest: Duration) {
+        self.signs.entry(peer).or_default().hold_up.on_ack(self.now, took, load, quickest);
+    }
+
+    /// How many chunks may be on their way to `peer`.
+    pub fn depth(&self, peer: PeerId) -> usize {
+        self.signs.get(&peer).and_then(|signs| signs.hold_up.depth).unwrap_or(usize::MAX)
+    }
+
+    /// How long messages to or from `peer` may be waiting behind chunks. Zero once it has fallen silent, so a death is
+    /// noticed as soon on a thin link as on any other.
+    pub fn hold_up(&self, peer: PeerId) -> Duration {
+        self.delays(peer).map_or(Duration::ZERO, |it| it.inbound.get(self.now).max(it.round_trip.get(self.now)))
+    }
+
+    /// The same, behind its chunks alone. That says nothing of this peer's uplink.
+    pub fn inbound_hold_up(&self, peer: PeerId) -> Duration {
+        self.delays(peer).map_or(Duration::ZERO, |it| it.inbound.get(self.now))
+    }
+
+    fn delays(&self, peer: PeerId) -> Option<&HoldUp> {
+        let signs = self.signs.get(&peer).filter(|signs| signs.lost.is_none() && self.since(signs.heard) < SILENCE);
+        signs.map(|signs| &signs.hold_up)
+    }
+
+    /// The longest of those.
+    pub fn longest_hold_up(&self, peers: impl IntoIterator<Item = PeerId>) -> Duration {
+        peers.into_iter().map(|peer| self.hold_up(peer)).max().unwrap_or_default()
     }
 
     pub fn lost(&mut self, peer: PeerId) {
         let signs = self.signs.entry(peer).or_default();
         (signs.lost, signs.asked) = (Some(self.now), None);
+        signs.hold_up.on_end();
     }
 
     /// Whether the last that is known of `peer` is that it could not be reached.
@@ -231,7 +286,8 @@ impl Context {
     pub fn is_present(&self, peer: PeerId, spoke: Time) -> bool {
         let lost = || self.signs.get(&peer).and_then(|signs| signs.lost).is_some_and(|lost| lost >= spoke);
         let quiet = self.since(spoke);
-        peer == self.me.id || !lost() && (quiet < SILENCE || quiet < PATIENCE && self.silence_of(peer) < SILENCE)
+        let is_excused = || quiet < PATIENCE + self.hold_up(peer) && self.silence_of(peer) < SILENCE;
+        peer == self.me.id || !lost() && (quiet < SILENCE || is_excused())
     }
 
     pub fn send_with(&mut self, to: Contact, message: Message, payload: Option<Payload>) {

@@ -18,6 +18,7 @@ mod fingerprints;
 #[cfg(test)]
 mod fixtures;
 mod gossip;
+mod hold_up;
 mod ids;
 mod keys;
 mod layout;

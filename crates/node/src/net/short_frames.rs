@@ -2,6 +2,9 @@
 //!
 //! mplex keeps a few frames for each stream that is not being read, and takes frames of up to 1 MB, which cannot be set.
 //! That would be 260 MB for one connection.
+//!
+//! It also keeps the encrypted frames beneath it as short. Nothing of one can be read until all of it has come, and
+//! Noise would make them 64 kB. That takes seconds on a share of a thin link, in which its sender would seem silent.
 
 use std::io;
 use std::pin::Pin;
@@ -25,11 +28,12 @@ pub(super) struct ShortFrames<S> {
     socket: S,
     /// `None` once it has failed.
     place: Option<Place>,
+    unflushed_bytes: usize,
 }
 
 impl<S> ShortFrames<S> {
     pub(super) fn new(socket: S) -> Self {
-        Self { socket, place: Some(Place::Header) }
+        Self { socket, place: Some(Place::Header), unflushed_bytes: 0 }
     }
 }
 
@@ -75,11 +79,19 @@ impl<S: AsyncRead + Unpin> AsyncRead for ShortFrames<S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ShortFrames<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        if self.unflushed_bytes == MAX_FRAME_BYTES {
+            ready!(self.as_mut().poll_flush(cx))?;
+        }
+        let room = bytes.len().min(MAX_FRAME_BYTES - self.unflushed_bytes);
+        let count = ready!(Pin::new(&mut self.socket).poll_write(cx, &bytes[..room]))?;
+        self.unflushed_bytes += count;
+        Poll::Ready(Ok(count))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(cx)
+        ready!(Pin::new(&mut self.socket).poll_flush(cx))?;
+        self.unflushed_bytes = 0;
+        Poll::Ready(Ok(()))
     }
 
     fn poll_close(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -98,6 +110,32 @@ mod tests {
 
     fn is_taken(bytes: &[u8], piece: usize) -> bool {
         bytes.chunks(piece).try_fold(Place::Header, Place::after).is_some()
+    }
+
+    /// How many bytes were written between each flush and the next.
+    struct Flushes(Vec<usize>);
+
+    impl AsyncWrite for Flushes {
+        fn poll_write(mut self: Pin<&mut Self>, _: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+            *self.0.last_mut().unwrap() += bytes.len();
+            Poll::Ready(Ok(bytes.len()))
+        }
+
+        fn poll_flush(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            self.0.push(0);
+            Poll::Ready(Ok(()))
+        }
+
+        fn poll_close(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    #[test]
+    fn a_long_write_is_encrypted_in_short_pieces() {
+        let mut socket = ShortFrames::new(Flushes(vec![0]));
+        futures::executor::block_on(futures::AsyncWriteExt::write_all(&mut socket, &[0; 40 << 10])).unwrap();
+        assert_eq!(socket.socket.0, [16 << 10, 16 << 10, 8 << 10]);
     }
 
     #[test]

@@ -133,7 +133,8 @@ impl Leader {
         if let Some(anchor) = self.decide(cx) {
             return Some(anchor);
         }
-        if let Some((failed, _)) = self.proposal.take_if(|(_, moved_at)| cx.since(*moved_at) > BALLOT_LIFE) {
+        let life = || BALLOT_LIFE + 2 * cx.longest_hold_up(self.reporters.values().map(|reporter| reporter.id));
+        if let Some((failed, _)) = self.proposal.take_if(|(_, moved_at)| cx.since(*moved_at) > life()) {
             self.last_ballot = failed.ballot;
             if failed.body.voters.is_some() {
                 self.stalled_handover = (failed.body.head != cx.anchors.newest().head).then(|| cx.anchors.handover());

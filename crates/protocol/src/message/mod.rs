@@ -57,7 +57,7 @@ pub enum Message {
     Spent(Request),
     /// To or from one who is no peer, and only wants a copy of a state.
     Visit(Box<Visit>),
-    /// Says nothing. It opens a connection that will soon be needed.
+    /// Says nothing. It opens a connection that will soon be needed, or is a sign of life.
     Knock,
     /// Where peers listen, or have listened, who are not in the sender's roster.
     Addresses(#[serde(deserialize_with = "bounded::list::<MAX_TOLD, _, _, _>")] Vec<SocketAddr>),

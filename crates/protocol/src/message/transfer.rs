@@ -95,7 +95,8 @@ pub struct Request {
     pub worth: u32,
     /// Whether a running round should go first.
     pub catching_up: bool,
-    /// Whether the asker knows that the receiver is spent, and has nobody else who serves it well enough.
+    /// Whether the asker has nobody else who serves it well enough. If it is catching up, it knows that the receiver is
+    /// spent. If not, it asks to go ahead of the receiver's own parts.
     pub insists: bool,
 }
 

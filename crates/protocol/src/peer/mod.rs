@@ -149,11 +149,15 @@ impl Peer {
             Event::Finished { job, output } => self.on_finished(job, output.as_deref()),
             _ if !self.life.takes_part() => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
+                self.cx.heard(from);
                 self.on_heard(from);
                 self.on_received(from, message, payload);
             }
             Event::Received { .. } => {}
-            Event::Heard(peer) => self.on_heard(peer),
+            Event::Heard(peer) => {
+                self.on_heard(peer);
+                self.cx.heard_bytes(peer);
+            }
             Event::Met(contact) => self.on_met(contact),
             // That is the direct way, which was known to be broken.
             Event::Lost(peer) if self.cx.detours.lead_to(peer) => {}
@@ -238,7 +242,6 @@ impl Peer {
 
     /// Bytes have come from `peer` over a connection.
     fn on_heard(&mut self, peer: PeerId) {
-        self.cx.heard(peer);
         Detours::on_direct(&mut self.cx, peer);
         self.mend_interruptions();
     }
@@ -433,9 +436,12 @@ impl Peer {
 
     /// Sends the most urgent chunk that there is. The running round goes first.
     fn send_chunk(&mut self) -> bool {
+        let is_busy =
+            self.round.as_ref().is_some_and(|round| round.is_doing(&self.cx, &self.exchange, Activity::Contributing));
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
         exchange.is_catch_up_turn() && exchange.serve(cx, uplink, true)
             || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
+            || is_busy && exchange.serve_starved(cx, uplink)
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))
             || exchange.owes_catch_up(cx) && exchange.serve(cx, uplink, true)
             || exchange.serve(cx, uplink, false)
@@ -451,6 +457,7 @@ impl Peer {
         let round = self.round.as_ref().filter(|round| needs_speed(round) && self.uplink.wants_filler(&self.cx))?;
         let chunk = self.replica.held()?.state.first()?.clone();
         let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
+        let heard = heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id));
         let loads = heard.filter_map(|mate| Some((self.uplink.load_on(&self.cx, mate.id)?, *mate)));
         let (_, mate) = loads.min_by_key(|(load, mate)| (*load, mate.id.incarnation ^ self.cx.me.id.incarnation))?;
         self.uplink.send(&mut self.cx, mate, Label::Filler, chunk);

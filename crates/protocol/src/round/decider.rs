@@ -154,7 +154,9 @@ impl Decider {
     /// As the swarm's proposer, drives the ballot on.
     pub fn lead(&mut self, cx: &mut Context, plan: &Plan, parent: &Seal) {
         self.note_phase(cx.now);
-        let life = if matches!(self.proposer.phase, Phase::Idle) { self.backoff } else { BALLOT_LIFE };
+        let ballot_life =
+            || BALLOT_LIFE + 2 * cx.longest_hold_up(plan.deciders.iter().map(|&seat| plan.contact(seat).id));
+        let life = if matches!(self.proposer.phase, Phase::Idle) { self.backoff } else { ballot_life() };
         if !self.is_free() && cx.since(self.phase_at) >= life {
             self.proposer.begin();
             self.note_phase(cx.now);

@@ -204,14 +204,20 @@ impl Feeder {
         let slack = uplink.slack(cx.charter.chunk_bytes(self.level.parts()));
         let allowed = LAGGING + slack;
         let pace = self.usual_pace(cx);
-        let lagging = |lane: &Lane| {
-            pace.is_some_and(|(began, whole, until)| until - began > whole.mul_f64(lane.share_done(1)) + allowed)
+        let lagging = |lane: &Lane, held_up| {
+            pace.is_some_and(|(began, whole, until)| {
+                until - began > whole.mul_f64(lane.share_done(1)) + allowed + held_up
+            })
         };
         let sound = uplink.is_sound(cx);
         let patience = if sound { SILENCE } else { 3 * SILENCE } + slack;
         let stuck = |seat: Seat, lane: &Lane| {
-            lane.stalled_for(cx) > patience
-                || sound && uplink.load_on(cx, plan.contact(seat).id).is_none() && lagging(lane)
+            let held_up = cx.inbound_hold_up(plan.contact(seat).id);
+            lane.stalled_for(cx) > patience + cx.hold_up(plan.contact(seat).id)
+                || sound
+                    && lane.left() > 0
+                    && uplink.load_on(cx, plan.contact(seat).id).is_none()
+                    && lagging(lane, held_up)
         };
         self.lanes.iter().filter(|(seat, lane)| stuck(**seat, lane)).map(|(&seat, _)| seat).collect()
     }

@@ -176,7 +176,7 @@ impl GroupHost {
         self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
-        self.reducer.bar_overdue(cx);
+        self.reducer.bar_overdue(cx, plan);
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
@@ -248,8 +248,8 @@ impl GroupHost {
             let invitation = entry.check_in.entry.card.invitation;
             senders.insert(invitation);
             let is_due = |at: Time| at > self.reducer.dealt_at() && entry.at - at > REPORT_PATIENCE;
-            for (&id, _) in entry.taken_at.iter().filter(|(_, at)| is_due(**at)) {
-                for owner in self.reducer.lacking(cx, id) {
+            for (&id, &at) in entry.taken_at.iter().filter(|(_, at)| is_due(**at)) {
+                for owner in self.reducer.lacking(cx, plan, id, entry.at - at) {
                     accusers.entry(owner).or_default().insert(invitation);
                 }
             }

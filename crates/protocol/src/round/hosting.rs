@@ -52,8 +52,10 @@ impl Tenure {
         reported: Option<(&Card, bool)>,
     ) -> Option<(Seat, BytesPerSecond)> {
         let listed = plan.card(seat);
-        let (card, may_own) =
-            reported.unwrap_or_else(|| (listed, self.is_early(cx) && !self.accounted.contains(&seat)));
+        // It hears of this host, and then answers, behind whatever chunks are under way.
+        let is_on_its_way =
+            || !self.accounted.contains(&seat) && self.age(cx) < SILENCE + 2 * cx.hold_up(listed.contact.id);
+        let (card, may_own) = reported.unwrap_or_else(|| (listed, is_on_its_way()));
         (may_own && card.contact == listed.contact).then_some((seat, card.uplink))
     }
 

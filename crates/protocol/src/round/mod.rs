@@ -176,7 +176,8 @@ impl Round {
     pub fn turnout(&self, cx: &Context) -> Option<Turnout> {
         let heads = self.working.map_or(self.plan.roster.0.len() as u32, |(_, heads)| heads);
         let lively = cx.now - self.alive_at() < LIVELY_FOR;
-        (cx.since(self.alive_at()) < STALLED_AFTER).then_some(Turnout { heads, id: self.plan.id, lively })
+        let patience = STALLED_AFTER + 2 * cx.longest_hold_up(self.hosts());
+        (cx.since(self.alive_at()) < patience).then_some(Turnout { heads, id: self.plan.id, lively })
     }
 
     /// Whether it may close epochs. One whose members have all just started may only once an anchor names it.

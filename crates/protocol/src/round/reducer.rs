@@ -202,7 +202,7 @@ impl Reducer {
     }
 
     /// Bars the owners that have not vouched for the set long after another has. Where none has, all may be slow.
-    pub fn bar_overdue(&mut self, cx: &Context) {
+    pub fn bar_overdue(&mut self, cx: &Context, plan: &Plan) {
         let (Some(set), Some(layout)) = (&self.set, &self.layout) else { return };
         let id = set.id();
         let has_vouched =
@@ -219,17 +219,20 @@ impl Reducer {
         let chunk_bytes =
             set.inputs.len() as u64 * cx.charter.chunk_bytes(parts) + cx.charter.full_chunk_bytes(Format::F32);
         for (seat, slice) in layout.slices() {
-            if late.contains(&seat) && waited > work_patience(slice.len() as u64 * chunk_bytes) {
+            let patience = work_patience(slice.len() as u64 * chunk_bytes) + 2 * cx.hold_up(plan.contact(seat).id);
+            if late.contains(&seat) && waited > patience {
                 self.relief.bar(seat, Failing::Overdue);
             }
         }
     }
 
-    /// The owners that do not report an input, unless a chunk has just moved.
-    pub fn lacking(&self, cx: &Context, input: Hash) -> Vec<Seat> {
+    /// The owners that do not report an input, which has been `taken_for` so long, unless a chunk has just moved.
+    pub fn lacking(&self, cx: &Context, plan: &Plan, input: Hash, taken_for: Duration) -> Vec<Seat> {
         let lacks = |report: Option<&Holding>| report.is_none_or(|it| it.inputs.binary_search(&input).is_err());
-        let reports = self.slices.keys().zip(self.reports()).filter(|_| cx.since(self.dealt_at) > REPORT_PATIENCE);
-        reports.filter(|(_, report)| lacks(*report)).map(|(&seat, _)| seat).collect()
+        let waited = taken_for.min(cx.since(self.dealt_at));
+        let is_due = |seat: Seat| waited >= REPORT_PATIENCE + 2 * cx.hold_up(plan.contact(seat).id);
+        let reports = self.slices.keys().zip(self.reports());
+        reports.filter(|(seat, report)| lacks(*report) && is_due(**seat)).map(|(&seat, _)| seat).collect()
     }
 
     /// Bars an owner that is [`lacking`](Self::lacking) what others say it has taken. They may be the liars, so their

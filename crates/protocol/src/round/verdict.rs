@@ -139,7 +139,9 @@ fn is_time_for_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Durat
 
 /// A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.
 fn is_gathered(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
-    host.register.heads() >= plan.roster.0.len() || host.age(cx) > YOUNG + Turns::time_for(plan.roster.0.len())
+    let hold_up = || 2 * cx.longest_hold_up(plan.roster.0.iter().map(|member| member.card.contact.id));
+    let time = YOUNG + Turns::time_for(plan.roster.0.len());
+    host.register.heads() >= plan.roster.0.len() || host.age(cx) > time && host.age(cx) > time + hold_up()
 }
 
 /// Whether the roster of a round that waits for an anchor no longer says who is there, or how they stand.
@@ -168,7 +170,9 @@ pub(super) fn predates_rollback(cx: &Context, host: &SwarmHost, plan: &Plan, par
 /// fewer, most who are left will have lost their group's hosts as well. They meet in the lobby, and a round begun here
 /// would split them.
 pub(super) fn has_lost_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
-    host.lacks_quorum_for(cx) > QUORUM_PATIENCE && 8 * host.register.heads().max(1) >= plan.roster.0.len()
+    // They hear of the round, and then report, behind whatever chunks are under way.
+    let hold_up = cx.longest_hold_up(plan.deciders.iter().map(|&seat| plan.contact(seat).id));
+    host.lacks_quorum_for(cx) > QUORUM_PATIENCE + 2 * hold_up && 8 * host.register.heads().max(1) >= plan.roster.0.len()
 }
 
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the

@@ -73,6 +73,8 @@ pub(super) struct Blob {
     /// When a neighbour that has it was last too busy, and when any was last asked.
     pub declined_at: Option<Time>,
     pub ordered_at: Time,
+    /// Whether it is an update of which, for a while, nobody sent anything.
+    is_starved: bool,
     /// When another peer last needed it.
     pub wanted_at: Option<Time>,
     pub hunted_at: Option<Time>,
@@ -105,6 +107,7 @@ impl Blob {
             half_at: now,
             declined_at: None,
             ordered_at: now,
+            is_starved: false,
             wanted_at: None,
             hunted_at: None,
             vacancies: 0,

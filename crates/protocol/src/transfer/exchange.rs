@@ -21,7 +21,7 @@ use super::claim::Claim;
 use super::download::Download;
 use super::intake::Intake;
 use super::ration::{Arrears, Ration};
-use crate::context::Context;
+use crate::context::{Context, HEARTBEAT};
 use crate::ids::{BytesPerSecond, Contact, PeerId};
 use crate::message::{Have, Lag};
 use crate::payload::{Manifest, Payload};
@@ -39,6 +39,8 @@ pub(crate) struct Exchange {
     /// Orders to serve: for the round, and for peers that are catching up and that no seal waits for.
     queues: [VecDeque<Order>; 2],
     turn: u64,
+    /// How many chunks in a row have gone to starved peers, ahead of the round's parts.
+    ahead_of_parts: u32,
     /// The bytes by which those who are catching up have had less than their share of late, or more if negative.
     owed_bytes: i64,
     /// The thousandths that it last had of a state that outlasts epochs. Donors serve the furthest first: each such
@@ -186,11 +188,18 @@ impl Exchange {
         })
     }
 
+    /// When `root` last came further.
+    pub fn arrival_of(&self, root: Hash) -> Option<Time> {
+        self.blobs.get(&root).map(|blob| blob.progress_at)
+    }
+
     /// How long `root` has been wanted with no sign that anyone has it. To be too busy to send it is such a sign,
-    /// but not for ever.
+    /// but not for ever. Orders and chunks that may be held up on their way are allowed for.
     pub fn stalled_for(&self, cx: &Context, root: Hash) -> Duration {
         let Some(blob) = self.blobs.get(&root) else { return Duration::ZERO };
-        cx.since(blob.progress_at.max(blob.declined_at.unwrap_or_default())).max(cx.since(blob.progress_at) / 4)
+        let idle = cx.since(blob.progress_at);
+        let stalled = cx.since(blob.progress_at.max(blob.declined_at.unwrap_or_default())).max(idle / 4);
+        if stalled < HEARTBEAT { stalled } else { stalled.saturating_sub(2 * blob.hold_up(cx)).max(HEARTBEAT) }
     }
 
     /// Why this peer is behind, if it is, in a round that has lasted for `epoch`.

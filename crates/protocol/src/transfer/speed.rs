@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::hold_up::Delay;
 use crate::ids::BytesPerSecond;
 use crate::time::{Time, ms};
 
 /// Acknowledgements come in bursts, so a speed is read over this long.
 const SPAN: Duration = ms(2000);
+/// Where they are held up, it is read over longer, or over so many chunks.
+const MAX_MARKS: usize = 64;
 /// A link that is held to its speed by a token bucket may, after a rest, carry about this much at once.
 const BURST_BYTES: u64 = 512 << 10;
 
@@ -24,6 +27,8 @@ pub(super) struct Speedometer {
     busy_at: Option<Time>,
     /// Whether the link has ever been seen at its limit.
     was_full: bool,
+    /// How long acknowledgements have waited behind their senders' own chunks, to come all at once.
+    bunching: Delay,
 }
 
 impl Speedometer {
@@ -49,6 +54,11 @@ impl Speedometer {
         self.slack_at = now;
     }
 
+    /// An acknowledgement may have been held up for this long.
+    pub fn allow_for(&mut self, now: Time, hold_up: Duration) {
+        self.bunching.note(now, hold_up);
+    }
+
     /// `spell_bytes` is the most that a busy spell can be relied on to send.
     pub fn delivered(&mut self, now: Time, bytes: u64, spell_bytes: u64) {
         let Some(&(last_at, total)) = self.marks.back() else {
@@ -57,7 +67,8 @@ impl Speedometer {
             return self.marks.push_back((now, bytes));
         };
         self.marks.push_back((now, total + bytes));
-        while now - self.marks[1].0 >= SPAN {
+        let span = SPAN + 3 * self.bunching.get(now);
+        while now - self.marks[1].0 >= span || self.marks.len() > MAX_MARKS && now - self.marks[1].0 >= SPAN {
             self.marks.pop_front();
         }
         let (from, before) = self.marks[0];

@@ -92,7 +92,7 @@ fn a_stalled_chunk_that_arrives_just_after_a_new_one_leaves_is_not_taken_for_spe
     }
     uplink.send(&mut cx, peer(2).into(), Label::Filler, chunk);
     cx.set_time(cx.now + ms(1));
-    assert!(uplink.acknowledged(&cx, peer(1), Ticket(1)).is_some());
+    assert!(uplink.acknowledged(&mut cx, peer(1), Ticket(1)).is_some());
     assert!(uplink.speed().bytes_in(ms(5000)) <= cx.charter.chunk_bytes(Stage::Update), "{:?}", uplink.speed());
 }
 
@@ -103,7 +103,7 @@ fn sending_to(receivers: u32, send: Send) -> (Context, Uplink, Vec<Ticket>) {
     let (mut cx, mut uplink, chunk) = (context(peer(0)), Uplink::default(), chunks(1.0).remove(0));
     uplink.send(&mut cx, peer(1).into(), Label::Filler, chunk.clone());
     cx.set_time(cx.now + ms(10));
-    uplink.acknowledged(&cx, peer(1), Ticket(1));
+    uplink.acknowledged(&mut cx, peer(1), Ticket(1));
     let piece = Label::Piece { root: chunk.hash(), index: 0, catching_up: false };
     (1..=receivers).for_each(|to| send(&mut uplink, &mut cx, peer(to).into(), piece, chunk.clone()));
     for _ in 0..12 {
@@ -127,16 +127,16 @@ fn a_link_that_keeps_many_waiting_promises_less_and_one_slow_receiver_changes_no
 
 #[test]
 fn chunks_that_are_very_late_everywhere_lower_the_speed_at_once() {
-    let (cx, mut uplink, tickets) = sending_to(4, Uplink::send);
-    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
+    let (mut cx, mut uplink, tickets) = sending_to(4, Uplink::send);
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));
     assert!(uplink.speed().bytes_in(ms(3000)) <= 4 * cx.charter.chunk_bytes(Stage::Update), "{:?}", uplink.speed());
 }
 
 #[test]
 fn receivers_that_may_have_slow_downlinks_are_no_evidence_against_the_uplink() {
-    let (cx, mut uplink, tickets) = sending_to(4, Uplink::send_to_anyone);
+    let (mut cx, mut uplink, tickets) = sending_to(4, Uplink::send_to_anyone);
     let before = uplink.advertised();
     assert_eq!(uplink.promised(&cx), before);
-    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&cx, peer(from), ticket));
+    (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));
     assert!(uplink.speed().0 > before.0 / 2, "{:?}", uplink.speed());
 }

@@ -54,6 +54,8 @@ struct Flight {
     /// What it takes of the window: as much as a full chunk of its kind.
     room_bytes: u64,
     sent: Time,
+    /// How many were on their way to its receiver then, itself included.
+    load: usize,
     /// Whether its receiver is taken to have a good downlink, so that a delay says something of this link.
     telling: bool,
 }
@@ -133,10 +135,11 @@ impl Uplink {
 
     /// How many receivers have had a chunk on its way for longer than `time`.
     fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
-        self.flights
-            .values()
-            .filter(|flights| evidence(&flights.list[0]) && cx.since(flights.list[0].sent) > time)
-            .count()
+        let is_late = |peer, flight: &Flight| {
+            let waited = cx.since(flight.sent);
+            evidence(flight) && waited > time && waited > time + cx.inbound_hold_up(peer)
+        };
+        self.flights.iter().filter(|(peer, flights)| is_late(**peer, &flights.list[0])).count()
     }
 
     /// How long a chunk should take with the window full.
@@ -154,7 +157,7 @@ impl Uplink {
         let (took, expected) = (cx.now - flight.sent, self.expected(cx));
         if took <= 2 * expected {
             self.delays = None;
-        } else if flight.telling && took > VERY_LATE * expected {
+        } else if flight.telling && took > VERY_LATE * expected + cx.inbound_hold_up(from) {
             let since = flight.sent.max(self.prompt_at);
             let delays = self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), bytes: 0, since });
             delays.receivers.insert(from);
@@ -225,7 +228,7 @@ impl Uplink {
     /// Whether `peer` may be sent another chunk.
     pub fn is_open_to(&self, cx: &Context, peer: PeerId) -> bool {
         let is_each_slow = self.breadth.is_wide() && self.expected(cx) > self.window_time();
-        let fits = |load| load < CHUNKS_UNDER_WAY || !cx.detours.lead_to(peer);
+        let fits = |load| load < cx.depth(peer) && (load < CHUNKS_UNDER_WAY || !cx.detours.lead_to(peer));
         self.load_on(cx, peer).is_some_and(|load| (!is_each_slow || load < CHUNKS_PER_SLOW_CONNECTION) && fits(load))
     }
 
@@ -257,13 +260,14 @@ impl Uplink {
             self.uploads.sent(cx.now, input);
         }
         let (flights, room_bytes) = (self.flights.entry(to.id).or_default(), cx.charter.queued_bytes(&payload));
-        flights.list.push_back(Flight { ticket, label, bytes, room_bytes, sent: cx.now, telling });
+        let load = flights.list.len() + 1;
+        flights.list.push_back(Flight { ticket, label, bytes, room_bytes, sent: cx.now, load, telling });
         flights.room_bytes += room_bytes;
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
     }
 
     /// Takes an acknowledgement, and gives the label of the chunk that it is for.
-    pub fn acknowledged(&mut self, cx: &Context, from: PeerId, ticket: Ticket) -> Option<Label> {
+    pub fn acknowledged(&mut self, cx: &mut Context, from: PeerId, ticket: Ticket) -> Option<Label> {
         let flights = self.flights.get_mut(&from)?;
         let flight = flights.list.remove(flights.list.iter().position(|flight| flight.ticket == ticket)?)?;
         flights.room_bytes -= flight.room_bytes;
@@ -280,6 +284,7 @@ impl Uplink {
             self.breadth.had_slack();
         } else if from != cx.me.id {
             let (took, before) = (cx.now - flight.sent, self.advertised());
+            cx.acknowledged(from, took, flight.load, self.quickest.unwrap_or_default());
             // Pieces go at the pace at which they are asked for, which is no measure of this link.
             let pushed = !matches!(flight.label, Label::Piece { .. });
             if !pushed {
@@ -291,6 +296,7 @@ impl Uplink {
             }
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
+                self.speed.allow_for(cx.now, cx.inbound_hold_up(from).min(took));
                 self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }
             self.breadth.delivered(cx.now);

@@ -79,7 +79,7 @@ pub(super) struct SwarmHost {
     stragglers: Stragglers,
     /// As last told to the user.
     noted_hold: Option<Hold>,
-    /// When the close was last more than a moment away.
+    /// When the close was last more than a moment away, or a chunk of the draft last arrived.
     distant_at: Time,
     /// When a majority of the deciders, and some group, were last present.
     quorate_at: Time,
@@ -165,6 +165,10 @@ impl SwarmHost {
         self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
         let fetched = self.draft().is_some_and(|draft| exchange.has_sound_update(cx, draft.root));
+        // A downlink may be far thinner than any uplink. The draft's chunks are few, so this cannot last.
+        if let Some(at) = self.draft().and_then(|draft| exchange.arrival_of(draft.root)) {
+            self.distant_at = self.distant_at.max(at);
+        }
         if !fetched && self.rehearsed(plan).is_none() {
             self.staff(cx, plan, exchange);
             self.entries.acknowledge(&self.sum.receipts);
@@ -204,7 +208,7 @@ impl SwarmHost {
     /// Keeps every chunk of the second round with an owner that works.
     fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
         self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
-        self.sum.reducer.bar_overdue(cx);
+        self.sum.reducer.bar_overdue(cx, plan);
         self.sum.bar_silent_owners(cx, plan, self.entries.delivered());
         self.sum.bar_barren_owners(cx, exchange);
         let candidate = |&seat: &Seat| {

@@ -8,7 +8,8 @@ use crate::ids::{PeerId, PeerKey};
 use crate::roster::Card;
 use crate::time::{Time, ms};
 
-/// A group's roll outlives its proposer by long enough for the members to find the next.
+/// A group's roll outlives its proposer by long enough for the members to find the next. The next roll may also be
+/// held up behind its chunks.
 const ROLL_LIFE: Duration = ms(7000);
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ impl Register {
     }
 
     pub fn expire(&mut self, cx: &Context) {
-        let expired = self.rolls.extract_if(.., |_, (at, _)| cx.since(*at) >= ROLL_LIFE);
+        let expired = self.rolls.extract_if(.., |&proposer, (at, _)| cx.since(*at) >= ROLL_LIFE + cx.hold_up(proposer));
         expired.flat_map(|(_, (_, roll))| roll).for_each(|(card, _)| self.mentions.remove(&card));
     }
 

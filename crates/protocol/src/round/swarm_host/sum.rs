@@ -13,7 +13,7 @@ use crate::layout::Layout;
 use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::receipt::Set;
-use crate::round::reducer::Reducer;
+use crate::round::reducer::{REPORT_PATIENCE, Reducer};
 use crate::seal::Update;
 use crate::time::Time;
 use crate::transfer::Exchange;
@@ -41,12 +41,22 @@ pub(super) struct Sum {
     pub renewals: u32,
     pub draft: Option<Draft>,
     drafted_at: Time,
+    /// Since when each receipt's group has said that all its parts were taken.
+    delivered_at: BTreeMap<Hash, Time>,
 }
 
 impl Sum {
     pub fn new(cx: &Context, seat: Seat, layout: Option<&Layout>) -> Self {
         let reducer = Reducer::new(seat, layout);
-        Self { receipts: Receipts::default(), reducer, named: Vec::new(), renewals: 0, draft: None, drafted_at: cx.now }
+        Self {
+            receipts: Receipts::default(),
+            reducer,
+            named: Vec::new(),
+            renewals: 0,
+            draft: None,
+            drafted_at: cx.now,
+            delivered_at: BTreeMap::new(),
+        }
     }
 
     /// Takes the chunks from an owner that vouched for them, and does not serve them, serves other bytes, or made them
@@ -64,9 +74,13 @@ impl Sum {
     /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
     pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
         let mut accusers = BTreeMap::<Seat, BTreeSet<_>>::new();
-        for filed in delivered.filter_map(|stamp| self.receipts.get(stamp)) {
+        let delivered: Vec<Hash> = delivered.collect();
+        self.delivered_at.retain(|stamp, _| delivered.contains(stamp));
+        for filed in delivered.into_iter().filter_map(|stamp| self.receipts.get(stamp)) {
+            // The group has waited for that long before it said so.
+            let taken_for = cx.since(*self.delivered_at.entry(filed.stamp).or_insert(cx.now)) + REPORT_PATIENCE;
             let invitation = plan.card_of(&filed.proposer.key).and_then(|card| card.invitation);
-            for owner in self.reducer.lacking(cx, filed.id) {
+            for owner in self.reducer.lacking(cx, plan, filed.id, taken_for) {
                 accusers.entry(owner).or_default().insert(invitation);
             }
         }

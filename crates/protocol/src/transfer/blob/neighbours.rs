@@ -131,6 +131,12 @@ impl Blob {
         offers.any(|has| has.exceeds(&self.have))
     }
 
+    /// The longest [hold-up](Context::hold_up) of any neighbour that may have a chunk that is missing here.
+    pub fn hold_up(&self, cx: &Context) -> Duration {
+        let sources = self.neighbours.values().filter(|it| it.has.as_ref().is_none_or(|has| has.exceeds(&self.have)));
+        cx.longest_hold_up(sources.map(|neighbour| neighbour.contact.id))
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.cancel(peer, |_, _| true);
         if let Some(has) = self.neighbours.remove(&peer).and_then(|neighbour| neighbour.has) {
@@ -162,6 +168,7 @@ impl Blob {
         let doubtful = self.neighbours.iter().filter(|(_, neighbour)| is_doubtful(neighbour));
         for peer in doubtful.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             let timeout = if cx.silence_of(peer) > ORDER_TIMEOUT { ORDER_TIMEOUT } else { 4 * ORDER_TIMEOUT };
+            let timeout = timeout + cx.hold_up(peer);
             let overdue = self.cancel(peer, |_, at| cx.since(at) > timeout);
             let Some(neighbour) = self.neighbours.get_mut(&peer) else { continue };
             if overdue {

@@ -18,6 +18,8 @@ use crate::transfer::Claim;
 const DECIDERS_ALLOWANCE: (usize, Duration) = (8, ms(100));
 /// Once nothing has arrived for this long, no source is spared for being dialable.
 const RELIEF_PATIENCE: Duration = ms(1000);
+/// Once none of it has come for this long, an update is asked for ahead of its donors' own parts.
+const STARVED_AFTER: Duration = ms(6000);
 
 impl Blob {
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
@@ -29,6 +31,7 @@ impl Blob {
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = room > 0 && self.spares_spent(cx);
         let relief = self.relief(cx, claim);
+        self.is_starved |= !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
@@ -57,7 +60,7 @@ impl Blob {
         let ordered = requests.values().map(Vec::len).sum();
         for ((peer, urgency), chunks) in requests {
             self.ordered_at = cx.now;
-            let insists = self.neighbours[&peer].spent;
+            let insists = if self.catching_up { self.neighbours[&peer].spent } else { self.is_starved };
             let request = Request {
                 root: self.root,
                 chunks,

@@ -26,6 +26,8 @@ const CATCH_UP_TURN: u64 = 8;
 const CATCH_UP_WEIGHT: (i64, i64) = (7, 3);
 /// Neither side saves up more than this while the other asks for nothing.
 const MAX_OWED_BYTES: i64 = 6 << 20;
+/// Any member can say that it is starved, so such peers get no more than this many chunks for each part of the round.
+const STARVED_CHUNKS_PER_PART: u32 = 3;
 /// Whoever is fetching something asks for more of it within this long.
 const ASKING_GAP: Duration = ms(2000);
 
@@ -36,6 +38,8 @@ pub(super) struct Order {
     urgency: Urgency,
     worth: u32,
     catching_up: bool,
+    /// Whether it goes ahead of this peer's own parts.
+    is_starved: bool,
     at: Time,
 }
 
@@ -64,7 +68,12 @@ impl Exchange {
         let queue = &mut self.queues[usize::from(can_wait)];
         // With a large state, those who catch up get their share only if their queue does not run dry.
         let is_favoured = cx.one_state && can_wait;
-        let spare = if uplink.has_room(cx) || is_favoured { 3 } else { usize::from(!busy || request.catching_up) };
+        let is_starved = request.insists && !request.catching_up;
+        let spare = if uplink.has_room(cx) || is_favoured || busy && is_starved {
+            3
+        } else {
+            usize::from(!busy || request.catching_up)
+        };
         let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
         request.chunks.truncate(256);
         let Request { root, urgency, worth, catching_up, .. } = request;
@@ -73,7 +82,16 @@ impl Exchange {
         let theirs = queue.iter().filter(|order| order.from == from).count();
         let room = room.saturating_sub(ahead).min(MAX_ORDERS_PER_ASKER.saturating_sub(theirs));
         let taken = request.chunks.drain(..room.min(request.chunks.len()));
-        queue.extend(taken.map(|index| Order { from, root, index, urgency, worth, catching_up, at: cx.now }));
+        queue.extend(taken.map(|index| Order {
+            from,
+            root,
+            index,
+            urgency,
+            worth,
+            catching_up,
+            is_starved,
+            at: cx.now,
+        }));
         if !request.chunks.is_empty() {
             decline(cx, uplink, from, request);
         }
@@ -94,8 +112,12 @@ impl Exchange {
     /// Gives back the orders that have waited too long.
     pub(super) fn decline_overdue(&mut self, cx: &mut Context, uplink: &Uplink) {
         for queue in &mut self.queues {
+            // To ask again takes a starved peer as long as its messages are held up.
+            let is_overdue = |cx: &Context, order: &Order| {
+                cx.now - order.at > 6 * QUEUE_TIME + if order.is_starved { cx.hold_up(order.from) } else { ms(0) }
+            };
             while let Some(Order { from, root, index, urgency, worth, catching_up, .. }) =
-                queue.pop_front_if(|order| cx.now - order.at > 6 * QUEUE_TIME)
+                queue.iter().position(|order| is_overdue(cx, order)).and_then(|at| queue.remove(at))
             {
                 let request = Request { root, chunks: vec![index], urgency, worth, catching_up, insists: false };
                 decline(cx, uplink, from, request);
@@ -116,8 +138,27 @@ impl Exchange {
 
     /// Sends one ordered chunk, if there is one whose receiver is taking them.
     pub fn serve(&mut self, cx: &mut Context, uplink: &mut Uplink, catching_up: bool) -> bool {
+        self.serve_one(cx, uplink, catching_up, |_| true)
+    }
+
+    /// The same for a peer that is starved of an update, unless it is the turn of this peer's own parts. Those can fill
+    /// a thin uplink for minutes, and meanwhile that peer would neither train nor vote, and would give the update up.
+    pub fn serve_starved(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
+        let served =
+            self.ahead_of_parts < STARVED_CHUNKS_PER_PART && self.serve_one(cx, uplink, false, |it| it.is_starved);
+        self.ahead_of_parts = if served { self.ahead_of_parts + 1 } else { 0 };
+        served
+    }
+
+    fn serve_one(
+        &mut self,
+        cx: &mut Context,
+        uplink: &mut Uplink,
+        catching_up: bool,
+        may_go: fn(&Order) -> bool,
+    ) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
-        let taking = (0..queue.len()).filter(|&at| uplink.is_open_to(cx, queue[at].from));
+        let taking = (0..queue.len()).filter(|&at| may_go(&queue[at]) && uplink.is_open_to(cx, queue[at].from));
         let next = taking.min_by_key(|&at| queue[at].rank());
         let Some(Order { from, root, index, urgency, catching_up, .. }) = next.and_then(|at| queue.remove(at)) else {
             return false;

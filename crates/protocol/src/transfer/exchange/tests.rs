@@ -51,7 +51,7 @@ impl Party {
                     let chunk = if other.garbles > 0 { chunks(7.0).remove(0) } else { payload.unwrap() };
                     other.garbles = other.garbles.saturating_sub(1);
                     exchange.on_piece(cx, uplink, from, root, index, &chunk);
-                    other.uplink.acknowledged(&other.cx, cx.me.id, ticket);
+                    other.uplink.acknowledged(&mut other.cx, cx.me.id, ticket);
                     other.given += 1;
                     if std::mem::take(&mut other.replays) {
                         let (chunks, others) = (Bitmap::new(CHUNKS as usize), Vec::new());
