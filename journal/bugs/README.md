@@ -30,6 +30,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
 | [LOST 20](lost-20-restarted-holder-deletes-its-journals-base.md) | a restarted holder deleted the state that its journal begins with | fixed |
 | [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
+| [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
+| [LOST 25](lost-25-file-not-found-in-the-replay.md) | a file that was not found for a moment during the replay gave up the backed epochs | fixed |
 
 ## Wrong answers
 
@@ -110,6 +112,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 27](hang-27-leaving-cut-short.md) | SIGTERM to a trainer and its workers cut its leaving short | fixed |
 | [HANG 28](hang-28-sigterm-swallowed.md) | a PyTorch peer could swallow SIGTERM and train on | fixed |
 | [HANG 29](hang-29-lapsed-addresses.md) | after a blackout, waiting voters whose addresses had lapsed never made a quorum | fixed |
+| [HANG 30](hang-30-holder-fills-its-own-disk.md) | a holder whose own checkpoints had filled its disk never deleted them | **narrowed** |
 
 ## Other broken promises
 

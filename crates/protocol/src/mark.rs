@@ -35,6 +35,11 @@ impl Mark {
         }
     }
 
+    #[cfg(test)]
+    pub fn failed() -> Self {
+        Self { failed_at: Some(Time::default()), ..Self::new(Epoch(0)) }
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.claimed
     }

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use swarmstep_tensor::Hash;
 
 use super::error::FolderError;
+use super::mark::MARK_FILES;
 
 /// The extension of a file that is still being written.
 pub const UNFINISHED: &str = "unfinished";
@@ -83,6 +84,16 @@ pub(crate) fn create_folder(path: &Path) -> Result<(), FolderError> {
 /// Makes a folder again that has been removed. Those above it are not made: their disk may only be unplugged.
 pub(super) fn restore_folder(path: &Path) -> io::Result<()> {
     fs::create_dir(path).map_or(Ok(()), |()| sync_name(path))
+}
+
+/// Opens the file of a state or an update. It is "not found" only if its disk is there: an unplugged one may be back.
+pub(super) fn open_stored(path: &Path) -> io::Result<File> {
+    let is_unplugged =
+        |folder: &Path| !folder.is_dir() && (folder.is_symlink() || !folder.with_file_name(MARK_FILES[0]).exists());
+    File::open(path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound if path.parent().is_some_and(is_unplugged) => io::Error::other("its disk is not there"),
+        _ => error,
+    })
 }
 
 /// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.

@@ -130,7 +130,7 @@ impl States {
 
     /// Reads a state through, and gives pages that lie in its file.
     pub(crate) fn open_state(&self, model: &Model, seal: &Seal) -> Result<Vec<Page>, checkpoint::Error> {
-        let reader = File::open(self.path(seal))?;
+        let reader = file::open_stored(&self.path(seal))?;
         forget_cached(&reader);
         let header_bytes = reader.metadata()?.len().checked_sub(model.state_values() * size_of::<f32>() as u64);
         let mut offset = header_bytes.ok_or(checkpoint::Error::Torn)?;

@@ -1,13 +1,12 @@
 //! The files of states and updates whose seals could not be read at the start. They may be sound, so they are tried again.
 
-use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 
 use swarmstep_protocol::{Epoch, StoredState, UncheckedSeal};
 use swarmstep_tensor::checkpoint;
 
-use super::file::is_of;
+use super::file::{is_of, open_stored};
 use super::states::read_header;
 use super::updates::read_seal;
 
@@ -28,14 +27,14 @@ impl Unreadable {
     pub(crate) fn reread(&mut self) -> Option<(Vec<StoredState>, Vec<UncheckedSeal>)> {
         let (before, mut stored, mut seals) = (self.states.len() + self.updates.len(), Vec::new(), Vec::new());
         let is_there = |error: io::Error| error.kind() != io::ErrorKind::NotFound;
-        self.states.retain(|path| match File::open(path).map_err(checkpoint::Error::Io).and_then(read_header) {
+        self.states.retain(|path| match open_stored(path).map_err(checkpoint::Error::Io).and_then(read_header) {
             Err(checkpoint::Error::Io(error)) => is_there(error),
             read => {
                 stored.extend(read.ok().flatten().filter(|state| is_of(path, state.seal.proposal.hash())));
                 false
             }
         });
-        self.updates.retain(|path| match File::open(path).and_then(|mut file| read_seal(&mut file)) {
+        self.updates.retain(|path| match open_stored(path).and_then(|mut file| read_seal(&mut file)) {
             Err(error) => is_there(error),
             Ok(seal) => {
                 seals.extend(seal.filter(|seal| is_of(path, seal.proposal.hash())));

@@ -68,7 +68,7 @@ impl Updates {
     }
 
     pub(crate) fn load(&self, charter: &Charter, seal: &Seal) -> io::Result<Vec<Coded>> {
-        let mut file = File::open(self.path(seal))?;
+        let mut file = file::open_stored(&self.path(seal))?;
         read_seal(&mut file)?;
         let chunk = |index| {
             let format = charter.codec.format(Stage::Update);

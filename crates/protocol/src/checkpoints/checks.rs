@@ -23,6 +23,8 @@ const REREAD_PACE: BytesPerSecond = BytesPerSecond(1_000_000);
 const MIN_REREAD_GAP: Duration = ms(20_000);
 /// The pause after a first failed read. Each further one doubles it, up to the gap between two rereadings.
 const FIRST_PAUSE: Duration = ms(500);
+/// A file that a replay needs is taken for gone once about so many reads have not found it, in 15 to 30 s.
+const MAX_MISSES: u32 = 6;
 /// So many states whose files have gone are looked out for.
 const MAX_MISSING: usize = 32;
 
@@ -41,6 +43,11 @@ impl Retry {
 
     pub fn has_failed(self) -> bool {
         self.failures > 0
+    }
+
+    /// Whether a file that was not found is still to be waited for.
+    pub fn may_be_back(self) -> bool {
+        self.failures < MAX_MISSES
     }
 
     pub fn is_due(self, cx: &Context) -> bool {
@@ -143,6 +150,9 @@ impl Checkpoints {
 
     /// Takes what a [`Work::Load`] gave, which was not the state that its seal names.
     pub fn on_bad_read(&mut self, cx: &mut Context, rank: Rank, output: Option<&[Payload]>) {
+        // The peer would go on from an older state before a listing showed that this one is back.
+        let is_awaited = self.is_reading() && self.checks.retry_of(rank).may_be_back();
+        let output = output.filter(|chunks| !(chunks.is_empty() && is_awaited));
         // A file that is being written anew is no longer the one that was read.
         let Some(stored) = self.stored.get_mut(&rank).filter(|it| !matches!(it.condition, Condition::Writing(_)))
         else {

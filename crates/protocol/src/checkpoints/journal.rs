@@ -1,6 +1,6 @@
 //! A holder's journal: a stored state, its *base*, and every update since. With it a blackout costs one epoch at most.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,16 +65,35 @@ impl Journal {
         self.base
     }
 
-    /// The synced updates that follow from `base` one after the other. Where they fork, the highest.
+    /// The synced updates that follow from `base` without a gap, on every branch, each after its parent.
     pub fn after<'a>(&'a self, base: &'a Seal) -> impl Iterator<Item = &'a Seal> {
-        let synced = || self.updates.values().filter(|entry| entry.writing.is_none()).map(|entry| &entry.seal);
-        let child = move |parent: &&Seal| synced().rfind(|it| it.parent == parent.hash() && it.epoch > parent.epoch);
-        std::iter::successors(Some(base), child).skip(1)
+        self.reached(base, |_| true)
     }
 
     /// The same, as far as they were written in this life.
     fn sound_after<'a>(&'a self, base: &'a Seal) -> impl Iterator<Item = &'a Seal> {
-        self.after(base).take_while(|seal| !self.updates[&seal.rank()].was_found)
+        self.reached(base, |entry| !entry.was_found)
+    }
+
+    fn reached<'a>(&'a self, base: &'a Seal, will_do: fn(&Entry) -> bool) -> impl Iterator<Item = &'a Seal> {
+        let mut epochs = BTreeMap::from([(base.hash(), base.epoch)]);
+        let synced = self.updates.values().filter(move |entry| entry.writing.is_none() && will_do(entry));
+        synced.map(|entry| &entry.seal).filter(move |seal| {
+            let follows = epochs.get(&seal.parent).is_some_and(|&parent| seal.epoch > parent);
+            epochs.extend(follows.then(|| (seal.hash(), seal.epoch)));
+            follows
+        })
+    }
+
+    /// Those that lead from `base` to `end`, in order.
+    pub fn between<'a>(&'a self, base: &'a Seal, end: &Seal) -> VecDeque<&'a Seal> {
+        let mut way: VecDeque<&Seal> = VecDeque::new();
+        for seal in Vec::from_iter(self.after(base)).into_iter().rev() {
+            if seal.hash() == way.front().map_or(end.hash(), |child| child.parent) {
+                way.push_front(seal);
+            }
+        }
+        way
     }
 
     /// A stored state turns out not to be there.
@@ -110,7 +129,7 @@ impl Checkpoints {
     pub fn synced(&self, tip: &Seal) -> Option<Rank> {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
         let base = &self.stored.values().rfind(|it| it.condition == Condition::Verified && is_ours(&it.seal))?.seal;
-        let end = self.journal.sound_after(base).take_while(|seal| is_ours(seal)).last().unwrap_or(base);
+        let end = self.journal.sound_after(base).filter(|seal| is_ours(seal)).last().unwrap_or(base);
         Some(end.rank())
     }
 
@@ -120,7 +139,7 @@ impl Checkpoints {
         let is_ours = |seal: &Seal| tip.has_behind_it(seal.rank());
         let ours = || self.stored.iter().filter(|(_, it)| is_ours(&it.seal));
         let verified = ours().rfind(|(_, it)| it.condition == Condition::Verified).map(|(rank, _)| rank);
-        let end = |base| self.journal.after(base).take_while(|seal| is_ours(seal)).last().unwrap_or(base).rank();
+        let end = |base| self.journal.after(base).filter(|seal| is_ours(seal)).last().unwrap_or(base).rank();
         let bases = ours().filter(|(rank, it)| Some(*rank) >= verified && end(&it.seal) > floor);
         bases.map(|(&rank, _)| rank).collect()
     }
@@ -201,7 +220,7 @@ impl Checkpoints {
     }
 
     fn note_journaled(&self, cx: &mut Context, base: &Seal) {
-        let end = self.journal.sound_after(base).last().unwrap_or(base);
+        let end = self.journal.sound_after(base).max_by_key(|seal| cx.anchors.merit(seal)).unwrap_or(base);
         cx.note(Note::Journaled { epoch: end.epoch, seal: end.hash() });
     }
 }

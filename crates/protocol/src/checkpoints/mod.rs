@@ -95,6 +95,8 @@ pub(crate) struct Checkpoints {
     history_bytes: u64,
     /// The states on loan to visitors. They are kept, since the organiser may be about to order a rollback to one.
     pub lent: Vec<Rank>,
+    /// Whether the peer has caught up in a lively round on the branch of a fresh anchor, with a seat or without.
+    pub is_in_touch: bool,
 }
 
 impl Checkpoints {
@@ -248,8 +250,15 @@ impl Checkpoints {
         if has_new_holders {
             self.recruit(cx, replica.tip(), plan);
         }
-        if replica.assurance.has_quorum && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
+        // A full disk costs its peer the seat, and the roster perhaps its quorum, until something has been deleted.
+        let is_full = replica.mark.is_failing(cx);
+        let is_kept_from_quorum = self.is_in_touch && (is_full || !cx.anchors.voters().have_quorum_in(plan));
+        let may_delete = replica.assurance.has_quorum || is_kept_from_quorum;
+        if may_delete && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
             self.delete_superseded(cx, replica.tip(), pinned, is_holder);
+            if is_full {
+                self.delete_spent_bases(cx);
+            }
         }
         self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);

@@ -148,8 +148,8 @@ impl Checkpoints {
             replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
         });
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
-        let updates = |base, end: Epoch| self.journal.after(base).take_while(move |update| update.epoch <= end);
-        let retries = |base, end: Epoch| {
+        let updates = |base, end| self.journal.between(base, end).into_iter();
+        let retries = |base, end| {
             let unreadable = self.resume.unreadable_update;
             let update = unreadable.filter(|(rank, _)| updates(base, end).any(|update| update.rank() == *rank));
             [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
@@ -160,12 +160,12 @@ impl Checkpoints {
         let can_do_without = cx.anchors.age(cx.now).is_some()
             && trained.is_some_and(|ours| cx.anchors.newest().tier(ours) >= Tier::HasHead);
         let best = better
-            .filter(|&(base, end)| !(can_do_without && has_failed(base, end.epoch)))
-            .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end.epoch), base.rank()));
+            .filter(|&(base, end)| !(can_do_without && has_failed(base, end)))
+            .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end), base.rank()));
         let is_further = |epoch: &Epoch| trained.is_none_or(|ours| ours.epoch < *epoch);
         let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !can_do_without);
-        let awaited = best.filter(|&(base, end)| has_failed(base, end.epoch)).map(|(_, end)| end.epoch).max(unlisted);
-        let stage = match best.filter(|&(base, end)| retries(base, end.epoch).iter().all(|retry| retry.is_due(cx))) {
+        let awaited = best.filter(|&(base, end)| has_failed(base, end)).map(|(_, end)| end.epoch).max(unlisted);
+        let stage = match best.filter(|&(base, end)| retries(base, end).iter().all(|retry| retry.is_due(cx))) {
             Some((base, _)) => Stage::Loading(base.rank()),
             None if awaited.is_some() => Stage::Planning,
             None => Stage::Idle,
@@ -173,7 +173,7 @@ impl Checkpoints {
         if self.is_reading() == matches!(stage, Stage::Idle) {
             cx.wake_soon();
         }
-        let updates = best.into_iter().flat_map(|(base, end)| updates(base, end.epoch)).cloned().collect();
+        let updates = best.into_iter().flat_map(|(base, end)| updates(base, end)).cloned().collect();
         self.resume = Resume { stage, updates, awaited, ..self.resume };
     }
 
@@ -193,6 +193,9 @@ impl Checkpoints {
                 Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, next.closed)),
                 None if output.is_none() => {
                     self.resume.try_later(cx, &next);
+                    replica.resume(cx, seal, state);
+                }
+                None if output.is_some_and(<[Payload]>::is_empty) && self.resume.try_later(cx, &next).may_be_back() => {
                     replica.resume(cx, seal, state);
                 }
                 None => {

@@ -1,7 +1,7 @@
 //! When a checkpoint may be deleted. What that goes by is in the [`records`](super::records).
 
-use super::Checkpoints;
 use super::records::Record;
+use super::{Checkpoints, Stored};
 use crate::anchor::{AnchorBody, Tier};
 use crate::branch::{Checkpoint, Rank};
 use crate::context::Context;
@@ -20,6 +20,11 @@ impl Checkpoints {
     /// Whether an anchor may have named it, and nothing has made it safe to delete since.
     pub(super) fn may_have_been_saved(&self, rank: Rank) -> bool {
         matches!(self.record(rank), Some(Record::MaybeSaved | Record::SetAside))
+    }
+
+    /// Whether a log that old disks have forked may have saved it.
+    fn is_in_doubt(&self, rank: Rank) -> bool {
+        matches!(self.record(rank), Some(Record::Unnamed { had_quorum: true, .. }))
     }
 
     /// Whether it is known never to have been saved, or may yet be saved on `tip`'s branch. One from a lost branch that
@@ -70,8 +75,8 @@ impl Checkpoints {
         }
     }
 
-    /// Deletes what the newest anchor leaves no use for, if that has three holders' receipts. It must be one that backs
-    /// this peer: any older could be out of date. `pinned` may be named by the next.
+    /// Deletes what the newest anchor leaves no use for, if that has three holders' receipts. It must be fresh, and on
+    /// this peer's branch: an order may have overruled an older one. `pinned` may be named by the next.
     pub(super) fn delete_superseded(&mut self, cx: &mut Context, tip: &Seal, pinned: Option<Checkpoint>, holds: bool) {
         let anchor = cx.anchors.anchor().clone();
         // What a rollback has undone stays until the run has saved something new, in case the rollback was a mistake.
@@ -93,6 +98,26 @@ impl Checkpoints {
         }
     }
 
+    /// Deletes the states that are no checkpoints, once the saved floor has passed them and their journals. Otherwise
+    /// only a later state replaces them, and a full disk takes none.
+    pub(super) fn delete_spent_bases(&mut self, cx: &mut Context) {
+        let (anchor, floor) = (cx.anchors.anchor(), cx.anchors.newest().floor.rank);
+        if !anchor.saves() || floor.rollback != anchor.body.rollback {
+            return;
+        }
+        let is_spent = |Stored { seal, checkpoint, .. }: &Stored| {
+            let is_passed = seal.rank() < floor && self.journal.after(seal).all(|update| update.rank() <= floor);
+            let is_used = self.journal.base() == Some(seal.rank()) || self.lent.contains(&seal.rank());
+            !checkpoint
+                && is_passed
+                && !is_used
+                && !self.may_have_been_saved(seal.rank())
+                && !self.is_in_doubt(seal.rank())
+        };
+        let spent: Vec<Rank> = self.stored.iter().filter(|(_, it)| is_spent(it)).map(|(&rank, _)| rank).collect();
+        self.delete(cx, |_, stored| spent.contains(&stored.seal.rank()));
+    }
+
     /// The floor, those that may be the next or may have been saved, and as many older ones as there is `room` for.
     fn worth_keeping(&self, anchor: &AnchorBody, tip: &Seal, room: usize) -> Vec<Rank> {
         let floor = anchor.floor.rank;
@@ -102,9 +127,8 @@ impl Checkpoints {
             let is_allowed = anchor.tier(&self.stored[&rank].seal) > Tier::BelowFloor;
             rank > floor && (is_allowed || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
         };
-        let is_in_doubt = |rank| matches!(self.record(rank), Some(Record::Unnamed { had_quorum: true, .. }));
-        let needed =
-            checkpoints().filter(|&it| it == floor || is_next(it) || self.may_have_been_saved(it) || is_in_doubt(it));
+        let needed = checkpoints()
+            .filter(|&it| it == floor || is_next(it) || self.may_have_been_saved(it) || self.is_in_doubt(it));
         let past = anchor.past_by_lifetime().filter_map(|past| checkpoints().find(|rank| rank.seal == past.seal));
         let undone = checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
         needed.chain(past.chain(undone).take(room)).collect()

@@ -268,6 +268,22 @@ fn a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floo
 }
 
 #[test]
+fn a_full_guest_deletes_its_base_once_the_saved_floor_has_passed_its_journal_and_only_while_it_is_in_touch() {
+    let seals = history(30);
+    for (floor, holders, is_in_touch, stays) in
+        [(20, 3, true, 1), (30, 2, true, 1), (30, 3, false, 1), (30, 3, true, 0)]
+    {
+        let mut cx = anchored(&[&seals[floor]], holders);
+        let base = StoredState { seal: seals[12].unchecked(), checkpoint: false };
+        let updates = seals[13..=23].iter().map(Seal::unchecked).collect();
+        let mut checkpoints = Checkpoints { is_in_touch, ..Checkpoints::new(&mut cx, vec![base], updates, 0) };
+        let replica = Replica::new(seals[30].clone(), Mark::failed());
+        checkpoints.advance(&mut cx, &replica, seals[30].plan(), None, &mut Exchange::default());
+        assert_eq!(epochs(&checkpoints).len(), stays, "floor {floor}, {holders} holders, in touch: {is_in_touch}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue LOST 2")]
 fn a_holder_that_is_short_of_room_keeps_a_checkpoint_that_others_have_just_saved() {
     let seals = history(110);

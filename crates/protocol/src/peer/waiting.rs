@@ -136,6 +136,7 @@ impl Peer {
         }
         // A guest that is cut off keeps its old roster and anchor for a while. Only its round's silence shows the cut.
         let is_in_touch = self.tier(self.turnout().is_some_and(|it| it.lively)) == Tier::Vouched;
+        self.checkpoints.is_in_touch = is_in_touch && self.is_ready();
         let had_quorum = self.clearance.unmarked_in == Some(self.cx.wakes)
             && is_in_touch
             && told.is_some_and(|it| it.has_behind_it(anchor.floor.rank));

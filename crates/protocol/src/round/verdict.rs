@@ -70,7 +70,9 @@ pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload
 /// Whether the round should begin again so that holders or voters who have gone are replaced, which only a new roster
 /// does. It should not if the next seal will soon bring one anyway.
 pub(super) fn needs_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
-    if !is_time_for_upkeep(cx, host, plan, upload) {
+    // With every disk full the next roster would be the same, and no round would last long enough to be anchored.
+    let is_futile = host.register.heads() == 0 && plan.roster.0.len() == 1;
+    if is_futile || !is_time_for_upkeep(cx, host, plan, upload) {
         return false;
     }
     let voters = cx.anchors.voters();

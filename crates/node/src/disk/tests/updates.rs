@@ -65,3 +65,20 @@ fn fragments_and_updates_under_another_seals_name_are_cleared_away() {
     }
     assert_eq!((listed(home.path()), fs::read_dir(file.parent().unwrap()).unwrap().count()), (1, 1));
 }
+
+#[cfg(unix)]
+#[test]
+fn an_update_is_not_taken_for_gone_while_its_disk_is_unplugged() {
+    let drives = tempdir().unwrap();
+    let [home, unplugged] = ["home", "unplugged"].map(|name| drives.path().join(name));
+    fs::create_dir(&home).unwrap();
+    let (seal, file) = store(&home);
+    let folder = open(&home).unwrap();
+    let failure = || folder.updates.load(&charter("ours"), &seal).err().map(|error| error.kind());
+    fs::rename(&home, &unplugged).unwrap();
+    assert_eq!(failure(), Some(std::io::ErrorKind::Other));
+    fs::rename(&unplugged, &home).unwrap();
+    assert_eq!(failure(), None);
+    fs::remove_dir_all(file.parent().unwrap()).unwrap();
+    assert_eq!(failure(), Some(std::io::ErrorKind::NotFound));
+}

@@ -92,6 +92,10 @@ enum Step {
 #[derive(Clone, Copy, PartialEq)]
 enum Rules {
     Real,
+    /// The real rules, for a holder that a full disk has cost its seat. Its files may be states at which it left off.
+    FullGuest {
+        has_checkpoints: bool,
+    },
     OrdersChangeNoRecord,
     /// The real rules, held to the promise also while an order that takes up a lost branch has yet to reach the holder.
     BeforeAnOrderArrives,
@@ -112,7 +116,8 @@ impl Holder {
     fn live(&self, state: &mut State, news: Vec<Anchor>, backed: bool) {
         let mut cx = context(peer(0));
         cx.anchors = log_of(&state.heard);
-        let stored = |&name: &Name| StoredState { seal: SEALS[name].unchecked(), checkpoint: true };
+        let checkpoint = self.rules != Rules::FullGuest { has_checkpoints: false };
+        let stored = |&name: &Name| StoredState { seal: SEALS[name].unchecked(), checkpoint };
         let mut checkpoints = Checkpoints::new(&mut cx, state.disk.keys().map(stored).collect(), Vec::new(), 0);
         let records = state.disk.iter().map(|(&name, &record)| (SEALS[name].hash(), record)).collect();
         let genesis = Seal::genesis(&CHARTER);
@@ -121,7 +126,12 @@ impl Holder {
         let floor = SEALS.iter().find(|seal| seal.checkpoint() == cx.anchors.newest().floor);
         let tip = floor.filter(|_| backed).unwrap_or(&genesis);
         let mut replica = Replica::new(tip.clone(), Mark::new(Epoch(0)));
-        replica.assurance.has_quorum = backed && floor.is_some();
+        match self.rules {
+            Rules::FullGuest { .. } => {
+                (replica.mark, checkpoints.is_in_touch) = (Mark::failed(), backed && floor.is_some())
+            }
+            _ => replica.assurance.has_quorum = backed && floor.is_some(),
+        }
         checkpoints.advance(&mut cx, &replica, tip.plan(), None, &mut Exchange::default());
         for (name, old) in std::mem::take(&mut state.disk) {
             let hash = SEALS[name].hash();
@@ -230,6 +240,15 @@ fn a_holder_keeps_what_was_saved_through_orders_that_it_hears_of_late() {
 #[test]
 fn a_holder_keeps_what_it_stored_beside_a_quorum_though_the_log_forks() {
     explore(Holder { rules: Rules::Real, anchors: 3, may_fork: true, has_quorum: true });
+}
+
+#[test]
+fn a_holder_whose_disk_is_full_keeps_as_much_though_it_deletes_with_no_seat() {
+    for has_checkpoints in [true, false] {
+        for (anchors, may_fork) in [(3, false), (2, true)] {
+            explore(Holder { rules: Rules::FullGuest { has_checkpoints }, anchors, may_fork, has_quorum: may_fork });
+        }
+    }
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! Holders whose disks have room for only a few states, and which lose their seats when those are full.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Message, Peer};
+
+use crate::RECOVERY;
+use crate::swarm::{Letter, Steady, Swarm, charter};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+/// Everybody votes, and a checkpoint has been saved.
+fn settled(seed: u64, peers: usize) -> Swarm {
+    let mut swarm = Swarm::of(seed, charter(), peers, |_| Box::new(Steady));
+    let is_settled = |peer: &Peer| peer.anchors().voters().list().len() == peers && saved(peer) > 6;
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled), |_, _| {}));
+    swarm
+}
+
+fn saved(peer: &Peer) -> u64 {
+    peer.anchors().saved().map_or(0, |saved| saved.rank.closed)
+}
+
+fn pass(swarm: &mut Swarm, time: Duration) {
+    swarm.run(time, |_| false, |_, _| {});
+}
+
+/// Whether everybody tells an epoch, and knows of a saved one, that is well beyond where any peer is now.
+fn goes_on(swarm: &mut Swarm) -> bool {
+    let goal = swarm.peers().map(|peer| peer.snapshot().tip.closed).max().unwrap() + 20;
+    swarm.run(RECOVERY, |swarm| swarm.closed() > goal && swarm.peers().all(|peer| saved(peer) > goal), |_, _| {})
+}
+
+#[test]
+fn holders_that_filled_their_disks_while_the_quorum_slept_go_on_once_it_is_back() {
+    for seed in 0..3 {
+        let mut swarm = settled(seed, 5);
+        (0..5).for_each(|index| swarm.disk(index).room = Some(7));
+        (3..5).for_each(|index| swarm.freeze(index, MINUTE));
+        pass(&mut swarm, MINUTE);
+        assert_eq!(swarm.disk(0).states.len(), 7);
+        assert!(goes_on(&mut swarm), "seed {seed}");
+    }
+}
+
+#[test]
+fn holders_that_filled_their_disks_behind_a_cut_go_on_once_it_has_healed() {
+    let mut swarm = settled(0, 8);
+    let newest = swarm.peer(0).anchors().saved().unwrap().rank.seal;
+    let holders = (0..8).filter(|&index| swarm.disk(index).states.contains_key(&newest));
+    let cut_off: Vec<usize> = holders.take(3).collect();
+    cut_off.iter().for_each(|&index| swarm.disk(index).room = Some(7));
+    let first = cut_off[0];
+    swarm.tamper =
+        Box::new(move |letter| Some(letter).filter(|it| cut_off.contains(&it.from) == cut_off.contains(&it.to)));
+    pass(&mut swarm, MINUTE);
+    assert_eq!(swarm.disk(first).states.len(), 7);
+    swarm.tamper = Box::new(Some);
+    assert!(goes_on(&mut swarm));
+}
+
+#[test]
+fn sound_holders_delete_what_is_superseded_though_two_of_five_voters_vote_only_as_guests() {
+    let mut swarm = settled(0, 5);
+    (3..5).for_each(|index| swarm.disk(index).room = Some(0));
+    let goal = saved(swarm.peer(0)) + 40;
+    assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(0)) > goal, |_, _| {}));
+    assert!(!swarm.peer(0).snapshot().assurance.has_quorum);
+    assert!(swarm.disk(0).states.len() < 6, "{} states", swarm.disk(0).states.len());
+}
+
+/// No anchor is made for a minute, while training goes on.
+fn pass_unanchored(swarm: &mut Swarm) {
+    swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| !matches!(it.message, Message::Anchoring(_))));
+    pass(swarm, MINUTE);
+    swarm.tamper = Box::new(Some);
+}
+
+#[test]
+fn a_swarm_whose_disks_have_all_filled_up_with_no_anchors_saves_a_checkpoint_and_goes_on() {
+    for rooms in [[7, 7, 7, 7, 7], [4, 5, 6, 7, 8]] {
+        let mut swarm = settled(0, 5);
+        (0..5).for_each(|index| swarm.disk(index).room = Some(rooms[index]));
+        pass_unanchored(&mut swarm);
+        assert!((0..5).all(|index| swarm.disk(index).states.len() == rooms[index]));
+        assert!(goes_on(&mut swarm), "{rooms:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 30")]
+fn saving_goes_on_though_one_of_three_voters_has_filled_up_with_a_checkpoint_that_the_others_lack() {
+    let mut swarm = settled(0, 3);
+    swarm.disk(1).room = Some(2);
+    pass_unanchored(&mut swarm);
+    assert!(goes_on(&mut swarm), "known issue HANG 30: nothing is saved, so nothing is deleted");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 30")]
+fn saving_goes_on_though_three_of_five_voters_have_filled_up_on_the_branch_that_loses() {
+    let mut swarm = settled(0, 5);
+    (0..5).for_each(|index| swarm.disk(index).room = Some(7));
+    swarm.tamper = Box::new(|letter| Some(letter).filter(|it| (it.from < 2) == (it.to < 2)));
+    pass(&mut swarm, MINUTE);
+    swarm.tamper = Box::new(Some);
+    assert!(goes_on(&mut swarm), "known issue HANG 30: only two voters have room for the winning branch");
+}

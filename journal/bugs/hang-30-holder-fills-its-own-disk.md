@@ -1,0 +1,49 @@
+# HANG 30: a holder whose own checkpoints had filled its disk never deleted them
+
+**Narrowed.** A full holder now deletes what a saved checkpoint has replaced, though it has no seat. If fewer than three voters have room and no three share a checkpoint, nothing is saved, and so nothing is deleted.
+
+## How it showed
+
+A tester of the core found it at 0c8a5b6, on real processes whose disks had room for eight states and needed two.
+
+- Two voters of five slept for a minute. The others trained on, and stored checkpoints until no other would fit. When the two woke a checkpoint was saved, but the three deleted nothing. Soon no epoch closed.
+- Three holders of eight peers were cut off for a minute. After the healing they kept their checkpoints, and told their last epoch for good.
+- With no fault at all, a holder with room for 2.8 states and a slow disk stayed at an early epoch. With two such of five, the sound holders deleted nothing either.
+
+## Cause
+
+A circle. With no room for a state the mark fails ([LOST 12](lost-12-backed-epochs-on-full-disks.md)), so the peer gets no seat, so it has no quorum, and only a peer with a quorum deleted anything.
+Where two fifths of the voters had no seats, nobody had a quorum, though they voted as guests and checkpoints were saved.
+
+## Fix
+
+- A peer whose mark fails, or whose roster lacks a quorum, deletes by the same rules as one with a quorum. It must have caught up in a lively round, on the branch of an anchor that is fresh and has three receipts (`checkpoints/mod.rs`).
+  What is kept goes by [the records](lost-02-saved-checkpoints-deleted-after-a-fork.md) and the anchor, and never went by the seat. Deleting an unsaved checkpoint for room still takes a quorum.
+- A peer whose mark fails also deletes a state that is no checkpoint, once the saved floor has passed it and all of its journal (`delete_spent_bases`). Only a later state used to replace that.
+- A test of this fix found that a swarm whose disks had all filled up made no anchors. Its one seated peer counted as a holder that had gone, so the round was begun again every 15 s, and a leader with no fresh
+  anchor waits for a round to be 30 s old. A round of one in which nobody is ready is now left as it is (`needs_upkeep` in `round/verdict.rs`).
+
+## Tests
+
+`crates/protocol/tests/hostile/room.rs`, whose four plain tests failed before. `a_full_guest_deletes_its_base_once…` is in `checkpoints/tests.rs`. The model `anchor/models/keeping.rs`
+has a holder with a full disk and no seat, with checkpoints and with states at which it left off.
+
+The tester's first two cases now hold. In the third the small disks keep up to the end, at epochs 124 and 114, and nothing piles up. But such a peer still pauses from the moment that it has two states until
+the next checkpoint is saved, for 8 to 12 s of every ten epochs there. So the check from outside, which wants all peers in step and backed, still fails those runs.
+
+## Cost
+
+None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.
+
+## What is left
+
+A checkpoint that descends from the floor may be the next to be saved, whichever branch it is on, so it is kept until the floor moves. That takes three voters that hold one checkpoint of the winning branch.
+Two expected failures in `room.rs` show swarms that have no such three:
+
+- Five voters are cut into three and two. The three fill up and stop. The two store no pile, since two can save nothing, so their branch is the longer and wins.
+- One of three voters has room for only two states, and its second is one that the others have given up.
+
+Training goes on among those who have room, unbacked, until the full disks are given room for two more states. And a holder with room for under three states pauses at each checkpoint, as above.
+
+Two rules were thought through, and neither was built. A full holder could delete its oldest unsaved checkpoint, but others may be saving that just then, which would widen [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md#what-is-left).
+Or a holder with no quorum could stop storing checkpoints while there is still room for its journal's base and one more state. That looks sound, but the protocol would have to be told how much room there is.

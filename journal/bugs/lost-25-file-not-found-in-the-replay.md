@@ -1,0 +1,26 @@
+# LOST 25: a file that was not found for a moment during the replay gave up the backed epochs
+
+**Fixed.** The replay looks for such a file again for 15 s or more, and for as long as its disk is unplugged.
+
+## How it showed
+
+A tester of the core suspected it from reading 0c8a5b6, and a test then showed it. After a blackout, each of four voters is told once that an update's file is not there. They went on from the state before it, without the backed epochs.
+
+## Cause
+
+[LOST 6](lost-06-failed-read-taken-for-damage.md) had a file that cannot be read tried again, but one that was not found was taken for gone at once. An update was then forgotten until the next start. A state was looked out for, but the peer did not wait for it.
+
+## Fix
+
+- While a peer reads its disk, a state or an update that is not found is treated as unreadable for the first five or six tries, with pauses that double (`checkpoints/checks.rs` and `resume.rs`).
+- The node calls a file gone only if its disk is there (`open_stored` in `crates/node/src/disk/file.rs`). It is not if the file's folder is missing and either is a link, or the mark is missing too.
+  That also holds for files whose seals could not be read at the start.
+
+## Tests
+
+`a_file_that_is_not_found_for_a_moment_during_the_replay_is_looked_for_again`, in `crates/protocol/tests/hostile/replays.rs`, failed before. `an_update_that_stays_gone_is_not_waited_for_without_end` is its control.
+`an_update_is_not_taken_for_gone_while_its_disk_is_unplugged` is in `crates/node/src/disk/tests/updates.rs`. It has not been played on real processes.
+
+## Cost
+
+A file that is really removed between a start and its replay delays that peer by up to half a minute. A state on a disk that was unplugged is read again after the pauses of an unreadable file, and no longer at the next listing.
