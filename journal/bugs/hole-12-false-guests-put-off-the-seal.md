@@ -1,7 +1,7 @@
 # HOLE 12: one member puts off every seal by inventing guests
 
 **Narrowed.** No round is begun again in place of its seal, and a round with uploads under way is left for twice as long each time that its epoch has been begun again.
-Invented peers can still get seats, and then few epochs close.
+Invented peers can still get seats, but no roles, so epochs go on closing.
 
 ## How it showed
 
@@ -31,10 +31,24 @@ Each peer counts those for itself, and no roll can lower the count. So false gue
 
 After several such restarts in one epoch, true guests and new holders wait longer for a roster: at most until the seal, or the skip of a round that cannot close.
 
+## Invented peers in the roster
+
+The fix above left this. One member of eight, with one invitation, names sixteen peers that it says are ready and can be dialled. They become most of the deciders, and the round is given up.
+On four seeds 6 to 18 epochs closed in two minutes, against about 110 without the lie.
+
+**Fix** (`round/swarm_host/newcomers.rs`). Every role goes to those who can be dialled. So the swarm's host greets three of each roll's peers to whom the roster gives no address, chosen by a secret of its own. If it has heard all three,
+with the invitations that their cards name, it believes the roll. Otherwise those of them whom it has not heard are seated with no address. A round is not begun again by choice in the second after a first greeting.
+
+**Test.** `nor_by_having_peers_that_it_has_invented_seated` was the expected failure. Now 96 or 97 epochs close beside the liar.
+
+**Cost.** The host dials up to three more peers for each group that has dialable newcomers. One that turns up within a round trip of the seal, or beside a newcomer that the host cannot reach, may sit an epoch as if it could not be dialled.
+Signed cards were not tried: they would cost the host a signature and a pass to check for each line of each roll.
+
 ## What is left
 
-**False rolls can put invented peers into the next roster.** One member of eight, with one invitation, names sixteen that it says are ready and can be dialled. On four seeds 6 to 18 epochs closed in two minutes, and about 100 in the two
-after it had stopped. No state was wrong. No fix was tried. The expected failure is `nor_by_having_peers_that_it_has_invented_seated`. As with [the other ways to stall a run](hole-10-claimed-uplinks-stall-the-run.md#what-is-left), the remedy is `revoke`.
+**Invented peers still get seats**, since nobody can call on one that is said to have no address. They have no roles, but swell every roster, by up to 32,768 lines for an invitation. What that costs on real links was not measured.
+The expected failure is `peers_that_a_member_has_invented_get_no_seats`. A member that is itself the swarm's host, or that answers under keys of its own, can still fill the roles:
+those are among [the other ways to stall a run](hole-10-claimed-uplinks-stall-the-run.md#what-is-left). The remedy is `revoke`.
 
-From reading, until something is offered they can cost a new roster every 3 s. After a blackout they can have a round that waits for its anchor begun again as often (`verdict::is_outdated`).
+From reading, until something is offered false guests can cost a new roster every 3 s. After a blackout they can have a round that waits for its anchor begun again as often (`verdict::is_outdated`).
 That was tried on three seeds, with votes that take 2 s to sync, and cost 6 s at most.

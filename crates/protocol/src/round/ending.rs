@@ -47,7 +47,7 @@ impl Round {
         let (plan, parent, decider, host) =
             (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
         let idle = self.delegate.as_ref().map_or(&[][..], |delegate| &delegate.passed_over);
-        let roster = |unheard| verdict::next_roster(host, plan, &status.card, parent.epoch.next(), unheard, idle);
+        let roster = |unheard| verdict::next_roster(cx, host, plan, &status.card, parent.epoch.next(), unheard, idle);
         if verdict::has_lost_quorum(cx, host, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }
@@ -82,6 +82,7 @@ impl Round {
                 }
             } else if !decider.is_engaged()
                 && verdict::may_restart(cx, host, self.past.restarts)
+                && !host.newcomers.may_soon_hear(cx)
                 && (verdict::should_regroup(cx, host, plan, upload)
                     || verdict::is_shut(cx, host, plan)
                     || verdict::guests_bring_quorum(cx, host, plan)

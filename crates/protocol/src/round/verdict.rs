@@ -130,7 +130,7 @@ pub(super) fn is_shut(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
     plan.servers.is_empty()
         && cx.me.address.is_none()
         && host.age(cx) > YOUNG
-        && host.register.present().any(|card| card.contact.address.is_some())
+        && host.believed_cards(cx, plan).iter().any(|card| card.contact.address.is_some())
 }
 
 fn is_time_for_upkeep(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
@@ -155,7 +155,7 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
     };
     host.age(cx) > YOUNG
         && is_gathered(cx, host, plan)
-        && (others().any(|id| !host.register.has(id)) || host.register.cards().any(|card| has_changed(&card)))
+        && (others().any(|id| !host.register.has(id)) || host.believed_cards(cx, plan).iter().any(has_changed))
 }
 
 /// Whether the round should begin again because its roster cannot show the voters that everybody is back.
@@ -180,6 +180,7 @@ pub(super) fn has_lost_quorum(cx: &Context, host: &SwarmHost, plan: &Plan) -> bo
 /// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the
 /// `unheard` too. The `idle` hosts that were passed over are demoted.
 pub(super) fn next_roster(
+    cx: &Context,
     host: &SwarmHost,
     plan: &Plan,
     own: &Card,
@@ -188,7 +189,7 @@ pub(super) fn next_roster(
     idle: &[Seat],
 ) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.card.clone());
-    plan.roster.demoting(idle).succeed(before.chain(host.register.cards()).chain([own.clone()]), epoch)
+    plan.roster.demoting(idle).succeed(before.chain(host.believed_cards(cx, plan)).chain([own.clone()]), epoch)
 }
 
 /// How a round ends.

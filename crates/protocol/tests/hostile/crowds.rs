@@ -138,27 +138,39 @@ fn nor_by_having_the_round_begun_again_whenever_its_uploads_are_under_way() {
     assert!(2 * lied_to >= honest, "{lied_to} epochs beside a liar, and {honest} without");
 }
 
-/// How many epochs close in two minutes, if the member's rolls have so many peers that do not exist, and are said to be ready.
-fn closes_beside_invented_peers(seed: u64, count: usize) -> u64 {
-    let (mut swarm, lie) = with_false_rolls(seed, |card| {
+/// The member's rolls have so many peers that do not exist, and are said to be ready.
+fn with_invented_peers(seed: u64, count: usize) -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
+    with_false_rolls(seed, move |card| {
         let invent = |index: usize| {
             let mut guest = card.clone();
             (guest["contact"]["id"], guest["invitation"]) = (json!(id(index)), json!(index));
             (guest, true)
         };
         json!(Vec::from_iter((CROWD..CROWD + count).map(invent)))
-    });
+    })
+}
+
+/// How many epochs close in two minutes beside those.
+fn closes_beside_invented_peers(seed: u64, count: usize) -> u64 {
+    let (mut swarm, lie) = with_invented_peers(seed, count);
     let before = swarm.closed();
     swarm.run(2 * MINUTE, |_| false, lie);
     swarm.closed() - before
 }
 
 #[test]
-#[should_panic(expected = "known issue HOLE 12")]
 fn nor_by_having_peers_that_it_has_invented_seated() {
     for seed in 0..4 {
         let [honest, lied_to] = [0, 2 * CROWD].map(|count| closes_beside_invented_peers(seed, count));
         assert!(honest >= 60, "an honest swarm closes only {honest} epochs");
-        assert!(2 * lied_to >= honest, "known issue HOLE 12: {lied_to} epochs beside a liar, and {honest} without");
+        assert!(2 * lied_to >= honest, "{lied_to} epochs beside a liar, and {honest} without");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 12")]
+fn peers_that_a_member_has_invented_get_no_seats() {
+    let (mut swarm, lie) = with_invented_peers(0, 2 * CROWD);
+    let is_swollen = swarm.run(MINUTE / 4, |swarm| swarm.peer(0).snapshot().tip.roster.0.len() > CROWD, lie);
+    assert!(!is_swollen, "known issue HOLE 12: a roster lists peers that do not exist");
 }

@@ -10,6 +10,7 @@ mod dropouts;
 mod entries;
 mod forbearance;
 mod forecast;
+mod newcomers;
 mod receipts;
 mod register;
 mod reserve;
@@ -27,6 +28,7 @@ pub(super) use self::dropouts::Dropouts;
 use self::entries::Entries;
 pub(crate) use self::forbearance::Forbearance;
 use self::forecast::Forecast;
+use self::newcomers::Newcomers;
 use self::register::Register;
 use self::reserve::Reserve;
 use self::stragglers::Stragglers;
@@ -46,7 +48,7 @@ use crate::payload::Manifest;
 use crate::plan::Plan;
 use crate::progress::Outlook;
 use crate::receipt::Terms;
-use crate::roster::MAX_ROSTER;
+use crate::roster::{Card, MAX_ROSTER};
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 use crate::transfer::{Exchange, Uplink};
@@ -66,6 +68,7 @@ pub(super) struct SwarmHost {
     pub register: Register,
     /// For the lines of its rolls.
     allowance: Allowance<MAX_ROSTER>,
+    pub newcomers: Newcomers,
     copies: Copies,
     forecast: Forecast,
     reserve: Reserve,
@@ -107,6 +110,7 @@ impl SwarmHost {
             entries: Entries::default(),
             register: Register::default(),
             allowance: Allowance::default(),
+            newcomers: Newcomers::default(),
             copies: Copies::default(),
             forecast: Forecast::new(cx.now),
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
@@ -133,12 +137,18 @@ impl SwarmHost {
         if let Some(roll) = group.as_mut().and_then(|group| group.roll.take())
             && self.allowance.set(cx, from, roll.len())
         {
+            self.newcomers.greet(cx, plan, roll.iter().map(|(card, _)| card));
             self.register.enter(cx.now, from, roll);
         }
         if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
             self.sum.receipts.file(cx, plan, terms, from, receipt);
         }
         self.entries.enter(cx.now, seat, card, may_own, group);
+    }
+
+    /// Everyone present, for the next roster. A peer that has moved between proposers may be there twice, the newer card last.
+    pub fn believed_cards(&self, cx: &Context, plan: &Plan) -> Vec<Card> {
+        self.register.rolls().flat_map(|roll| self.newcomers.believe(cx, plan, roll)).collect()
     }
 
     /// Whether it is time to [`advance`](Self::advance) and to [`brief`](Self::brief).

@@ -59,14 +59,14 @@ impl Register {
         self.rolls.values().flat_map(|(_, roll)| roll)
     }
 
-    /// Everyone present. A peer that has moved between proposers may be there twice, the newer card last.
-    pub fn cards(&self) -> impl Iterator<Item = Card> {
+    /// The cards of each roll, the newest roll last.
+    pub fn rolls(&self) -> impl Iterator<Item = impl Iterator<Item = &Card> + Clone> {
         let mut rolls: Vec<_> = self.rolls.values().collect();
         rolls.sort_by_key(|(at, _)| *at);
-        rolls.into_iter().flat_map(|(_, roll)| roll).map(|(card, _)| card.clone())
+        rolls.into_iter().map(|(_, roll)| roll.iter().map(|(card, _)| card))
     }
 
-    /// The same in no order.
+    /// Everyone present, in no order. A peer that has moved between proposers may be there twice.
     pub fn present(&self) -> impl Iterator<Item = &Card> {
         self.lines().map(|(card, _)| card)
     }
