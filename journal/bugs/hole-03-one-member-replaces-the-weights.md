@@ -82,3 +82,16 @@ The same holds for the address in a hail, so no member can forge or replay one f
   Two hostile voters are witnesses to anything. `export --newest` asks for no witnesses.
 
 Invite strangers with `--no-vote`, watch the loss, and export checkpoints. Afterwards, revoke the member and use `swarmstep rollback`.
+
+## A fix for scattered voters that is not in the tree
+
+A voter kept the anchored head's state and the last two heads that it had prevoted, and prevoted no head that it had not kept. While a quorum had stayed in touch, two witnesses were demanded however the voters were scattered,
+and one that was alone for 5 s went back to the head. To tell that from a real cut, where one witness was still enough, voters asked each other as soon as their rounds were silent.
+
+It stopped the attack, also by a voter that leads the anchors. None of 600 storms failed, before or after. 1,000 honest swarms with short random cuts were backed again as soon as before (median 5.2 s for 5.1 s), and lost 189 unbacked epochs for 56.
+
+It was left out because, on top of LATE 13's fix, `a_swarm_whose_only_owners_have_thin_downlinks_stays_together` failed with one muster. Why was not traced. It also does nothing for states of 512 MB or more,
+and lets a hostile leader stop the anchors for good, by having a head anchored that no scattered voter has kept.
+
+That trial showed an older hang, which is still there and has no test in the tree yet. A voter that has downloaded another's state after a short cut may not know by hash that it has the head (`Replica::shuns`).
+A longer branch with no witnesses then draws it out of the quorum's round again and again.
