@@ -59,6 +59,10 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 26](wrong-26-export-with-no-peer.md) | with no peer online, `export` replaces a later export, and gives advice that fails | fixed |
 | [WRONG 30](wrong-30-status-misses-a-running-peer.md) | after a start on a full disk, `status` called the peer "not running" for good | fixed |
 | [WRONG 31](wrong-31-resized-parameter.md) | after `resize_token_embeddings`, every batch put a wrong gradient into the run | fixed |
+| [WRONG 32](wrong-32-sleeper-calls-undone-saved.md) | a peer that slept through a rollback called the undone checkpoints saved | fixed |
+| [WRONG 33](wrong-33-revocation-in-force-unsaid.md) | `revoke` said "not in force yet" of a revocation that was | fixed |
+| [WRONG 34](wrong-34-undone-epochs-in-the-status.md) | after a long rollback the status kept undone epochs, and blamed a split | fixed |
+| [WRONG 35](wrong-35-frozen-ignored.md) | `frozen = []` was ignored in a run that starts from an export | fixed |
 
 ## Security holes
 
@@ -113,6 +117,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 28](hang-28-sigterm-swallowed.md) | a PyTorch peer could swallow SIGTERM and train on | fixed |
 | [HANG 29](hang-29-lapsed-addresses.md) | after a blackout, waiting voters whose addresses had lapsed never made a quorum | fixed |
 | [HANG 30](hang-30-holder-fills-its-own-disk.md) | a holder whose own checkpoints had filled its disk never deleted them | **narrowed** |
+| [HANG 32](hang-32-revocations-end-the-saving.md) | two revocations in a row ended the saving, and `revoke` did not say so | **narrowed** |
 
 ## Other broken promises
 

@@ -215,7 +215,14 @@ class Optimizer(Member, torch.optim.Optimizer):
         super().add_param_group(param_group)
 
     def load_state_dict(self, state_dict: dict[str, Any]) -> None:
-        """Does nothing: the optimizer's state is the swarm's."""
+        """Changes nothing of the training: the optimizer's state is the swarm's."""
+        # A scheduler that is resumed raises unless it finds its own notes in every group.
+        saved = state_dict.get("param_groups") or [{}]
+        for index, group in enumerate(self.param_groups):
+            notes = saved[min(index, len(saved) - 1)]
+            for key in ("initial_lr", "max_lr", "min_lr", "swa_lr", "base_momentum", "max_momentum"):
+                if key in notes:
+                    group.setdefault(key, notes[key])
 
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
         if self._sampler is not None and samples is None:

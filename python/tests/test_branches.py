@@ -141,3 +141,38 @@ def test_a_peer_that_waits_for_a_quorum_is_not_told_that_its_batches_are_too_slo
     since = ben.epoch
     wait_until(lambda: ben.epoch > since + 20)
     assert "not being counted" not in command("status", "--dir", folder)
+
+
+def test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undone(office):
+    office.init(1, checkpoint_every=2)
+    first = office.first()
+    for name in ("ann", "ben"):
+        office.join(name, first.address)
+    wait_until(lambda: first.status()["peers_online"] == 3)
+    train(first, lambda: first.status()["epochs_closed"] >= 2)
+    # A run's first checkpoint is kept for good.
+    target = wait_until(lambda: first.status()["saved"])
+    office.keep_busy(first)
+    sleeper = office.script(
+        f"""
+        settings = first | {{"folder": {str(office.folder / "sleeper")!r}}}
+        peer = swarmstep.Peer({office.invite("sleeper", first.address, vote=False)!r}, **settings)
+        while (peer.saved or 0) <= {target}:
+            peer.skip()
+            time.sleep(0.05)
+        print(peer.epoch)
+        later = int(input())
+        while (peer.status()["saved"] or 0) < later:
+            time.sleep(0.05)
+        print(peer.saved or 0, *(checkpoint["epoch"] for checkpoint in peer.status()["checkpoints"]))
+        """,
+        stdin=subprocess.PIPE,
+    )
+    undone = int(sleeper.stdout.readline())
+    sleeper.send_signal(signal.SIGSTOP)
+    command("rollback", "--to", target, "--dir", office.dir, "--peer", first.address, "--yes")
+    reached = first.status()["swarm_epoch"]
+    wait_until(lambda: (first.status()["saved"] or 0) > reached)
+    sleeper.send_signal(signal.SIGCONT)
+    saved, *listed = map(int, sleeper.communicate(f"{reached + 1}\n", PATIENCE_S)[0].split())
+    assert (saved <= target, [epoch for epoch in listed if target < epoch <= undone]) == (True, [])

@@ -522,6 +522,21 @@ def test_a_grad_scaler_that_is_interrupted_just_before_the_step_does_not_scale_t
     assert model["first"].item() == -1
 
 
+@pytest.mark.parametrize(
+    ("kind", "settings"), [("StepLR", {"step_size": 3}), ("OneCycleLR", {"max_lr": 0.5, "total_steps": 10})]
+)
+def test_a_scheduler_that_is_resumed_only_warns(office, kind, settings):
+    model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
+    scheduler, earlier = getattr(torch.optim.lr_scheduler, kind), torch.optim.SGD(model.parameters(), 0.1)
+    scheduler(earlier, **settings)
+    optimizer.load_state_dict(earlier.state_dict())
+    scheduler(optimizer, **settings, last_epoch=2)
+    model["first"].sum().backward()
+    with pytest.warns(UserWarning, match="no effect"):
+        optimizer.step(samples=16)
+    assert model["first"].item() == -1
+
+
 def test_a_scheduler_that_cycles_the_momentum_only_warns(office):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
     torch.optim.lr_scheduler.OneCycleLR(optimizer, 0.5, total_steps=10)

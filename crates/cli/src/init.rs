@@ -39,11 +39,16 @@ impl Command {
     }
 }
 
-fn describe(out: &mut impl Write, Founded { charter, resumed, .. }: &Founded) -> io::Result<()> {
+fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
+    let Founded { charter, resumed, schedule_reached, fixed_by_weights, .. } = founded;
     let model = &charter.model;
     writeln!(out, "Made the run {:?} ({:.8}).", charter.name, charter.id())?;
     writeln!(out, "  trained   {} parameters in {} tensors", model.parameters(), model.tensors().len())?;
     writeln!(out, "  fixed     {} values in {} tensors", model.fixed_values(), model.fixed().len())?;
+    if let [name, others @ ..] = &fixed_by_weights[..] {
+        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        writeln!(out, "            the weights fix {name:?}{others}, whatever `frozen` says")?;
+    }
     for (alias, name) in model.aliases() {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
@@ -53,7 +58,7 @@ fn describe(out: &mut impl Write, Founded { charter, resumed, .. }: &Founded) ->
     if let Some(steps) = resumed {
         writeln!(out, "  optimizer goes on with the file's state, after its {} steps", steps.optimizer)?;
     }
-    match resumed.map(|steps| steps.schedule).filter(|&reached| reached != skipped) {
+    match schedule_reached.filter(|&reached| reached != skipped) {
         Some(reached) => writeln!(
             out,
             "  schedule  begins at its epoch {}, though the file's run had come to {reached} (`skip_epochs = {reached}` \

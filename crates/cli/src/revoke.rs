@@ -3,13 +3,21 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::Args;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place};
-use swarmstep_node::{deliver, is_delivered, text_or_file};
+use swarmstep_node::visit::Visit;
+use swarmstep_node::{Unconfirmed, deliver, is_delivered, text_or_file};
+use swarmstep_protocol::Handover;
 
 use crate::Failure;
+
+/// A handover takes a few round trips and writes, or some seconds more if the revoked voter was the leader.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
+const IF_IT_VOTED: &str = "If this volunteer was a voter, revoke no other until `swarmstep status` shows that epochs are \
+                           backed. If they stay unbacked, start the absent voters, or run `swarmstep recover`.";
 
 #[derive(Args)]
 pub struct Command {
@@ -35,10 +43,15 @@ pub struct Command {
 #[derive(Debug, thiserror::Error)]
 enum Problem {
     #[error(
-        "no peer has taken the revocation, so it is not in force yet: run this again, with --peer HOST:PORT naming any \
-         peer that is online"
+        "no peer has taken the revocation, so it is not in force yet, unless an earlier try has delivered it: run this \
+         again, with --peer HOST:PORT naming any peer that is online"
     )]
     Undelivered,
+    #[error(
+        "THE REVOCATION MAY BE IN FORCE: a peer may have taken it, but none whose word counts has said so. To make sure, run \
+         this again, with --peer HOST:PORT naming another volunteer's peer"
+    )]
+    Unconfirmed,
     #[error(
         "the swarm had this revocation already. If you have not delivered this very line before, the organiser's folder \
          is out of date, and a later invitation may still get in: sign and deliver again, until this says Revoked"
@@ -87,12 +100,35 @@ impl Command {
         for (place, outcome) in &outcomes {
             outcome.as_ref().err().inspect(|error| eprintln!("{place}: {error}"));
         }
+        let may_have_arrived = outcomes.iter().any(|(_, it)| it.as_ref().is_err_and(Unconfirmed::may_have_arrived));
         match outcomes.iter().filter(|(_, outcome)| outcome.is_ok()).count() {
+            0 if may_have_arrived => return Err(Problem::Unconfirmed.into()),
             0 => return Err(Problem::Undelivered.into()),
             _ if is_old.is_none() => return Err(Problem::Unasked.into()),
             _ if is_old == Some(true) => return Err(Problem::Old.into()),
             taken => println!("Revoked. {taken} of {} peers have it on disk, and are passing it on.", outcomes.len()),
         }
+        match self.name.as_ref().and_then(|_| self.await_handover(&notice)) {
+            Some(Handover::Done { voters }) => eprintln!("No voter is revoked now. The run has {voters}."),
+            Some(Handover::Impossible { left, needed }) => eprintln!(
+                "NOTHING MORE IS SAVED, and no peer that starts can train: that takes {needed} voters, and the revocations \
+                 leave {left}. Run `swarmstep recover`, which names new ones."
+            ),
+            Some(Handover::Pending) => eprintln!(
+                "NOTHING IS SAVED until the other voters have dropped the revoked, and they have not yet. Revoke no other \
+                 voter meanwhile if that can wait. Start those who are away; if that does not help, run `swarmstep recover`."
+            ),
+            None => eprintln!("{IF_IT_VOTED}"),
+        }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// A vote ends at once, but dropping the voter takes a quorum of the old list. So the next revocation must not come
+    /// before that. `None` if the swarm cannot be asked, which does not undo this one.
+    fn await_handover(&self, notice: &Notice) -> Option<Handover> {
+        let invitation = Office::open(&self.dir).ok()?.passing_invitation(&notice.peers).ok()?;
+        let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop).ok()?;
+        visit.exclude(notice.revocations().collect());
+        visit.handover(HANDOVER_PATIENCE).ok()?
     }
 }

@@ -160,6 +160,13 @@ fn a_revocation_is_carried_from_an_offline_machine_to_one_without_the_key() {
 }
 
 #[test]
+fn a_revocation_that_only_the_revoked_peer_has_taken_may_be_in_force() {
+    let (home, _peer) = run();
+    let said = complaint(swarmstep(home.path(), &["revoke", "organiser"]));
+    assert!(said.contains("MAY BE IN FORCE") && !said.contains("not in force"), "{said}");
+}
+
+#[test]
 fn a_revocation_ends_the_earlier_invitations_whose_own_was_never_delivered() {
     let (home, _peer) = run();
     let leaked = printed(swarmstep(home.path(), &["invite", "ben"]));

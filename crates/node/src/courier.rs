@@ -2,7 +2,10 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use swarmstep_trust::{Notice, Place};
 
@@ -11,15 +14,38 @@ use crate::net::VERSION;
 use crate::{places, transport};
 
 /// What came of offering a notice at one place.
-type Outcome = (Place, Result<(), ErrandError>);
+type Outcome = (Place, Result<(), Unconfirmed>);
+
+/// Why no member has said that it has a notice.
+#[derive(Debug, thiserror::Error)]
+pub enum Unconfirmed {
+    /// No connection was made, so nothing was sent.
+    #[error(transparent)]
+    Unsent(ErrandError),
+    /// It may have arrived, and the answer was lost.
+    #[error(transparent)]
+    Unanswered(io::Error),
+    /// It may have been taken by a peer whose word does not count.
+    #[error("its answer does not count, as it is the revoked volunteer's peer, or no member of this run")]
+    Untrusted,
+}
+
+impl Unconfirmed {
+    /// Whether a peer may have the notice all the same.
+    pub fn may_have_arrived(&self) -> bool {
+        !matches!(self, Self::Unsent(_))
+    }
+}
 
 /// Offers `notice` to all the peers that it names, and says what came of each. One success is enough: that peer has
 /// synced every revocation in it to its disk, and spreads them. Blocks for some seconds for each at most.
 pub fn deliver(notice: &Notice) -> io::Result<Vec<Outcome>> {
     let deliveries = notice.peers.iter().map(|place| async {
         let errands = addresses(place).await.into_iter().map(|address| deliver_at(address, notice));
-        let unknown = || Err(io::Error::new(io::ErrorKind::NotFound, "the name cannot be looked up").into());
-        (place.clone(), join_all(errands).await.into_iter().reduce(Result::or).unwrap_or_else(unknown))
+        let unknown = io::Error::new(io::ErrorKind::NotFound, "the name cannot be looked up");
+        let outcomes = join_all(errands).await.into_iter();
+        let best = outcomes.max_by_key(|it| (it.is_ok(), it.as_ref().is_err_and(Unconfirmed::may_have_arrived)));
+        (place.clone(), best.unwrap_or(Err(Unconfirmed::Unsent(unknown.into()))))
     });
     block_on(join_all(deliveries))
 }
@@ -34,10 +60,16 @@ pub fn is_delivered(notice: &Notice) -> io::Result<Option<bool>> {
     Ok(block_on(join_all(questions))?.into_iter().flatten().flatten().max())
 }
 
-async fn deliver_at(address: SocketAddr, notice: &Notice) -> Result<(), ErrandError> {
-    let mut transport = transport::tcp();
+async fn deliver_at(address: SocketAddr, notice: &Notice) -> Result<(), Unconfirmed> {
+    let (mut transport, has_connected) = (transport::tcp(), Arc::new(AtomicBool::new(false)));
     for revocation in notice.revocations() {
-        errand::deliver(errand::dial(&mut transport, address), VERSION, notice, revocation).await?;
+        let flag = has_connected.clone();
+        let dialling = errand::dial(&mut transport, address).inspect_ok(move |_| flag.store(true, Relaxed));
+        errand::deliver(Box::pin(dialling), VERSION, notice, revocation).await.map_err(|error| match error {
+            _ if !has_connected.load(Relaxed) => Unconfirmed::Unsent(error),
+            ErrandError::Silence(cause) => Unconfirmed::Unanswered(cause),
+            ErrandError::Rebuff(_) => Unconfirmed::Untrusted,
+        })?;
     }
     Ok(())
 }

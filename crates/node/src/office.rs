@@ -263,6 +263,13 @@ impl Office {
         self.invite_as(Deed::Invited, &OWN_NAME.parse().expect("it is a plain word"), peers)
     }
 
+    /// The same without a vote, and without noting it in the list. It must not leave this process.
+    pub fn passing_invitation(&self, peers: &[Place]) -> Result<Invitation, OfficeError> {
+        let name = OWN_NAME.parse().expect("it is a plain word");
+        let invitation = self.organiser.invite_without_vote(&name, self.standing(&name)?.revocations);
+        Ok(invitation.with_peers(self.or_usual(peers)?))
+    }
+
     /// Refuses an order that is never to be signed: one for another run, or with a voter who is revoked.
     pub fn check(&self, request: &Request) -> Result<(), OfficeError> {
         if request.order.handover != self.charter().charter().id() {

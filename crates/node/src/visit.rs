@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Anchor, AnchorLog, Arrival, Charter, Delivery, Draft, Epoch, Event, Message, Note, OwnDisk, Payload,
-    PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
+    Action, Anchor, AnchorLog, Arrival, Charter, Delivery, Draft, Epoch, Event, Handover, Message, Note, OwnDisk,
+    Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -211,6 +211,13 @@ impl Visit {
     /// Finds out whether the voters can make anchors.
     pub fn quorum(&mut self) -> Result<Quorum, FetchError> {
         self.until(|visitor| visitor.quorum())
+    }
+
+    /// Waits so long at most for the voters to drop those who are revoked. `None` if it has not heard who they are.
+    pub fn handover(&mut self, patience: Duration) -> Result<Option<Handover>, FetchError> {
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        let is_over = |it: &Option<Handover>| it.is_some_and(|it| it != Handover::Pending) || clock.now() > deadline;
+        self.until(|visitor| Some(visitor.handover()).filter(is_over))
     }
 
     /// Waits until that state has been verified, and drafts the order. See [`Visitor::draft`].

@@ -18,6 +18,10 @@ pub struct Founded {
     pub charter: Arc<Charter>,
     /// If it goes on with an optimizer's state from the file of weights, the steps that led to that.
     pub resumed: Option<StepsBefore>,
+    /// See [`Recipe::schedule_reached`].
+    pub schedule_reached: Option<u64>,
+    /// See [`Recipe::fixed_by_weights`].
+    pub fixed_by_weights: Vec<String>,
     /// The organiser's secret key. No peer needs it.
     pub key_file: PathBuf,
     /// The folder of the first voter, with the charter, an invitation and the first weights. It works on any machine,
@@ -48,7 +52,7 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
         return Err(InitError::Taken(taken.clone()));
     }
-    let Recipe { charter, initial_state, resumed } = Recipe::load(recipe)?;
+    let Recipe { charter, initial_state, resumed, schedule_reached, fixed_by_weights } = Recipe::load(recipe)?;
     let secret = rand::random();
     let charter = Arc::new(Charter { founder: public_key(secret), ..charter });
     let office = Office::found(folder, charter.clone(), peers)?;
@@ -58,5 +62,5 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     keep_all_seals(&first_peer).map_err(OfficeError::from)?;
     write_first_weights(&first_peer, &charter.model, &initial_state)
         .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
-    Ok(Founded { charter, resumed, key_file, first_peer, starts_in_place })
+    Ok(Founded { charter, resumed, schedule_reached, fixed_by_weights, key_file, first_peer, starts_in_place })
 }

@@ -203,6 +203,12 @@ fn an_exported_file_can_be_the_first_weights_of_another_run() {
     }
 }
 
+#[test]
+fn a_recipe_that_wants_nothing_frozen_is_refused_if_its_weights_fix_what_could_be_trained() {
+    let export = exported(&load("frozen = ['layer.bias']"), Slots::Without);
+    assert_refused(&format!("{SHORTEST}frozen = []"), &export, 4, "\"layer.bias\"");
+}
+
 /// A run's state after these steps of it, from its first.
 fn stepped(recipe: &Recipe, steps: u64) -> Vec<Chunk> {
     let model = &recipe.charter.model;

@@ -117,6 +117,12 @@ impl Lineage {
         branch.map_or(self.0.len() < UP_TO_HEAD, |branch| branch.round.is_some())
     }
 
+    /// The last epoch that the histories of `tip`, whose lineage this is, and of `other` share, if both remember it.
+    pub fn last_shared(&self, tip: Rank, other: Rank, theirs: &Self) -> Option<Epoch> {
+        let parting = |round| Some(self.end_of(round, tip)?.1.min(theirs.end_of(round, other)?.1));
+        self.0.iter().rev().find_map(|branch| parting(branch.round?))
+    }
+
     /// How many closed epochs a peer gives up in going from `tip`, whose lineage this is, to `winner`.
     pub fn discarded_for(&self, tip: Rank, winner: Rank, theirs: &Self) -> u64 {
         let parting =

@@ -74,4 +74,6 @@ pub use seal::{
 pub use start::{Start, StoredState};
 pub use time::Time;
 pub use transfer::Download;
-pub use visit::{Arrival, Delivery, Draft, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError, Visitor, Wish};
+pub use visit::{
+    Arrival, Delivery, Draft, Handover, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError, Visitor, Wish,
+};

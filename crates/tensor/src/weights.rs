@@ -37,6 +37,8 @@ pub struct Weights<'a> {
     pub fixed: BTreeSet<String>,
     /// The optimizer's state, if the file has one.
     pub optimizer: Option<OptimizerState<'a>>,
+    /// What its metadata says under [`SCHEDULE_STEPS_KEY`].
+    pub schedule_steps: Option<u64>,
 }
 
 /// An optimizer's state as it is in a file.
@@ -138,7 +140,8 @@ impl<'a> Weights<'a> {
         let steps = StepsBefore { optimizer: optimizer.unwrap_or(0), schedule: schedule.unwrap_or(0) };
         let knows_steps = steps.optimizer > 0 || slots.values().all(|slot| slot.bytes.iter().all(|&byte| byte == 0));
         let optimizer = (!slots.is_empty()).then_some(OptimizerState { steps, slots, knows_steps, betas });
-        Ok(Self { tensors, tied: entry(&metadata, TIED_KEY)?, fixed: entry(&metadata, FIXED_KEY)?, optimizer })
+        let (tied, fixed) = (entry(&metadata, TIED_KEY)?, entry(&metadata, FIXED_KEY)?);
+        Ok(Self { tensors, tied, fixed, optimizer, schedule_steps: schedule })
     }
 
     /// The state in which `model` begins with these weights, and with the optimizer's slots or else zeros. No value is

@@ -53,7 +53,7 @@ const WARNINGS = {
     `The run had ${count(had, "update")}, and has gone on from ${kept ? `update ${kept}` : "its first weights"}, ` +
     "as no later state was left undamaged on a disk in reach. If you have a sound copy of a folder, stop the peers and start from that.",
   discarded: (warning) =>
-    `The swarm was split, and this peer's branch lost, with ${count(warning.epochs, "epoch")} discarded. ` +
+    `This peer's branch has lost, in a split of the swarm or by the organiser's order, with ${count(warning.epochs, "epoch")} discarded. ` +
     "It goes on from the other branch's parameters.",
 };
 

@@ -19,6 +19,18 @@ fn a_mistake_in_the_file_is_named_by_its_line_and_nothing_is_made() {
 }
 
 #[test]
+fn init_says_what_a_run_from_an_export_inherits() {
+    let (run, first) = Run::begin("");
+    Training::join(&run, &first).until(|seal| seal.closed >= 2);
+    run.succeed("export model.safetensors --dir first --newest");
+    let steps = run.exported_steps();
+    let recipe = RECIPE.replace("first.safetensors", "model.safetensors").replace("frozen = ['frozen']", "");
+    fs::write(run.path("second.toml"), recipe).unwrap();
+    let said = run.succeed("init second.toml --dir second");
+    assert!(said.contains("the weights fix \"frozen\"") && said.contains(&format!("skip_epochs = {steps}")), "{said}");
+}
+
+#[test]
 fn too_many_peers_are_refused_and_nothing_is_made() {
     let run = Run::describe(RECIPE);
     let peers: String = (0..=MAX_PLACES).map(|port| format!(" --peer 127.0.0.1:{}", port + 1)).collect();

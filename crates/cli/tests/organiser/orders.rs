@@ -118,7 +118,7 @@ fn a_saved_checkpoint_that_a_recovery_gave_up_is_warned_of_and_can_be_exported_a
 
 #[test]
 fn what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blackout() {
-    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    let (run, [mut first, ada, ben], trainer, steps) = swarm("");
     let cleo = run.join("cleo", &first, "");
     trainer.until(|seal| seal.roster.0.len() == 5);
     let target = past_floor(&run, &trainer, trainer.seals().last().unwrap().closed.max(steps) + 8);
@@ -137,6 +137,8 @@ fn what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blac
     let resumed = trainer.seals().into_iter().find(|seal| seal.eras.rollback == era).unwrap();
     // It skips to the epoch that had been reached, with the checkpoint's state.
     assert_eq!((resumed.closed, resumed.epoch), (target.closed, undone.epoch));
+    let cause = first.program.says("this peer's branch ");
+    assert!(cause.contains("the organiser's order"), "{cause}");
 
     ben.program.signal(Signal::SIGCONT);
     trainer.until(|seal| seal.eras.rollback == era);

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use swarmstep_protocol::{Assurance, Checkpoint, Epoch, Seal};
+use swarmstep_protocol::{AnchorBody, Assurance, Checkpoint, Epoch, Seal};
 
 use crate::clock::Moment;
 
@@ -22,6 +22,8 @@ pub(super) struct Backing {
     backed: Option<(Epoch, Moment)>,
     assurance: Assurance,
     saved: VecDeque<Checkpoint>,
+    /// The era of the last anchor that `saved` was compared with.
+    era: u64,
 }
 
 impl Backing {
@@ -43,6 +45,14 @@ impl Backing {
         while self.saved.pop_back_if(|known| Some(*known) > assurance.saved).is_some() {}
         self.saved.extend(assurance.saved.filter(|saved| self.saved.back() != Some(saved)));
         self.saved.drain(..self.saved.len().saturating_sub(MAX_SAVED));
+    }
+
+    /// Forgets the saved checkpoints that an order may have given up. A peer that was away hears of the order together
+    /// with later checkpoints, so it never sees the newest one fall.
+    pub(super) fn follow(&mut self, anchor: &AnchorBody) {
+        if std::mem::replace(&mut self.era, anchor.id.era) != anchor.id.era {
+            self.saved.retain(|saved| anchor.has_passed(saved.rank) == Some(true));
+        }
     }
 
     pub(super) fn end(&mut self) {

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Charter, Checkpoint, HOLDERS_TO_SAVE, Lineage, PeerKey, Rank, Seal};
+use swarmstep_protocol::{AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE, Lineage, PeerKey, Rank, Seal};
 use swarmstep_tensor::Stage;
 
 use super::report::{Contributor, EpochRecord, Run, SavedCheckpoint, Status};
@@ -14,8 +14,8 @@ use crate::disk::Jotting;
 
 /// So many epochs are kept one by one, and at most as many again as a sample of those before.
 const MAX_RECENT: usize = 500;
-/// The newest epochs keep who gave what, so that they can be undone, up to so many shares in all. The samples of a
-/// discarded branch that is longer than that stay in the totals.
+/// The newest epochs keep who gave what, so that they can be undone, up to so many shares in all. After a discarded
+/// branch that is longer than that, the totals begin anew.
 const MAX_SHARES: usize = 20_000;
 /// Beyond so many contributors, those who gave least are forgotten.
 const MAX_CONTRIBUTORS: usize = 20_000;
@@ -39,6 +39,7 @@ pub(crate) struct Ledger {
     /// Every `stride`th of the epochs that have left `recent`.
     older: Vec<EpochRecord>,
     stride: u64,
+    /// How many of those are in the totals.
     retired: u64,
     totals: BTreeMap<PeerKey, u64>,
     names: BTreeMap<PeerKey, String>,
@@ -122,8 +123,9 @@ impl Ledger {
     }
 
     /// Takes the newest saved checkpoint. Only the organiser's order makes that an older one, or none.
-    pub(super) fn save(&mut self, saved: Option<Checkpoint>) {
-        self.checkpoints.retain(|(known, _)| Some(*known) <= saved);
+    /// Of the earlier ones it keeps those that are known to lead to the newest anchor's floor.
+    pub(super) fn save(&mut self, saved: Option<Checkpoint>, anchor: &AnchorBody) {
+        self.checkpoints.retain(|(known, _)| Some(*known) <= saved && anchor.has_passed(known.rank) == Some(true));
         if let Some(saved) = saved.filter(|&saved| self.saved() != Some(saved)) {
             self.checkpoints.push_back((saved, HOLDERS_TO_SAVE as u32));
             self.checkpoints.drain(..self.checkpoints.len().saturating_sub(MAX_CHECKPOINTS));
@@ -150,14 +152,8 @@ impl Ledger {
         if self.newest.1.includes(self.newest.0, rank) {
             return false;
         }
+        self.take_back(rank, lineage);
         self.newest = (rank, lineage.clone());
-        while let Some(discarded) = self.recent.pop_back_if(|entry| is_discarded(entry.rank, rank, lineage)) {
-            for (key, samples) in discarded.shares {
-                self.totals.entry(key).and_modify(|total| *total = total.saturating_sub(samples));
-            }
-            self.totals.retain(|_, total| *total > 0);
-        }
-        self.older.retain(|record| record.epoch < rank.epoch.0);
         let Some((record, shares)) = update else { return true };
         for (&key, &samples) in &shares {
             let total = self.totals.entry(key).or_default();
@@ -173,6 +169,34 @@ impl Ledger {
         self.recent.push_back(Entry { rank, record, shares: shares.into_iter().collect() });
         self.forget();
         true
+    }
+
+    /// Takes out the epochs that are not in the history of `tip`. If it no longer knows who gave what to one of them, it
+    /// counts from now on, as a newcomer does.
+    fn take_back(&mut self, tip: Rank, lineage: &Lineage) {
+        let (old_tip, old_lineage) = &self.newest;
+        // After a rollback only that stays which is known to.
+        let is_rollback = tip.rollback != old_tip.rollback;
+        let is_gone = |old| is_discarded(old, tip, lineage) || is_rollback && !lineage.includes(tip, old);
+        let (mut has_discarded, mut is_exact) = (is_rollback, true);
+        while let Some(discarded) = self.recent.pop_back_if(|entry| is_gone(entry.rank)) {
+            has_discarded = true;
+            is_exact &= !discarded.shares.is_empty();
+            for (key, samples) in discarded.shares {
+                self.totals.entry(key).and_modify(|total| *total = total.saturating_sub(samples));
+            }
+            self.totals.retain(|_, total| *total > 0);
+        }
+        let shared = old_lineage.last_shared(*old_tip, tip, lineage).or(has_discarded.then_some(Epoch(0)));
+        if let Some(shared) = shared.filter(|_| self.recent.is_empty()) {
+            is_exact &= self.older.last().is_none_or(|record| record.epoch <= shared.0);
+            self.older.retain(|record| record.epoch <= shared.0);
+        }
+        if !is_exact {
+            std::mem::take(&mut self.recent).into_iter().for_each(|entry| self.retire(entry.record));
+            self.retired = 0;
+            self.totals.clear();
+        }
     }
 
     fn forget(&mut self) {

@@ -312,8 +312,8 @@ impl fmt::Display for Warning {
             ),
             Self::Discarded { epochs } => write!(
                 f,
-                "the swarm was split, and this peer's branch lost: {epochs} of its epochs {} discarded, and it goes on \
-                 from the other branch's parameters",
+                "this peer's branch has lost, in a split of the swarm or by the organiser's order: {epochs} of its epochs {} \
+                 discarded, and it goes on from the other branch's parameters",
                 if epochs == 1 { "was" } else { "were" },
             ),
             Self::LacksBacked { epoch } => write!(

@@ -51,6 +51,42 @@ fn the_samples_of_a_discarded_branch_are_taken_back() {
 }
 
 #[test]
+fn a_long_rollback_leaves_no_undone_epoch_in_the_history_or_the_totals() {
+    // A peer that was away for long has a lineage that no longer tells where the histories parted.
+    for (later_branches, kept) in [(0, vec![1, 2, 3, 4, 5]), (200, vec![])] {
+        let (mut ledger, trunk) = begin();
+        enter(&mut ledger, &trunk, 1..=720, OTHER);
+        let resumed = match later_branches {
+            0 => fork(&trunk, 2, 5),
+            _ => (2..later_branches).fold(Lineage::default(), |it, name| fork(&it, name, 720)),
+        };
+        for closed in 6..=8 {
+            let rank = Rank { rollback: 1, closed, ..rank(&resumed, closed + 715) };
+            ledger.advance(rank, &resumed, Some((EpochRecord::default(), [(ME, 10)].into())));
+        }
+        let status = ledger.status();
+        let epochs = Vec::from_iter(status.history.iter().map(|record| record.epoch));
+        assert_eq!(epochs, [kept, vec![721, 722, 723]].concat());
+        assert_eq!((status.epochs_seen, status.samples_seen, status.samples_counted), (3, 30, 30));
+    }
+}
+
+#[test]
+fn a_discarded_branch_whose_shares_are_forgotten_leaves_no_sample_in_the_totals() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, 1..=3, ME);
+    let lost = fork(&trunk, 2, 3);
+    for epoch in 4..=300 {
+        let shares = (100..200).map(|key| (PeerKey([key; 32]), 1)).collect();
+        ledger.advance(rank(&lost, epoch), &lost, Some((EpochRecord::default(), shares)));
+    }
+    enter(&mut ledger, &trunk, 301..=302, ME);
+    let status = ledger.status();
+    assert_eq!(Vec::from_iter(status.history.iter().map(|record| record.epoch)), [1, 2, 3, 301, 302]);
+    assert_eq!((status.epochs_seen, status.samples_seen, status.contributor_count), (2, 20, 1));
+}
+
+#[test]
 fn a_long_run_keeps_a_bounded_history_that_spans_it_and_exact_totals() {
     let (mut ledger, trunk) = begin();
     enter(&mut ledger, &trunk, (1..=20_001).filter(|&epoch| epoch != 777), ME);

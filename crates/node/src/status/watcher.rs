@@ -207,10 +207,12 @@ impl Watcher {
 
     /// Follows what is backed and saved, and what the peer waits for.
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
+        let anchor = peer.anchors().newest();
+        self.board.backing().follow(anchor);
         self.board.backing().look(Moment::now(), snapshot.assurance);
         self.look_back(peer, snapshot);
         if self.ledger.saved() != snapshot.assurance.saved {
-            Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved);
+            Arc::make_mut(&mut self.ledger).save(snapshot.assurance.saved, anchor);
             self.unwritten = true;
         }
         if let Some(count) = snapshot.round.and_then(|round| round.saved_copies)

@@ -56,6 +56,11 @@ pub enum Flaw {
     Chain(String),
     #[error("every tensor is frozen or a buffer, so there is nothing to train")]
     NothingToTrain,
+    #[error(
+        "the weights fix {0:?}, and `frozen` can only add to what they fix: to train a frozen parameter, load them into \
+         the model and write them anew with `swarmstep.save_weights`; else leave `frozen` out"
+    )]
+    CannotUnfreeze(String),
     #[error(transparent)]
     Model(ModelError),
 }

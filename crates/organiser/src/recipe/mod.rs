@@ -32,6 +32,10 @@ pub struct Recipe {
     pub initial_state: Vec<Chunk>,
     /// If that has an optimizer's state from the file of weights, the steps that led to it.
     pub resumed: Option<StepsBefore>,
+    /// How far the schedule had come in the run that the weights are from, if they say.
+    pub schedule_reached: Option<u64>,
+    /// The tensors that are not trained only because the file of weights says so.
+    pub fixed_by_weights: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -55,8 +59,7 @@ struct File {
     // journal/bugs/wrong-06-answers-before-catching-up.md.
     #[serde(default)]
     go_on_alone: bool,
-    #[serde(default)]
-    frozen: Vec<Spanned<String>>,
+    frozen: Option<Spanned<Vec<Spanned<String>>>>,
     #[serde(default)]
     tied: BTreeMap<String, Spanned<String>>,
     #[serde(default)]
@@ -110,7 +113,7 @@ impl Recipe {
         let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
         let mut weights = Weights::parse(&bytes).map_err(unusable)?;
         let aliases = tensors::tie(&file, &mut weights)?;
-        let (trained, fixed) = tensors::sort(&file, &weights, &aliases)?;
+        let tensors::Sorted { trained, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
         weights.optimizer.take_if(|_| file.optimizer.reset);
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
         let before = StepsBefore { schedule: file.schedule.skip_epochs, ..resumed.unwrap_or_default() };
@@ -141,6 +144,6 @@ impl Recipe {
         if !charter.lets_newcomers_catch_up() {
             return Err(in_weights(Flaw::TooLargeForLamb));
         }
-        Ok(Self { charter, initial_state, resumed })
+        Ok(Self { charter, initial_state, resumed, schedule_reached: weights.schedule_steps, fixed_by_weights })
     }
 }

@@ -31,9 +31,16 @@ pub(super) fn tie(file: &File, weights: &mut Weights) -> Result<Aliases, Mistake
     Ok(ties.into_iter().map(|(alias, name)| (alias, name.into_inner())).collect())
 }
 
-/// Gives the trained tensors and the fixed ones, each in the order of their names. A tensor is in the first group
-/// that matches any of its names.
-pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<(Vec<Tensor>, Vec<Fixed>), Mistake> {
+/// The tensors, each list in the order of their names.
+pub(super) struct Sorted {
+    pub trained: Vec<Tensor>,
+    pub fixed: Vec<Fixed>,
+    /// Those of the fixed that would be trained but for the weights' metadata.
+    pub fixed_by_weights: Vec<String>,
+}
+
+/// A tensor is in the first group that matches any of its names.
+pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<Sorted, Mistake> {
     // Every name, with the one that its tensor is listed under.
     let names: BTreeMap<&String, &String> = weights.tensors.keys().map(|name| (name, name)).chain(aliases).collect();
     let matching = |pattern: &Spanned<String>| {
@@ -48,14 +55,23 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
 
     let mut fixed: BTreeSet<&String> =
         weights.tensors.iter().filter(|(_, values)| !values.dtype.is_float()).map(|(name, _)| name).collect();
-    for name in &weights.fixed {
-        fixed.insert(names.get(name).ok_or_else(|| Mistake::at(&file.weights, Flaw::NoSuchTensor(name.clone())))?);
-    }
-    for pattern in &file.frozen {
+    let frozen = file.frozen.as_ref().map_or(&[][..], |frozen| frozen.get_ref());
+    for pattern in frozen {
         fixed.extend(matching(pattern)?);
     }
+    let mut fixed_by_weights = Vec::new();
+    for name in &weights.fixed {
+        let own = *names.get(name).ok_or_else(|| Mistake::at(&file.weights, Flaw::NoSuchTensor(name.clone())))?;
+        if fixed.insert(own) {
+            fixed_by_weights.push(own.clone());
+        }
+    }
+    // The metadata does not tell a frozen parameter from a buffer, which must never be trained.
+    if let Some((list, name)) = file.frozen.as_ref().filter(|_| frozen.is_empty()).zip(fixed_by_weights.first()) {
+        return Err(Mistake::at(list, Flaw::CannotUnfreeze(name.clone())));
+    }
     if fixed.len() == weights.tensors.len() {
-        return Err(match file.frozen.last() {
+        return Err(match frozen.last() {
             Some(pattern) => Mistake::at(pattern, Flaw::NothingToTrain),
             None => Mistake::at(&file.weights, Flaw::NothingToTrain),
         });
@@ -73,8 +89,9 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
 
     let (fixed, trained): (Vec<_>, Vec<_>) = weights.tensors.iter().partition(|(name, _)| fixed.contains(name));
     let group_of = |name| groups.get(name).copied().unwrap_or(0);
-    Ok((
-        trained.into_iter().map(|(name, values)| Tensor::new(name, &values.shape, group_of(name))).collect(),
-        fixed.into_iter().map(|(name, values)| Fixed::new(name, &values.shape, values.dtype)).collect(),
-    ))
+    Ok(Sorted {
+        trained: trained.into_iter().map(|(name, values)| Tensor::new(name, &values.shape, group_of(name))).collect(),
+        fixed: fixed.into_iter().map(|(name, values)| Fixed::new(name, &values.shape, values.dtype)).collect(),
+        fixed_by_weights,
+    })
 }

@@ -13,5 +13,5 @@ mod visitor;
 mod wish;
 
 pub(crate) use lender::{Host, Lender};
-pub use visitor::{Delivery, Draft, Quorum, Repeat, Stakes, Visitor};
+pub use visitor::{Delivery, Draft, Handover, Quorum, Repeat, Stakes, Visitor};
 pub use wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};

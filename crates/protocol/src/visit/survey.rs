@@ -133,6 +133,11 @@ impl Survey {
         })
     }
 
+    /// How many of the voters have invitations that are known to be revoked.
+    pub fn revoked_voters(&self) -> usize {
+        self.anchors.voters().list().iter().filter(|voter| self.passes.knows_revoked(voter.invitation)).count()
+    }
+
     pub fn is_in_touch(&self, peer: PeerId) -> bool {
         self.sources.contains_key(&peer)
     }

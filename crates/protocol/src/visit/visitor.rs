@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::orders::{Delivery, Draft, Quorum, Repeat, Stakes};
+pub use self::orders::{Delivery, Draft, Handover, Quorum, Repeat, Stakes};
 use super::download::Download;
 use super::survey::{SILENCE, Survey};
 use super::wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};

@@ -15,6 +15,25 @@ use crate::visit::wish::Wish;
 /// An anchor that some peer calls fresh is followed by another within this long, if there is a quorum.
 const NEXT_ANCHOR: Duration = ms(30_000);
 
+/// How far the voters are with the handover that drops those of them who are revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Handover {
+    /// None of these voters is revoked.
+    Done {
+        /// How many there are.
+        voters: usize,
+    },
+    /// The others are a quorum, and have not made it yet.
+    Pending,
+    /// The others are no quorum, so they cannot make it, nor any other anchor.
+    Impossible {
+        /// How many voters are not revoked.
+        left: usize,
+        /// How many it takes.
+        needed: usize,
+    },
+}
+
 /// Whether the voters can make anchors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quorum {
@@ -99,6 +118,17 @@ pub enum Delivery {
 }
 
 impl Visitor {
+    /// What has become of the revoked voters, once the peers in reach have been heard.
+    pub fn handover(&self) -> Option<Handover> {
+        let (voters, revoked) = (self.survey.anchors.voters(), self.survey.revoked_voters());
+        let (left, needed) = (voters.list().len() - revoked, voters.quorum());
+        self.survey.is_complete().then_some(match revoked {
+            0 => Handover::Done { voters: left },
+            _ if left >= needed => Handover::Pending,
+            _ => Handover::Impossible { left, needed },
+        })
+    }
+
     /// Whether the voters can make anchors, once that is known.
     pub fn quorum(&self) -> Option<Quorum> {
         let survey = &self.survey;

@@ -1,0 +1,46 @@
+//! What becomes of the voters when some of them are revoked.
+
+use swarmstep_node::disk::read_votes;
+
+use crate::program::eventually;
+use crate::run::{Helper, Run};
+
+fn voters(run: &Run) -> Option<usize> {
+    let (file, mut anchors) = read_votes(&run.path("first")).ok()?;
+    anchors.extend(file?.newest().cloned());
+    anchors.iter().rev().find_map(|anchor| Some(anchor.body.voters.as_ref()?.list().len()))
+}
+
+/// The first peer and these helpers, all of them voters.
+fn swarm(names: &[&str]) -> (Run, Vec<Helper>) {
+    let (run, first) = Run::begin("");
+    std::fs::write(run.path("office/peers"), &first.place).unwrap();
+    let mut helpers = Vec::from_iter(names.iter().map(|name| run.join(name, &first, "")));
+    helpers.push(first);
+    eventually("all to vote", || voters(&run).filter(|&voters| voters == helpers.len()));
+    (run, helpers)
+}
+
+#[test]
+fn two_of_five_voters_can_be_revoked_in_a_row() {
+    let (run, _helpers) = swarm(&["ada", "ben", "cleo", "dan"]);
+    let said = ["cleo", "dan"].map(|name| run.succeed(&format!("revoke {name} --dir office")));
+    eventually("three voters", || voters(&run).filter(|&voters| voters == 3));
+    assert!(said.iter().all(|said| said.contains("No voter is revoked")), "{said:?}");
+}
+
+#[test]
+fn revoke_says_so_if_it_has_ended_the_saving() {
+    let (run, _helpers) = swarm(&["ben"]);
+    let said = run.succeed("revoke ben --dir office");
+    assert!(said.contains("Revoked.") && said.contains("NOTHING MORE IS SAVED") && said.contains("recover"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 32")]
+fn the_others_go_on_when_one_of_three_voters_is_revoked() {
+    let (run, _helpers) = swarm(&["ada", "ben"]);
+    let said = run.succeed("revoke ben --dir office");
+    assert!(!said.contains("NOTHING MORE IS SAVED"), "known issue HANG 32: {said}");
+    eventually("two voters", || voters(&run).filter(|&voters| voters == 2));
+}

@@ -1,0 +1,34 @@
+# HANG 32: two revocations in a row ended the saving, and `revoke` did not say so
+
+**Narrowed.** `revoke` waits until the voters have dropped the revoked, and says so if they cannot. A revocation that leaves no quorum still ends the saving until `recover`.
+
+## How it showed
+
+A tester of the clients and the organiser's tools found it at 0c8a5b6, on real processes. With five healthy voters, two `revoke`s less than a second apart both said "Revoked", and nothing was saved again: four times of four.
+The organiser's guide, followed as written, revoked one of two voters, after which no trainer could start.
+
+## Cause
+
+A vote ends with its invitation ([HOLE 7](hole-07-revoked-voter-votes.md)), but the handover that drops the voter takes a quorum of the old list. `revoke` returned as soon as one peer had the revocation, so the next
+came before that handover. Three of five are no quorum.
+
+## Fix
+
+The revocation is delivered first, as before. Then `revoke` visits the swarm, and waits up to 30 s for a list of voters with nobody revoked (`crates/cli/src/revoke.rs`). If the others are no quorum it says at once that
+**NOTHING MORE IS SAVED**, and to run `recover`. If they are one and have not handed over in that time, or cannot be asked, it says that too. The guide has the recovery.
+
+## Tests
+
+`two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.
+
+## Cost
+
+`revoke` returns up to about 3 s later, or 30 s if no handover comes, and so does a script's next one. It can be interrupted once it has said "Revoked". Its exit status still speaks of the revocation alone.
+
+## What is left
+
+**A revocation that leaves the other voters short of a quorum ends the saving** until `recover`. So it is with one of three voters or fewer, with a volunteer whose machines are two fifths of the voters, and with
+revocations that overlap. `revoke --deliver` has no invitation to visit with, so it only warns. The expected failure is `the_others_go_on_when_one_of_three_voters_is_revoked`.
+
+The others cannot simply lower their quorum: voters who have not heard of the revocation still count the revoked, so two quorums might share no honest voter. Only an order is safe, and that can give up
+saved work, so `revoke` does not sign one unasked.
