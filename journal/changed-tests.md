@@ -413,5 +413,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Checked: **looser**, by that minute. A swarm now gets it also if the disk stays full, as it did if the disk had room. Nobody may be running, a wait must have had a cause, and a new test holds it to a second. It still does not ask whether this disk was the cause, so a full disk that brings no state and no vote gives the minute too. That is not tightened |
 | A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Checked: **a little looser than the fix needs**. Any peer with a hung disk will do, as any absent one does, even if it had finished starting or has nothing newer. That is not tightened. Nobody may be running, and those in reach must lack the head or the highest epoch. The limit of 120 s is the same, and the reviewer has the test hold it to a second. The wait `backed` is unchanged |
 | `a_second_copy_of_the_first_peer_with_other_voters…` lets the later copy have left as a copy | Yes. It failed once under load because both copies had met one peer, after which the later is promised to leave | Yes, as a reviewer found by reading. The warning is demanded as before, and the other four must still leave without an error |
-| `a_backup_outranks_its_originals_orders_on_a_clock_that_is_sixty_years_behind` and the expected failure beside it become `whichever_folder_signs_and_whatever_its_clock_says…` (LOST 16) | Yes. Both demanded an era far ahead of the signer's clock, which caused the new bug | not yet |
+| `a_key_that_is_offline_signs_a_request…` lists an order of era 9,000,000,000 in place of 5,000,000,000 (LOST 16) | Yes. It needs an era that is far ahead of the clock, and the smaller one now counts as a copy's, whose clock has the lead | not yet |
 | `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | not yet |

@@ -21,15 +21,8 @@ pub fn frames(bytes: &[u8]) {
 
 pub fn seeds() -> Seeds {
     let seen = ([127, 0, 0, 1], 4000).into();
-    let hello = Hello {
-        revocations: charter().id(),
-        incarnation: 1,
-        up_ms: 1,
-        wall_seconds: 1,
-        address: Some(seen),
-        untested_port: None,
-        seen,
-    };
+    let hello =
+        Hello { revocations: charter().id(), incarnation: 1, up_ms: 1, address: Some(seen), untested_port: None, seen };
     let stream = |message: Frame| {
         let mut bytes = Vec::new();
         for frame in [Frame::Signal(Signal::Hello(hello)), Frame::Signal(Signal::Keep), message] {

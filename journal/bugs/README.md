@@ -148,6 +148,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 33](late-33-paused-before-its-first-answer.md) | a peer that was paused between its seat and its first answer waited a minute | fixed |
 | [LATE 34](late-34-old-anchor-called-fresh.md) | an anchor that was finished long after its round kept its voters apart | fixed |
 | [LATE 35](late-35-absent-voters-kept-on-slow-links.md) | where updates spread slowly, voters who had gone were never replaced | fixed |
+| [LATE 40](late-40-slow-name-never-found.md) | a name whose lookup took over 4 s was never found | fixed |
 
 ## The checks themselves
 

@@ -25,5 +25,5 @@ That could not be repeated at will, so no real process has shown that the shorte
 
 ## Cost
 
-A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every 0.9 s. With 1.5 s a second tester measured a fifth fewer steps with epochs of 0.4 s, and no loss with epochs of 2 s. That was not measured again.
+A loop that reads `backed` at every step, in a run whose epochs are quicker than anchors, waits up to two seconds after every 0.9 s. With 1.5 s a second tester measured a fifth fewer steps with epochs of 0.4 s, and no loss with epochs of 2 s. With 0.9 s a third measured 30 to 36% fewer epochs, in one run on a loaded machine, and no gap over 2.7 s.
 `status()["backed_epoch"]` never waits.

@@ -24,20 +24,21 @@ The doubt ends with the first order that the copy signs, which outranks the forg
 An order's era is a time in seconds, and three rules for it have been tried.
 
 1. The signer's clock. The same tester restored a folder on a machine whose clock was an hour behind. The new order lost to the forgotten one when its peers came back, with 51 epochs that had been saved since.
-2. For a copy, 136 years ahead of its clock. That caused a new bug, which a second tester of the operator's tools found. From then on each folder's next era was the last plus one. Two folders gave two orders one era,
-   which split the run, and the original's later order lost to the copy's earlier one, with 35 saved epochs.
-3. Now it is the middle one of the clocks of the order's voters and of the machine that surveyed them. Each hello tells its sender's time, and a request carries the result to the key. The lead is gone.
+2. **The rule in force:** a copy's era is 2³² seconds, or 136 years, ahead of its clock. At first each later era was then the last plus one, and a second tester of the operator's tools had two folders give two orders
+   one era, which split the run. So any folder that knows of such an era now has the lead too.
+3. No lead, and the middle one of the clocks of the order's voters and the organiser's machine. That mended all that the second tester had found, and was undone. A third tester lost 35 to 65 saved epochs
+   to one machine's wrong clock, in five runs of five: often only one or two voters can be dialled, and one shares the organiser's machine. An order for a key that is offline was also dated too early.
 
 ## Tests
 
-`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, two folders that sign in turn, and a real `recover` whose clock is an hour off either way.
-The reproduction is `lost_16_restored_organiser.py`. The testers' three scripts for the eras were run again with the third rule, and passed.
+`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, a clock that is behind, and two folders that sign in turn.
+The reproduction is `lost_16_restored_organiser.py`.
 
 ## Cost
 
 One more file, synced with each invitation, revocation and order. A folder that is moved to another disk must be claimed, and so must one from before this change.
 On a file system that keeps neither numbers nor times of birth for its files, every order takes `--force`.
-A hello and a request have one more number, so the wire version is 18, and a request of an earlier version is not read.
+Once a copy has signed, a folder that takes itself for the original outranks that order only if it, or a peer in reach, knows of an order with the lead.
 
 ## What is left
 
@@ -46,7 +47,12 @@ or if a backup was claimed. Among peers that have all missed the order, it undoe
 a backup is read just as a copy is, so a witness like the first peer's would be set off by every backup. The only sure rule is to make every order take `--force`, which would then mean nothing.
 The expected failure is `a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order`.
 
-**If most of those clocks are wrong, they still decide** between orders that know nothing of each other. A run in which a copy signed under the second rule keeps eras that are ahead of every clock.
-Both matter only to a folder that is out of date, and have no expected failure besides that one's.
+**Between two copies the clocks still decide.** If the forgotten order had the lead too, a copy whose clock is behind it signs an order that
+loses to it, with all that is saved meanwhile. Two copies of one backup differ in nothing but their clocks. The expected failure is
+`a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind`. Set the clock before you sign from a backup.
+
+**An original that is used after its copy can lose to the copy's earlier order.** The second tester lost 35 saved epochs so, with all clocks right. The expected failure is
+`so_it_does_if_the_peers_in_reach_have_never_had_an_order_of_the_copy`. This came with the lead, and no rule ends both it and the bug that the lead mends. In both, the copy's clock shows an earlier time than the original's,
+and neither knows of the other's order. If that clock is right the original must win, and if it is behind the copy must. We keep the lead, since restoring a backup is what the guide advises, and using two folders is not.
 
 Sign from one folder only. Delete `original` in any other before you use it, and after going back to a snapshot.

@@ -57,6 +57,9 @@ Each change has a test with scripted peers that failed without it. A third teste
 
 `a_recovery_no_longer_holds_once_the_voters_are_cut_off_…` and `nor_once_a_quorum_has_come_back_and_gone_again` failed before. Both scripts were run again, once each: the command stopped, and gave no order.
 
+A fourth tester lost seven or eight backed epochs with `--force --offline`, whose request cannot be moved on once it is signed. The command now stops if the quorum has backed more since:
+`a_recovery_that_is_signed_already_no_longer_holds_…` failed before.
+
 ## Tests
 
 `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the tests whose names begin with
@@ -64,7 +67,7 @@ Each change has a test with scripted peers that failed without it. A third teste
 
 ## Cost
 
-With `--offline` the request is signed before the second look, so the command stops if a checkpoint was saved while it waited. Stop the trainers first.
+With `--offline` the request is signed before the second look, so the command stops if an epoch was backed while it waited. Stop the trainers first.
 Its message says so. Each such try leaves an order in the folder's list, so the next `sign`
 warns that an earlier order is undone, and takes `--force`.
 

@@ -20,6 +20,11 @@ In `crates/protocol/src/checkpoints/resume.rs`, a step that fails is tried again
 
 `a_step_that_fails_or_goes_wrong_during_the_replay_is_taken_again`, in `crates/protocol/tests/hostile/disks.rs`, failed before. The tester's two cases now hold.
 
+## Attacks
+
+A second tester had reads fail for 70 s, stopped the peer while it waited, and failed states and updates together, on one peer and on four. All 18 runs held.
+From reading, failed reads used up the three tries for a wrong step. They are now counted apart.
+
 ## Cost
 
 A peer whose step always fails, and that alone has those updates, waits until its user moves their files away.

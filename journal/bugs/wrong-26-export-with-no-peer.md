@@ -23,6 +23,10 @@ Any export of the same run counted as an earlier one. The advice went by the anc
 In `crates/cli/tests/organiser/export.rs`: `a_disk_that_is_behind_replaces_a_later_export_only_by_force` and
 `where_no_peer_answers_export_does_not_advise_asking_one_for_the_newest_state`. In `orders.rs` beside it: `a_disk_that_missed_a_rollback_does_not_replace_an_export_with_what_was_undone`.
 
+## Attacks
+
+A third tester found no way to have a stale disk replace an export.
+
 ## Cost
 
 Without a quorum, it takes `--force` to replace an export that a rollback has undone, or one made with `--newest`, by an earlier checkpoint.

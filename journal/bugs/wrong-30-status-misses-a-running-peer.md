@@ -16,7 +16,7 @@ It tries every second until it succeeds (`crates/watch/src/folder.rs`).
 
 ## Tests
 
-`status_finds_a_peer_that_could_not_write_down_its_port_at_its_start`, in `crates/cli/tests/organiser/files.rs`, failed before. The tester's script, with a real full disk, now passes.
+`status_finds_a_peer_that_could_not_write_down_its_port_at_its_start`, in `crates/cli/tests/organiser/files.rs`, failed before. A second tester tried it on a real full disk: `status` found the peer within 2 s of there being room.
 
 ## Cost
 

@@ -19,6 +19,10 @@ Each step compares every parameter's shape, strides and address with the last. I
 
 `test_so_is_one_that_is_given_another_shape_or_the_memory_of_another`, in `python/tests/test_inputs.py`, failed before in all six forms. The tester's script now ends with that error.
 
+## Attacks
+
+A second tester found no way past it. A model that is resized back trains on.
+
 ## Cost
 
-Three more looks at each parameter in each step, beside the hash of its values.
+Three more looks at each parameter in each step, beside the hash of its values. If parameters move in memory at every step, 2,000 tensors take 0.37 s a step for 0.1.

@@ -192,7 +192,7 @@ impl Sign {
         let office = Office::open(&self.dir)?;
         office.check(&request)?;
         let undoes_order = UndoesOrder::of(&request, &office)?;
-        eprintln!("{}", summary(&office.charter().charter().name, &request.order));
+        eprintln!("{}", summary(&office.charter().charter().name, &request.0));
         if !office.knows_all_volunteers()? {
             eprintln!("{MAY_NAME_REVOKED}");
         }
@@ -240,7 +240,7 @@ impl Options {
         if !draft.order.is_rollback() && draft.is_at_work && !self.force && visit.quorum()? == Quorum::Working {
             return Err(Problem::Working.into());
         }
-        let request = visit.request(&draft);
+        let request = Request(draft.order.clone());
         let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
         let undoes_order = office.as_ref().map(|office| UndoesOrder::of(&request, office)).transpose()?;
         let knows_all_volunteers = office.as_ref().map(Office::knows_all_volunteers).transpose()?;
@@ -277,7 +277,7 @@ impl Options {
     /// Has the order signed, if it still does what was said once the organiser has answered.
     fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: UndoesOrder) -> Result<Anchor, Failure> {
         let (request, approval) = if self.offline {
-            let request = visit.request(draft);
+            let request = Request(draft.order.clone());
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
             let approval = text_or_file(visit.meanwhile(read_line)??.trim())?;
@@ -286,8 +286,7 @@ impl Options {
             if !self.yes {
                 visit.meanwhile(confirm)??;
             }
-            let draft = visit.renew(draft)?.ok_or(Problem::Stale)?;
-            let request = visit.request(&draft);
+            let request = Request(visit.renew(draft)?.ok_or(Problem::Stale)?.order);
             let approval = approve(&self.dir, &request, undoes_order)?;
             (request, approval)
         };

@@ -20,11 +20,6 @@ impl Clock {
     }
 }
 
-/// This machine's date, in seconds since 1970. It may be wrong, and serves only to put the organiser's orders in order.
-pub(crate) fn wall_seconds() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
 /// A reading of both clocks, for noticing a pause. In a paused virtual machine the boot clock stands still too, and only
 /// the wall clock may show the gap. That can also be set at any time, so it only ever makes a peer claim less.
 #[derive(Clone, Copy)]

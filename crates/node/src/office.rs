@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use swarmstep_protocol::{Charter, InvitationId};
 use swarmstep_trust::{
@@ -37,6 +38,8 @@ const PEERS_FILE: &str = "peers";
 const MEMBERS_FILE: &str = "members-seen";
 const VOLUNTEERS_FILE: &str = "volunteers";
 const LOCK_FILE: &str = "office.lock";
+/// A copy's eras are so far ahead of its clock, which is 136 years. So they outrank the original's whatever its clock says.
+const COPY_LEAD_SECONDS: u64 = 1 << 32;
 
 /// Why the organiser's folder cannot do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -272,10 +275,10 @@ impl Office {
 
     /// Refuses an order that is never to be signed: one for another run, or with a voter who is revoked.
     pub fn check(&self, request: &Request) -> Result<(), OfficeError> {
-        if request.order.handover != self.charter().charter().id() {
+        if request.0.handover != self.charter().charter().id() {
             return Err(OfficeError::AnotherRun);
         }
-        let voters = request.order.voters.as_ref().map_or(&[][..], |voters| voters.list());
+        let voters = request.0.voters.as_ref().map_or(&[][..], |voters| voters.list());
         let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
         let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
         named.map_or(Ok(()), |(name, _)| Err(OfficeError::RevokedVoter(name)))
@@ -283,13 +286,16 @@ impl Office {
 
     /// Signs an order, in an era above that of every earlier one, even if the peers in reach never saw that.
     ///
-    /// The era is on the disk before the signature exists. It is also no less than the request's time in seconds, so it
-    /// outranks the orders that this folder has forgotten, or that a copy of it has signed.
+    /// The era is on the disk before the signature exists. It is also no less than the time in seconds, and far more
+    /// if this folder may be an old backup. The orders that such a folder has forgotten are then outranked.
     pub fn approve(&self, request: &Request) -> Result<Approval, OfficeError> {
         self.check(request)?;
         let mut eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
-        let era =
-            eras.iter().map(|era| era.saturating_add(1)).fold(request.order.id.era.max(request.seconds), u64::max);
+        // Once an era has the lead, the next must have it too, or the clock would no longer tell two orders apart.
+        let has_lead = eras.iter().chain([&request.0.id.era]).any(|&era| era >= COPY_LEAD_SECONDS);
+        let lead = if self.knows_all_orders()? && !has_lead { 0 } else { COPY_LEAD_SECONDS };
+        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + lead;
+        let era = eras.iter().map(|era| era.saturating_add(1)).fold(request.0.id.era.max(seconds), u64::max);
         eras.push(era);
         let lines: String = eras.iter().map(|era| format!("{era}\n")).collect();
         file::write(&self.folder.join(ORDERS_FILE), lines.as_bytes())?;
@@ -310,7 +316,7 @@ impl Office {
     /// Whether an order has been signed here that the peers who were surveyed for `request` had not heard of.
     pub fn has_later_order(&self, request: &Request) -> Result<bool, OfficeError> {
         let eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
-        Ok(eras.into_iter().any(|era| era >= request.order.id.era))
+        Ok(eras.into_iter().any(|era| era >= request.0.id.era))
     }
 
     /// Whose each invitation is that has been given here.

@@ -1,6 +1,8 @@
 //! Turns the host names in an invitation into addresses, in bounded time.
 
+use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::Duration;
 
@@ -10,8 +12,12 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::debug;
 
-const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
+/// A resolver commonly waits 5 s for a name server that is dead, and then asks the next.
+const LOOKUP_LIMIT: Duration = Duration::from_secs(7);
 const MAX_ADDRESSES_OF_A_NAME: usize = 4;
+
+/// What each name's last lookup found after it had been given up. That stands in for later ones that are too slow.
+static LATE: Mutex<BTreeMap<String, Vec<SocketAddr>>> = Mutex::new(BTreeMap::new());
 
 /// The addresses of all that can be found, in order.
 pub(crate) async fn resolve(places: &[Place]) -> Vec<SocketAddr> {
@@ -43,14 +49,49 @@ async fn addresses_of(place: &Place) -> Vec<SocketAddr> {
     if let Some(address) = place.address() {
         return vec![address];
     }
+    in_time(place, LOOKUP_LIMIT, |name| {
+        Some(name.as_str().to_socket_addrs().ok()?.take(MAX_ADDRESSES_OF_A_NAME).collect())
+    })
+    .await
+}
+
+async fn in_time(place: &Place, limit: Duration, resolver: fn(&Place) -> Option<Vec<SocketAddr>>) -> Vec<SocketAddr> {
+    let late = || LATE.lock().unwrap_or_else(PoisonError::into_inner);
     let ((tell, told), name) = (oneshot::channel(), place.clone());
     // The system's resolver cannot be interrupted, and a runtime would wait for one of its own threads when it ends.
-    let _ = thread::Builder::new().name("resolver".into()).spawn(move || tell.send(name.as_str().to_socket_addrs()));
-    match timeout(LOOKUP_LIMIT, told).await {
-        Ok(Ok(Ok(addresses))) => addresses.take(MAX_ADDRESSES_OF_A_NAME).collect(),
-        _ => {
-            debug!(%place, "this name cannot be looked up");
-            Vec::new()
+    let _ = thread::Builder::new().name("resolver".into()).spawn(move || {
+        if let Err(Some(addresses)) = tell.send(resolver(&name)) {
+            late().insert(name.as_str().into(), addresses);
         }
+    });
+    let found = timeout(limit, told).await.map(|told| told.ok().flatten());
+    found.unwrap_or_else(|_| late().get(place.as_str()).cloned()).unwrap_or_else(|| {
+        debug!(%place, "this name cannot be looked up");
+        Vec::new()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_name_whose_every_lookup_is_too_slow_is_found_by_a_later_try() {
+        static GIVEN_UP: Barrier = Barrier::new(2);
+        let place = "slow.example.org:1".parse().unwrap();
+        let slow = |_: &Place| {
+            GIVEN_UP.wait();
+            Some(vec![([192, 0, 2, 1], 1).into()])
+        };
+        for _ in 0..500 {
+            let found = in_time(&place, Duration::from_millis(10), slow).await;
+            GIVEN_UP.wait();
+            if !found.is_empty() {
+                return;
+            }
+        }
+        panic!("the name was never found");
     }
 }

@@ -13,12 +13,12 @@ use swarmstep_protocol::{
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
-use swarmstep_trust::{Invitation, Name, Place, Request, Revocation, SignedCharter};
+use swarmstep_trust::{Invitation, Name, Place, Revocation, SignedCharter};
 use tokio::runtime::Runtime;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::admission::Admission;
-use crate::clock::{Clock, wall_seconds};
+use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
@@ -30,8 +30,6 @@ const TICK: Duration = Duration::from_millis(100);
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
-/// No clock is believed beyond this, which is in 35,000 years. So none can use up the eras.
-const LAST_SECOND: u64 = 1 << 40;
 
 /// A visit in progress. Each method blocks, and the connections are served only meanwhile.
 pub struct Visit {
@@ -227,14 +225,6 @@ impl Visit {
         Ok(self.visitor.draft())
     }
 
-    /// What to have signed for a draft. Its time is the middle one of this machine's clock and its voters', so that one
-    /// clock that is wrong does not decide which of two orders is the later.
-    pub fn request(&self, draft: &Draft) -> Request {
-        let voters = draft.order.voters.iter().flat_map(|voters| voters.list());
-        let theirs = voters.filter_map(|voter| self.network.as_ref()?.wall_seconds_of(&voter.peer));
-        Request { order: draft.order.clone(), seconds: middle_time(theirs.chain([wall_seconds()])) }
-    }
-
     /// See [`Visitor::repeat`].
     pub fn repeat(&self) -> Repeat {
         self.visitor.repeat()
@@ -324,13 +314,6 @@ impl Drop for Visit {
     fn drop(&mut self) {
         self.network.take().into_iter().for_each(|network| self.runtime.block_on(network.close()));
     }
-}
-
-/// Of two in the middle it is the later, since an order must above all outrank those before it.
-fn middle_time(clocks: impl Iterator<Item = u64>) -> u64 {
-    let mut clocks = Vec::from_iter(clocks.map(|seconds| seconds.min(LAST_SECOND)));
-    clocks.sort_unstable();
-    clocks[clocks.len() / 2]
 }
 
 /// What can be read, and the errors for what cannot.

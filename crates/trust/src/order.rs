@@ -13,14 +13,9 @@ use crate::text::{self, TextError};
 const REQUEST: &str = "request";
 const APPROVAL: &str = "approval";
 
-/// An order that is yet to be signed.
+/// An order that is yet to be signed. Its era is the lowest that will do, and the organiser may choose a higher one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Request {
-    /// Its era is the lowest that will do, and the organiser may choose a higher one.
-    pub order: AnchorBody,
-    /// When it was made, in seconds since 1970, by the clocks of the swarm. The key's own machine may have none.
-    pub seconds: u64,
-}
+pub struct Request(pub AnchorBody);
 
 /// The organiser's answer to a [`Request`]. It is short enough to type or paste into a terminal, and it is no secret.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,8 +27,8 @@ pub struct Approval {
 impl Request {
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
     pub fn approved(&self, run: &Run, approval: Approval) -> Option<Anchor> {
-        let body = self.order.in_era(approval.era);
-        let holds = approval.era >= self.order.id.era && signed(&run.organiser.0, &body.hash(), &approval.signature);
+        let body = self.0.in_era(approval.era);
+        let holds = approval.era >= self.0.id.era && signed(&run.organiser.0, &body.hash(), &approval.signature);
         holds.then(|| Anchor { body: body.into(), proof: Proof::Organiser(approval.signature) })
     }
 }
@@ -43,7 +38,7 @@ impl FromStr for Request {
 
     fn from_str(text: &str) -> Result<Self, TextError> {
         Some(text::read::<Self>(REQUEST, text)?)
-            .filter(|request| request.order.is_order())
+            .filter(|request| request.0.is_order())
             .ok_or(TextError::NotOne(REQUEST))
     }
 }

@@ -67,7 +67,7 @@ impl Organiser {
 
     /// Signs an order in `era`. No two orders may ever have the same.
     pub fn approve(&self, request: &Request, era: u64) -> Approval {
-        Approval { era, signature: self.secret.sign(&request.order.in_era(era).hash()) }
+        Approval { era, signature: self.secret.sign(&request.0.in_era(era).hash()) }
     }
 }
 

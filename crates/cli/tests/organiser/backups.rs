@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::Request;
@@ -23,20 +23,12 @@ fn founded() -> Run {
     run
 }
 
-fn last_era(run: &Run, folder: &str) -> u64 {
-    let orders = fs::read_to_string(run.path(folder).join("orders")).unwrap_or_default();
-    orders.lines().last().map_or(0, |era| era.parse().unwrap())
-}
-
 /// Asks for an order's signature, on behalf of peers that have every order which the folder lists.
 fn sign(run: &Run, folder: &str, options: &str) -> Outcome {
-    sign_at(run, folder, options, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs())
-}
-
-fn sign_at(run: &Run, folder: &str, options: &str, seconds: u64) -> Outcome {
-    let era = last_era(run, folder) + 1;
+    let orders = fs::read_to_string(run.path(folder).join("orders")).unwrap_or_default();
+    let era = orders.lines().last().map_or(0, |era| era.parse().unwrap()) + 1;
     let order = AnchorBody::genesis(Office::open(&run.path(folder)).unwrap().charter().charter()).in_era(era);
-    run.attempt(&format!("sign {} --dir {folder} --yes {options}", Request { order, seconds }))
+    run.attempt(&format!("sign {} --dir {folder} --yes {options}", Request(order)))
 }
 
 #[test]
@@ -100,19 +92,52 @@ fn a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order() 
     assert!(!sign(&run, "office", "").succeeded, "known issue LOST 16: it undoes its copy's order without a word");
 }
 
-#[test]
-fn whichever_folder_signs_and_whatever_its_clock_says_the_order_that_is_asked_for_later_outranks_the_others() {
+/// Whether a backup's first order outranks a forgotten one, which was signed when the clock was so far ahead of now.
+fn outranks_the_forgotten(ahead_seconds: u64) -> bool {
     let run = founded();
-    shell(&run, "cp -a office backup; cp -a office copy");
-    // To the signer it is as if its own clock were sixty years behind. No folder, and no peer, hears of another's order.
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 60 * 365 * 86_400;
-    let mut last = now - 1;
-    for (minute, folder) in (0..).zip(["backup", "office", "copy", "backup", "office"]) {
-        assert!(sign_at(&run, folder, "--force", now + 60 * minute).succeeded);
-        let era = last_era(&run, folder);
-        assert!(era > last, "{folder} has signed in era {era}, after an order in era {last}");
-        last = era;
-    }
+    shell(&run, "cp -a office backup");
+    assert!(sign(&run, "backup", "--force").succeeded);
+    let era: u64 = fs::read_to_string(run.path("backup/orders")).unwrap().trim().parse().unwrap();
+    era > SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + ahead_seconds
+}
+
+#[test]
+fn a_backup_outranks_its_originals_orders_on_a_clock_that_is_sixty_years_behind() {
+    assert!(outranks_the_forgotten(60 * 365 * 86_400));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 16")]
+fn a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind() {
+    assert!(outranks_the_forgotten((1 << 32) + 3600), "known issue LOST 16: two copies go by their clocks");
+}
+
+/// The eras of two orders, which a folder and then its original sign two seconds apart among peers that have the era `known`.
+fn rival_eras(run: &Run, known: u64) -> [u64; 2] {
+    let order = AnchorBody::genesis(Office::open(&run.path("office")).unwrap().charter().charter()).in_era(known + 1);
+    ["copy", "office"].map(|folder| {
+        std::thread::sleep(Duration::from_millis(2100));
+        run.succeed(&format!("sign {} --dir {folder} --yes --force", Request(order.clone())));
+        fs::read_to_string(run.path(folder).join("orders")).unwrap().lines().last().unwrap().parse().unwrap()
+    })
+}
+
+#[test]
+fn once_the_swarm_has_an_order_of_a_copy_the_later_of_two_folders_orders_still_outranks_the_other() {
+    let run = founded();
+    shell(&run, "cp -a office copy");
+    let [known, _] = rival_eras(&run, 0);
+    let [earlier, later] = rival_eras(&run, known);
+    assert!(earlier < later, "{earlier} and then {later}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 16")]
+fn so_it_does_if_the_peers_in_reach_have_never_had_an_order_of_the_copy() {
+    let run = founded();
+    shell(&run, "cp -a office copy");
+    let [earlier, later] = rival_eras(&run, 0);
+    assert!(earlier < later, "known issue LOST 16: the copy's lead outranks its original's later order");
 }
 
 #[test]
@@ -138,34 +163,5 @@ fn a_list_of_volunteers_that_is_old_or_missing_is_noticed() {
         ["ada", "ben", "cleo"].iter().for_each(|name| _ = run.succeed(&format!("invite {name} --dir office --vote")));
         sign(&run, "office", "").assert_refused(WARNING);
         run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
-    }
-}
-
-/// Whoever loads this has a wall clock that is `$SHIFT` seconds ahead.
-#[cfg(target_os = "linux")]
-const FALSE_CLOCK: &str = "#include <stdlib.h>
-#include <sys/syscall.h>
-#include <time.h>
-#include <unistd.h>
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = syscall(SYS_clock_gettime, clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += atol(getenv(\"SHIFT\"));
-    return result;
-}";
-
-#[test]
-#[cfg(target_os = "linux")]
-fn an_order_goes_by_its_voters_clocks_where_the_organisers_is_wrong() {
-    let (run, [first, _ada, _ben], _trainer, _) = swarm("");
-    fs::write(run.path("clock.c"), FALSE_CLOCK).unwrap();
-    shell(&run, "cc -shared -fPIC -o clock.so clock.c");
-    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
-    for shift in ["-3600", "3600"] {
-        let mut recover = run.command(&format!("recover --dir office --yes --force --peer {}", first.place));
-        let before = now();
-        let outcome = recover.env("LD_PRELOAD", run.path("clock.so")).env("SHIFT", shift).output().unwrap();
-        assert!(outcome.status.success(), "{outcome:?}");
-        let era = last_era(&run, "office");
-        assert!((before..=now()).contains(&era), "era {era} at {before}, with a shift of {shift}");
     }
 }

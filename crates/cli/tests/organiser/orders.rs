@@ -191,13 +191,13 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
     let sign =
         |request: &str| run.succeed(&format!("sign {request} --dir office --yes")).lines().last().unwrap().into();
     assert!(!roll_back(&|request| {
-        let Request { order, seconds } = request.parse().unwrap();
-        sign(&Request { order: AnchorBody { reached: Epoch(1000), ..order }, seconds }.to_string())
+        let Request(order) = request.parse().unwrap();
+        sign(&Request(AnchorBody { reached: Epoch(1000), ..order }).to_string())
     }));
     assert_eq!(run.anchor("ada").id.era, 0);
 
     // The swarm has never seen this order, and the clock is far behind it.
-    fs::write(run.path("office/orders"), "5000000000\n").unwrap();
+    fs::write(run.path("office/orders"), "9000000000\n").unwrap();
     assert!(roll_back(&|request| {
         // The checkpoint outlasts the wait for the key, although the anchors let go of it.
         let is_dropped = || !run.anchor("ada").past.contains(&target);
@@ -208,7 +208,7 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
         run.attempt(&format!("sign {request} --dir office --yes")).assert_refused("AN EARLIER ORDER IS UNDONE");
         sign(&format!("{request} --force"))
     }));
-    trainer.until(|seal| seal.eras.rollback == 5_000_000_001);
+    trainer.until(|seal| seal.eras.rollback == 9_000_000_001);
     assert!(trainer.seals().last().unwrap().closed <= target.closed + 1);
 }
 
@@ -220,8 +220,7 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     let invitation = Office::open(&run.path("office")).unwrap().own_invitation(&[]).unwrap();
     let mut visit = Visit::begin(&run.path("office"), Some(invitation), &[], drop).unwrap();
     visit.verify(Wish::Epoch(target.epoch));
-    let draft = visit.draft().unwrap().unwrap();
-    let request = visit.request(&draft);
+    let request = Request(visit.draft().unwrap().unwrap().order);
     let patience = Duration::from_secs(8);
 
     let forger = Organiser::new(visit.charter().charter().clone());
@@ -272,8 +271,7 @@ fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_ha
     // Without the key's folder, nothing tells the visitor.
     let mut visit = Visit::begin(&run.path("ben"), None, &[], drop).unwrap();
     visit.verify(Wish::Best);
-    let draft = visit.draft().unwrap().unwrap();
-    let request = visit.request(&draft);
+    let request = Request(visit.draft().unwrap().unwrap().order);
     run.attempt(&format!("sign {request} --dir office --yes --force")).assert_refused("\"ben\" as a voter");
     assert!(Office::open(&run.path("office")).unwrap().approve(&request).is_err());
     assert!(!run.path("office/orders").exists());

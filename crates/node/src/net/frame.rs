@@ -100,8 +100,6 @@ pub(super) struct Hello {
     pub incarnation: u64,
     /// For how long that life has been running.
     pub up_ms: u64,
-    /// What its wall clock says.
-    pub wall_seconds: u64,
     /// Where the sender can be dialled, if it knows that it can.
     pub address: Option<SocketAddr>,
     /// The port at which the sender hopes to be dialled, until a call back has come or failed.

@@ -60,7 +60,6 @@ impl Network {
             revocations,
             incarnation,
             up_ms: self.up_ms(),
-            wall_seconds: crate::clock::wall_seconds(),
             address: self.address_for(seen),
             untested_port,
             seen,
@@ -103,7 +102,7 @@ impl Network {
 
     pub(super) fn on_hello(&mut self, id: ConnectionId, hello: Hello) {
         let Some(link) = self.sessions.links.get_mut(&id) else { return };
-        (link.hello, link.hello_at) = (Some(hello), self.clock.now());
+        link.hello = Some(hello);
         self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
         if link.dialled {
             self.reach.seen_as(hello.seen.ip())

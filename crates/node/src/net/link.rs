@@ -10,7 +10,7 @@ use futures::AsyncWriteExt;
 use futures::channel::oneshot;
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
-use swarmstep_protocol::{PeerId, PeerKey, Time, Traffic};
+use swarmstep_protocol::{PeerId, PeerKey, Traffic};
 use tokio::sync::{Notify, mpsc};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -99,8 +99,6 @@ pub(super) struct Link {
     pub dialled: bool,
     /// The other end's, with its address kept up to date.
     pub hello: Option<Hello>,
-    /// When that was taken up.
-    pub hello_at: Time,
     /// Holds the hello instead, while another life of the same key may be running.
     pub doubt: Option<Doubt>,
     /// For how long the other end has owed a sign of life.
@@ -130,7 +128,6 @@ impl Link {
             remote: hello.seen,
             dialled: listener.is_none(),
             hello: None,
-            hello_at: Time::default(),
             doubt: None,
             probed_seconds: None,
             age_seconds: 0,

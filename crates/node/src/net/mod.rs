@@ -34,7 +34,7 @@ use futures::future::{OptionFuture, join};
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::{ConnectionId, SwarmEvent};
 use libp2p::{Swarm, TransportError};
-use swarmstep_protocol::{Contact, PeerId, PeerKey, Traffic};
+use swarmstep_protocol::{Contact, PeerId, Traffic};
 use swarmstep_tensor::{Coded, Hash};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
@@ -202,14 +202,6 @@ impl Network {
 
     pub(crate) fn hang_up(&mut self, peer: PeerId) {
         self.sessions.hang_up(peer);
-    }
-
-    /// What a peer's wall clock says now, going by its hello.
-    pub(crate) fn wall_seconds_of(&self, peer: &PeerKey) -> Option<u64> {
-        let mut links = self.sessions.links.values().filter(|link| link.key == *peer);
-        links.find_map(|link| {
-            Some(link.hello?.wall_seconds.saturating_add((self.clock.now() - link.hello_at).as_secs()))
-        })
     }
 
     pub(crate) fn look_up(&mut self, key: Hash) {

@@ -32,7 +32,7 @@ const MAX_MISSING: usize = 32;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Retry {
     due: Time,
-    pub failures: u32,
+    failures: u32,
 }
 
 impl Retry {

@@ -40,6 +40,8 @@ pub(super) struct Resume {
     updates: VecDeque<Seal>,
     /// The update that could not be read or applied, if one could not.
     unreadable_update: Option<(Rank, Retry)>,
+    /// How often that one has led to a wrong state.
+    wrong_steps: u32,
     /// The epoch that the disk would lead to, while a file on the way there cannot be read.
     awaited: Option<Epoch>,
     /// The read that it waits for, and since when.
@@ -80,7 +82,9 @@ impl Resume {
 
     /// Notes that an update could not be read or applied.
     fn try_later(&mut self, cx: &Context, update: &Seal) -> Retry {
-        self.unreadable_update.take_if(|(rank, _)| *rank != update.rank());
+        if self.unreadable_update.take_if(|(rank, _)| *rank != update.rank()).is_some() {
+            self.wrong_steps = 0;
+        }
         let (_, retry) = self.unreadable_update.get_or_insert((update.rank(), Retry::default()));
         retry.fail(cx);
         *retry
@@ -213,7 +217,9 @@ impl Checkpoints {
                 None if output.is_none() => _ = self.resume.try_later(cx, &next),
                 None => {
                     cx.refuse(None, Refusal::WrongStep);
-                    if self.resume.try_later(cx, &next).failures >= MAX_WRONG_STEPS {
+                    self.resume.try_later(cx, &next);
+                    self.resume.wrong_steps += 1;
+                    if self.resume.wrong_steps >= MAX_WRONG_STEPS {
                         self.journal.forget(next.rank());
                     }
                 }

@@ -352,6 +352,21 @@ fn a_recovery_no_longer_holds_once_the_voters_are_cut_off_however_lately_and_tho
 }
 
 #[test]
+fn a_recovery_that_is_signed_already_no_longer_holds_once_a_quorum_at_work_has_backed_more() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 3]);
+    let draft = scene.draft(Wish::Best);
+    let (id, head) = (AnchorId { era: 0, number: 3 }, history()[4].rank());
+    let body = AnchorBody { id, head, backed: head, synced: head, lasting: head, ..draft.overruled.clone() };
+    let mut further = at_work(&[1], 4);
+    further.anchors.push(certified(body, &Voters::new((0..3).map(voter))));
+    scene.peers.fill(further);
+    scene.pass(3);
+    assert!(!scene.still_holds(&draft));
+    let renewed = scene.visitor.renewed(&draft);
+    assert!(scene.still_holds(&renewed) && renewed.order.head == head);
+}
+
+#[test]
 fn a_rollback_to_an_epoch_that_the_run_never_reached_is_not_said_to_be_a_repeat() {
     let mut holder = honest(1, &[1]);
     for wish in [Wish::Epoch(Epoch(1)), Wish::Best] {

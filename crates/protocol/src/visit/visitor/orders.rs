@@ -71,6 +71,8 @@ pub struct Draft {
     pub run_epoch: Epoch,
     /// How many voters there are so far.
     pub voters: usize,
+    /// How many of them make a quorum.
+    pub quorum: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
     /// The newest backed epoch, if this is a recovery whose state lacks more than one backed update.
@@ -173,6 +175,7 @@ impl Visitor {
             overruled: newest.clone(),
             run_epoch: self.survey.run_epoch(),
             voters: log.voters().list().len(),
+            quorum: log.voters().quorum(),
             is_at_work: self.survey.is_fresh(),
             lacks_backed: is_lacking.then_some(newest.lasting.epoch),
             stakes: Stakes::default(),
@@ -259,7 +262,7 @@ impl Visitor {
             // An anchor stays fresh for a while behind a cut, where voters who are silent may be saving more.
             let quorum = self.survey.anchors.voters().quorum();
             let has_lost_voters =
-                !draft.order.is_rollback() && now.silent.len() >= quorum && said.silent.len() < quorum;
+                !draft.order.is_rollback() && now.silent.len() >= quorum && said.silent.len() < draft.quorum;
             let is_as_sure = (now.is_complete || !said.is_complete || is_at_work) && !has_lost_voters;
             now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
         };
@@ -267,7 +270,8 @@ impl Visitor {
         let undoes_more = draft.order.is_rollback() && !draft.is_at_work && newest.floor != draft.overruled.floor;
         // A recovery would put the floor back, after which a longer branch could win over what has been saved since.
         // The organiser was not told either of what a quorum has backed that has come back, or has gone, meanwhile.
-        let has_news = !is_at_work && newest.id > draft.overruled.id;
+        // Beside one that is at work, only a draft that has been renewed has all that is backed.
+        let has_news = newest.id > draft.overruled.id && (!is_at_work || newest.lasting != draft.overruled.lasting);
         let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || has_news);
         let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind;
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
