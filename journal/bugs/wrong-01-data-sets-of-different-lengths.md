@@ -21,8 +21,8 @@ before it draws a row. Peers do not compare with each other, as two could not te
 A hash would refuse sound loops. So each part of 32 fixed rows is reduced to 32 signed sums, which keep distances, and both sides read each row twice. A row is foreign if it is further from the organiser's
 than nine rows in ten moved between two readings, with room for rounding, and is no nearer to that than to another of the organiser's rows. Over eight foreign rows are refused, and any clear difference is warned of.
 
-Rows are read where the loader reads them, since a file that a data set opens at its first reading would otherwise be shared by later workers. In the loop's own process the generators of Python, NumPy and
-PyTorch are put back, and those that the data set holds.
+Rows are read in a forked child that is then thrown away (`python/swarmstep/isolation.py`), so the loop's process keeps its random state and has no file opened for it. The child opens anew the files that it
+inherits, and cannot read its parent's connections. If it fails, or gives no row for 30 s, the peer warns that its data set was not compared. A plain array, tensor or `TensorDataset` is read in place.
 
 ## Tests
 
@@ -33,8 +33,11 @@ PyTorch are put back, and those that the data set holds.
 
 A run without `rows` can be trained only by loops with data of their own.
 
-With a fingerprint, each sampler reads 64 rows once, and starts a worker for that if its loader has workers. The charter grows by 11 kB for each part of a row, up to eight. That is version 18 of the wire.
+With a fingerprint, each sampler reads 64 rows once, and forks for that. The charter grows by 11 kB for each part of a row, up to eight. That is version 18 of the wire.
 A charter without one keeps its bytes and its id, so folders stay at format 3. An older program takes a charter that has one for unsigned.
+
+Some data sets are warned of and not compared: those that need a `worker_init_fn`, a thread, an open connection or a GPU of the loop's process; off Linux, those with a file open already; on Windows, all but
+plain arrays and tensors. `save_fingerprint` raises for them, but on Windows, where it reads in place. A part that is the same in all of a peer's rows is only warned of, as it may be a blank for a failed reading.
 
 Augmentation that is the same at each reading, but differs between peers, cannot be told from other contents. If it is strong the peer is refused, and told to give `sampler` the rows as they were before it.
 
@@ -54,10 +57,27 @@ Data sets of 1,024 rows were compared with themselves, and with a shuffle of the
 In that row's other 53, `save_fingerprint` had said that the rows change too much to be told apart. A first rule allowed for the largest change between two readings,
 and so missed 7 of 198 shuffles of masked rows.
 
+A tester of the Python client then found four faults at e48ece8, three of them in sound loops. Each has tests in `python/tests/test_fingerprint.py` that failed before.
+
+- Without a DataLoader, rows were read in the loop's process. A file that the data set opened then was shared by readers forked later, and up to 265 of 15,360 rows were others than those named.
+  They are now read in the child: `test_no_file_is_left_open_for_later_workers_to_share`.
+- With a DataLoader, an extra worker ran `worker_init_fn(0)` a second time, and waited for ever for a lock or a slot that the real one had. No such function is run any more:
+  `test_each_worker_is_set_up_once_and_rows_that_the_loader_wraps_are_compared`, and `test_a_reading_that_gives_no_row_is_warned_of` for the new time limit.
+- A string counted as a path only if that machine had such a file, so the same rows were refused. Now its form decides, and only what follows the last separator is compared:
+  `test_a_list_of_files_passes_whether_or_not_they_are_there`.
+- One column of Unix times or fill values set the room for rounding in all, so a shuffle passed. Now rows are compared a second time, with no sum counting for more than ten usual ones, and `save_fingerprint` warns if its own rows
+  would pass in another order. Three such tables are among the sets of `test_the_same_rows_pass_in_silence_and_in_another_order_are_refused`.
+
+Tables whose columns differ in scale by up to ten million were compared under 80 seeds, with eleven kinds of rounding and noise. The second comparison refused no sound one that the first had not.
+Both before and after, one in 80 was refused when rounded to bfloat16, and one when given noise that is fixed for the peer.
+
 ## What is left
 
-One row can still have different ids at two peers, and count twice in an epoch with no warning:
+One row can still have different ids at two peers, and count twice in an epoch:
 
 - In a run without `fingerprint`. `init` says so. It is not demanded, since older runs have none and some data sets cannot have one. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
 - If the difference is in rows that are not read. Reading all would take a pass over the data set at each start. The expected failure is `test_a_data_set_with_two_rows_swapped_is_refused`.
+- If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
+- If the child cannot read the rows, which is warned of. The expected failure is `test_a_shuffled_data_set_that_its_workers_must_open_is_refused`.
+- If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
 - If the only parts that differ are those that augmentation changes as much, or the loop gives `sampler` or `draw` only a length.

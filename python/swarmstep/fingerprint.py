@@ -10,17 +10,18 @@ import dataclasses
 import hashlib
 import json
 import os
-import random
+import re
 import sys
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence, Sized
-from contextlib import ExitStack, contextmanager, suppress
+from collections.abc import Iterator, Mapping, Sequence, Sized
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from . import isolation
 from .errors import DataSetError
 from .records import Values
 
@@ -37,11 +38,18 @@ USUAL_SHARE = 0.9
 """Of the rows, whose changes between two readings set what is usual. The largest change would hide too much."""
 ROUNDING = 0.02
 """The share of the usual distance between two rows that a narrower float type, or another decoder, may move one."""
-MOST_OBJECTS_SEARCHED = 1000
+MOST_SUM_WEIGHT = 10
+"""In a second comparison no sum counts for more than so many usual ones. A column of times would hide the rest."""
+FLOAT_ERROR = 1e-6
+"""The share of a sum's size by which float32 arithmetic may move it."""
+NARROW_FLOAT_ERROR = 2**-8
+"""The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
+PATH = re.compile(r'.*[/\\]([^/\\<>"|\n]{0,254}[^/\\<>"|\s.!?])[/\\]?')
+"""A line that ends in what may be a file's name. Only the name decides, so that the folder cannot."""
+MOST_PATH_LENGTH = 4096
 
 Sketches = dict[str, Values]
 """One reading of a row, by the names of its parts."""
-Reader = Callable[[Any, list[int]], list[Sketches]]
 
 
 def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
@@ -52,13 +60,22 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     """
     if os.path.lexists(path) and not _is_fingerprint(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and is no fingerprint: remove it first")
-    parts = _parts(read_here(data, _rows(len(data)))) if _has_rows(data) else {}
+    try:
+        parts = _read(data, _rows(len(data)), may_change_it=not hasattr(os, "fork")) if _has_rows(data) else {}
+    except OSError as error:
+        raise DataSetError(
+            f"these rows could not be read, as {error}. If they can be read only in this process, give this function "
+            "and sampler() what they are made from, such as the list of their files"
+        ) from error
     telling = [name for name, readings in parts.items() if _noise(readings, USUAL_SHARE) < _spread(readings[0])]
     if not telling:
         raise DataSetError(
             "these rows cannot be told apart, as they hold no numbers or text, are all alike, or change too much at "
             "each reading: give this function and sampler() what they are made from, such as the list of their files"
         )
+    rotated = (_compare(np.roll(parts[name], 1, axis=1), parts[name])[1] for name in telling[:MOST_PARTS])
+    if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
+        warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
     encoded = {name: base64.b64encode(parts[name].astype("<f4").tobytes()).decode() for name in telling[:MOST_PARTS]}
     with open(path, "w", encoding="utf-8") as file:
         json.dump({"format": FORMAT, "rows": len(data), "parts": encoded}, file)
@@ -71,16 +88,16 @@ def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
         return FORMAT.encode() in file.read(64)
 
 
-def check(fingerprint: str | None, data: Sized, read: Reader) -> None:
+def check(fingerprint: str | None, data: Sized) -> None:
     """Raises `DataSetError` if `data` is plainly not the run's, and warns if it may not be."""
     if fingerprint is None or not _has_rows(data):
         return
     rows = _rows(len(data))
     try:
-        ours = _parts(read(data, rows))
+        ours = _read(data, rows)
     except Exception as error:
         # If the loop cannot read them either, it will say so itself.
-        return warnings.warn(f"the data set was not compared with the run's: reading it raised {error!r}", stacklevel=3)
+        return warnings.warn(f"the data set was not compared with the run's: {error}", stacklevel=3)
     theirs = {name: text for name, text in json.loads(fingerprint)["parts"].items() if name in ours}
     if not theirs:
         return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
@@ -88,7 +105,8 @@ def check(fingerprint: str | None, data: Sized, read: Reader) -> None:
     for name, text in theirs.items():
         runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ours[name].shape).astype(np.float64)
         differs, is_foreign = _compare(ours[name], runs)
-        if is_foreign.sum() > MOST_FOREIGN_ROWS:
+        # Some data sets give a blank for a row that they cannot read, as may happen in the child alone.
+        if is_foreign.sum() > MOST_FOREIGN_ROWS and _spread(ours[name][0]) > 0:
             raise DataSetError(
                 f"{is_foreign.sum()} of the {ROWS_READ} rows that were compared are not the run's, such as "
                 f"data[{rows[is_foreign.argmax()]}]{name}: every peer needs the organiser's data in the same order. If "
@@ -105,15 +123,35 @@ def _compare(ours: NDArray[np.float64], runs: NDArray[np.float64]) -> tuple[NDAr
 
     A foreign row differs by more than most do between two readings, and is no nearer to the run's than to another.
     """
+    # A label or a token is one whole number. Nothing rounds it, and the next is as unlike it as any other.
+    is_exact = not runs[..., 1:].any() and not (runs % 1).any()
+    # Large sums may hide the others, or may be all that tells rows apart, so both ways are tried.
+    scales = [(np.ones(SKETCH_VALUES), FLOAT_ERROR), (_weights(runs[0]), NARROW_FLOAT_ERROR)]
+    ways = [_compare_once(ours * weights, runs * weights, is_exact, error) for weights, error in scales]
+    differs, is_foreign = max(ways, key=lambda it: (it[1].sum() > MOST_FOREIGN_ROWS, it[0].any()))
+    return differs, is_foreign
+
+
+def _compare_once(
+    ours: NDArray[np.float64], runs: NDArray[np.float64], is_exact: bool, error: float
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     # From each of our rows to each of the run's, by their nearest readings.
     distances = np.linalg.norm(ours[:, None, :, None] - runs[None, :, None, :], axis=-1).min(axis=(0, 1))
     own = distances.diagonal().copy()
     np.fill_diagonal(distances, np.inf)
     usual, most = (max(_noise(ours, share), _noise(runs, share)) for share in (USUAL_SHARE, 1))
-    # A label or a token is one whole number. Nothing rounds it, and the next is as unlike it as any other.
-    is_exact = not runs[..., 1:].any() and not (runs % 1).any()
-    rounding = (0 if is_exact else ROUNDING * _spread(runs[0])) + 1e-6 * np.abs(runs).max()
+    rounding = (0 if is_exact else ROUNDING * _spread(runs[0])) + error * np.abs(runs).max()
     return own > 2 * most + rounding, (own > usual + rounding) & (is_exact | (distances.min(axis=1) <= own))
+
+
+def _weights(sketches: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Scales down the sums whose room for rounding is far above the usual. None is scaled up, with its rounding."""
+    spreads = np.abs(sketches[:, None] - sketches).mean(axis=(0, 1))
+    if not spreads.any():
+        return np.ones(SKETCH_VALUES)
+    sizes = spreads + NARROW_FLOAT_ERROR / ROUNDING * np.abs(sketches).max(axis=0)
+    most = MOST_SUM_WEIGHT * np.quantile(sizes[spreads > 0], 0.5, method="lower")
+    return np.asarray(most / np.maximum(sizes, most))
 
 
 def _noise(readings: NDArray[np.float64], share: float) -> float:
@@ -143,10 +181,12 @@ def _parts(readings: list[Sketches]) -> dict[str, NDArray[np.float64]]:
     return {name: np.array([it[name] for it in readings], np.float64).reshape(2, ROWS_READ, -1) for name in names}
 
 
-def read_here(data: Any, rows: list[int]) -> list[Sketches]:
-    """Reads rows in this process, and leaves its random state as it was."""
-    with _keeping_random_state(data):
-        return [sketch(data[row]) for row in rows]
+def _read(data: Any, rows: list[int], may_change_it: bool = False) -> dict[str, NDArray[np.float64]]:
+    """Reads rows in a forked child, unless no code of the user's would run. A child could not read those on a GPU."""
+    torch = sys.modules.get("torch")
+    if may_change_it or type(data) in (np.ndarray, *([torch.Tensor, torch.utils.data.TensorDataset] if torch else [])):
+        return _parts([sketch(data[row]) for row in rows])
+    return _parts(isolation.map_in_child(lambda row: sketch(data[row]), rows))
 
 
 def sketch(row: object) -> Sketches:
@@ -164,10 +204,12 @@ def sketch(row: object) -> Sketches:
 
 def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, NDArray[Any]]]:
     """The numbers and the text in a row, as flat arrays. Anything else is left out."""
-    if isinstance(part, os.PathLike) or (isinstance(part, str) and os.path.isfile(part)):
-        # Each machine has the files in a folder of its own.
-        part = os.path.basename(os.fspath(part))
+    if isinstance(part, os.PathLike):
+        part = os.fsdecode(part)
     if isinstance(part, str):
+        if len(part) <= MOST_PATH_LENGTH and (path := PATH.fullmatch(part)):
+            # Each machine has the files in a folder of its own.
+            part = path[1]
         part = part[:MOST_VALUES].encode(errors="replace")
     if isinstance(part, bytes):
         part = np.frombuffer(part, np.uint8)
@@ -188,28 +230,3 @@ def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, NDArray[Any
                 yield name, values.reshape(-1)
     for inner_name, value in inner if depth else []:
         yield from _values(value, inner_name, depth - 1)
-
-
-@contextmanager
-def _keeping_random_state(data: object) -> Iterator[None]:
-    """Puts back the global generators, and those that the data set or its transforms hold."""
-    torch = sys.modules.get("torch")
-    found = [data, *([torch.default_generator, *torch.cuda.default_generators] if torch else [])]
-    with ExitStack() as restore:
-        restore.callback(random.setstate, random.getstate())
-        restore.callback(np.random.set_state, np.random.get_state(legacy=False))
-        # The list grows as it is gone through, so the objects nearest to the data set come first.
-        for it in islice(found, MOST_OBJECTS_SEARCHED):
-            if isinstance(it, np.random.Generator):
-                restore.callback(setattr, it.bit_generator, "state", it.bit_generator.state)
-            elif isinstance(it, np.random.RandomState):
-                restore.callback(it.set_state, it.get_state(legacy=False))
-            elif torch and isinstance(it, torch.Generator):
-                restore.callback(it.set_state, it.get_state())
-            elif type(it) is random.Random:
-                restore.callback(it.setstate, it.getstate())
-            elif isinstance(it, list | tuple | dict):
-                found.extend(islice(it.values() if isinstance(it, dict) else it, 4 * MOST_PARTS))
-            else:
-                found.extend(getattr(it, "__dict__", {}).values())
-        yield

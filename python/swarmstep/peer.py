@@ -56,7 +56,7 @@ class Peer(Member):
         if data is not None:
             self._node.use_rows(len(data))
             if data is not self._checked_data:
-                fingerprint.check(self.run.fingerprint, data, fingerprint.read_here)
+                fingerprint.check(self.run.fingerprint, data)
                 self._checked_data = data
         return self._draw(count)
 

@@ -8,10 +8,6 @@ from collections.abc import Callable, Iterator, Sequence
 from itertools import cycle, islice
 from typing import Any
 
-import torch
-from torch.utils.data import DataLoader
-
-from . import fingerprint
 from .errors import DataSetError
 from .records import Batch
 
@@ -30,7 +26,7 @@ class Sampler:
         self,
         draw: Callable[[int], Batch],
         clear_gradients: Callable[[], None],
-        check_data: Callable[[fingerprint.Reader], None],
+        check_data: Callable[[], None],
         batch_size: int | Sequence[int],
         batches: int | None,
         ahead: int,
@@ -76,7 +72,7 @@ class Sampler:
         if not self._loader.get("_in_order", True):
             raise DataSetError("with in_order=False no step could tell which rows its batch has: leave in_order on")
         if not self._is_checked:
-            self._check_data(self._read)
+            self._check_data()
             self._is_checked = True
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
@@ -85,23 +81,6 @@ class Sampler:
             drawn.append(batch)
             self._count += 1
             yield list(batch.rows)
-
-    def _read(self, data: Any, rows: list[int]) -> list[fingerprint.Sketches]:
-        """Reads rows where the loader does. A file that a data set opened here would be shared by later workers."""
-        if not (workers := self._loader.get("_workers")):
-            return fingerprint.read_here(data, rows)
-        reader = DataLoader(
-            data,
-            batch_size=None,
-            sampler=rows,
-            collate_fn=fingerprint.sketch,
-            num_workers=1,
-            worker_init_fn=self._loader.get("_worker_init_fn"),
-            multiprocessing_context=getattr(workers[0], "_start_method", None),
-            # Or it would draw its worker's seed from the loop's generator.
-            generator=torch.Generator(),
-        )
-        return list(reader)
 
     def __len__(self) -> int:
         if self._batches is None:

@@ -1,11 +1,15 @@
 """A peer whose data set is not the organiser's is refused, and one whose rows only vary in a sound way is not."""
 
+import multiprocessing
 import os
 import random
+import socket
 import subprocess
+import threading
 import warnings
 
 import numpy as np
+import psutil
 import pytest
 import swarmstep
 import torch
@@ -51,7 +55,7 @@ def compare(tmp_path):
         swarmstep.save_fingerprint(organisers, tmp_path / "rows.json")
         # As on another machine.
         random.seed(1), np.random.seed(1), torch.manual_seed(1)
-        fingerprint.check((tmp_path / "rows.json").read_text(), volunteers, fingerprint.read_here)
+        fingerprint.check((tmp_path / "rows.json").read_text(), volunteers)
 
     return compare
 
@@ -87,7 +91,18 @@ def test_so_is_one_without_pytorch(office):
         peer.draw(4, data=IMAGES.numpy()[::-1])
 
 
+def with_column(values):
+    table = IMAGES[:, 0, :4].clone()
+    table[:, 0] = values
+    return table
+
+
 SETS = {
+    "a column of Unix times": with_column(1.7e9 + torch.arange(ROWS).double() / 2),
+    "a column of fill values": with_column(1e20),
+    "a column with gaps": with_column(torch.where(torch.arange(ROWS) % 20 == 0, -9999, IMAGES[:, 0, 0])),
+    "text with slashes": [f"<s>{row} times 7 is {7 * row}</s>" for row in range(ROWS)],
+    "names of files": [f"train/{row * 7919}.png" for row in range(ROWS)],
     "a tensor": IMAGES,
     "bytes with a period": torch.arange(ROWS) % 256,
     "text": [f"{row} times 7 is {7 * row}" for row in range(ROWS)],
@@ -138,6 +153,22 @@ def test_files_may_be_in_a_folder_of_each_machines_own(compare, tmp_path):
     compare(*([tmp_path / folder / f"{row}.png" for row in range(ROWS)] for folder in ("ann", "bens-disk")))
 
 
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("folder", ["train/", "/home/ben/my data/", "D:\\data\\", ""])
+def test_so_may_those_that_strings_name_whatever_is_on_the_disk(compare, folder):
+    compare(*([f"{it}clip {row * 7919}" for row in range(ROWS)] for it in ("/mnt/ann/", folder)))
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_list_of_files_passes_whether_or_not_they_are_there(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    swarmstep.save_fingerprint(names := SETS["names of files"], "rows.json")
+    os.mkdir("train")
+    for name in names:
+        (tmp_path / name).touch()
+    fingerprint.check((tmp_path / "rows.json").read_text(), names)
+
+
 @pytest.mark.parametrize("make", [lambda row: 1 / 0, lambda row: {"other": row}])
 def test_rows_that_cannot_be_compared_are_warned_of(compare, make):
     with pytest.warns(UserWarning, match="not compared"):
@@ -145,10 +176,15 @@ def test_rows_that_cannot_be_compared_are_warned_of(compare, make):
 
 
 def test_a_huge_data_set_is_hardly_read(compare):
-    read = []
-    huge = Made(lambda row: read.append(row) or row % 1009, 10**15)
+    read = multiprocessing.Value("i")
+
+    def count(row):
+        read.value += 1
+        return row % 1009
+
+    huge = Made(count, 10**15)
     compare(huge, huge)
-    assert len(read) == 4 * fingerprint.ROWS_READ
+    assert read.value == 4 * fingerprint.ROWS_READ
 
 
 class Augmented(Made):
@@ -182,6 +218,98 @@ def test_the_loop_gets_the_same_random_numbers_and_its_workers_open_their_own_fi
         return data.draws()
 
     assert draws_after_a_batch(True) == draws_after_a_batch(False)
+
+
+class Opened(Made):
+    """It opens its file at the first reading, so that each worker has its own."""
+
+    def __init__(self, path):
+        path.write_bytes(IMAGES.numpy().tobytes())
+        self.path, self.rows, self.file = path, ROWS, None
+
+    def __getitem__(self, row):
+        self.file = self.file or self.path.open("rb")
+        self.file.seek(512 * row)
+        return np.frombuffer(self.file.read(512))
+
+
+@pytest.mark.filterwarnings("error:the data set")
+@pytest.mark.parametrize("reader", ["save_fingerprint", "draw", "sampler"])
+def test_no_file_is_left_open_for_later_workers_to_share(office, tmp_path, reader):
+    data, children = Opened(tmp_path / "rows"), set(psutil.Process().children())
+    model = begin(office, data if reader == "save_fingerprint" else IMAGES)
+    if reader == "draw":
+        office.first().draw(4, data=data)
+    elif reader == "sampler":
+        next(iter(office.first(model).sampler(data, 4)))
+    assert data.file is None and set(psutil.Process().children()) <= children
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_file_that_is_open_already_is_read_and_keeps_its_place(compare, tmp_path):
+    data = Opened(tmp_path / "rows")
+    data[0]
+    with data.file:
+        place = data.file.raw.tell()
+        compare(IMAGES, data)
+        assert data.file.raw.tell() == place
+
+
+def test_nothing_is_taken_from_a_connection_of_the_loops(compare):
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        theirs.sendall(bytes(range(100)))
+        with pytest.warns(UserWarning, match="not compared"):
+            compare(IMAGES, Made(lambda _: ours.recv(1)))
+        assert ours.recv(1) == b"\0"
+
+
+def test_a_data_set_that_gives_a_blank_for_each_row_that_it_cannot_read_is_only_warned_of(compare):
+    with pytest.warns(UserWarning, match="rows differ"):
+        compare(TensorDataset(IMAGES, LABELS), Made(lambda row: (torch.zeros(8, 8), LABELS[row])))
+
+
+@pytest.mark.filterwarnings("error:the data set")
+def test_each_worker_is_set_up_once_and_rows_that_the_loader_wraps_are_compared(office):
+    optimizer, calls = office.first(begin(office, IMAGES)), multiprocessing.Value("i")
+
+    def set_up(_):
+        calls.value += 1
+        assert torch.utils.data.get_worker_info().dataset.rows
+
+    def first_batch(data):
+        sampler, wrapped = optimizer.sampler(data, 4), Made(data.__getitem__)
+        return next(iter(DataLoader(wrapped, batch_sampler=sampler, num_workers=1, worker_init_fn=set_up)))
+
+    first_batch(Subset(IMAGES, range(ROWS)))
+    assert calls.value == 1
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        first_batch(Subset(IMAGES, SHUFFLED))
+
+
+@pytest.mark.parametrize("make", [lambda _: threading.Event().wait(), lambda _: os._exit(0)], ids=["hangs", "exits"])
+def test_a_reading_that_gives_no_row_is_warned_of(compare, monkeypatch, make):
+    children = set(psutil.Process().children())
+    monkeypatch.setattr("swarmstep.isolation.PATIENCE_S", 1)
+    with pytest.warns(UserWarning, match="not compared"):
+        compare(IMAGES, Made(make))
+    assert set(psutil.Process().children()) <= children
+
+
+@pytest.mark.filterwarnings("error")
+def test_rows_that_take_pytorchs_threads_are_read_after_the_loop_has_used_them(compare):
+    data, threads = Made(lambda row: IMAGES[row] + torch.zeros(1 << 18).sum()), torch.get_num_threads()
+    torch.set_num_threads(2)
+    try:
+        data[0]
+        compare(IMAGES, data)
+    finally:
+        torch.set_num_threads(threads)
+
+
+def test_the_organiser_is_warned_of_a_fingerprint_that_would_let_another_order_pass(tmp_path):
+    with pytest.warns(UserWarning, match="another order"):
+        swarmstep.save_fingerprint(1.7e9 + np.arange(ROWS) / 2, tmp_path / "rows.json")
 
 
 @pytest.mark.parametrize("data", [range(ROWS), torch.zeros(ROWS), Made(lambda _: torch.rand(4))])
@@ -218,3 +346,33 @@ def test_a_data_set_with_two_rows_swapped_is_refused(compare):
     with pytest.raises(swarmstep.DataSetError):
         compare(IMAGES, IMAGES[[1, 0, *range(2, ROWS)]])
         raise KnownIssue("each of the two rows has two ids")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: the rows are compared once")
+def test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused(office):
+    begin(office, data := IMAGES.clone())
+    peer = office.first()
+    peer.draw(4, data=data)
+    data[:] = IMAGES[SHUFFLED]
+    with pytest.raises(swarmstep.DataSetError):
+        peer.draw(4, data=data)
+        raise KnownIssue("its rows have other ids from now on")
+
+
+@pytest.mark.filterwarnings("ignore:the data set")
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: rows that only a worker can read are not compared")
+def test_a_shuffled_data_set_that_its_workers_must_open_is_refused(office):
+    optimizer, opened = office.first(begin(office, IMAGES)), []
+    data, set_up = Made(lambda row: opened[0][SHUFFLED[row]]), lambda _: opened.append(IMAGES)
+    with pytest.raises(swarmstep.DataSetError):
+        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4), num_workers=1, worker_init_fn=set_up)))
+        raise KnownIssue("it is only warned of")
+
+
+@pytest.mark.filterwarnings("ignore:.*another order")
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: rows may differ by too little for their size")
+def test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused(compare):
+    times = 1.7e9 + np.arange(ROWS) / 2
+    with pytest.raises(swarmstep.DataSetError):
+        compare(times, times[SHUFFLED])
+        raise KnownIssue("the difference is taken for rounding")
