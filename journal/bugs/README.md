@@ -141,7 +141,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 16](late-16-checkpoint-saved-an-epoch-late.md) | among fast and slow peers, a checkpoint can go unsaved until the next | **narrowed** |
 | [LATE 17](late-17-backed-false-for-seconds.md) | with quick epochs, `backed` stayed false for seconds with no fault | fixed |
 | [LATE 18](late-18-waiting-peer-blames-its-batches.md) | a peer that waited for a quorum was told to use smaller batches | fixed |
-| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | fixed |
+| [LATE 19](late-19-forked-peers-and-schedulers.md) | a peer in a forked child was mute and did not leave in good order, and two schedulers raised | **narrowed** |
 | [LATE 30](late-30-minute-begins-anew-after-an-order.md) | after an order, a swarm at rest could wait again for those who are away | fixed |
 | [LATE 31](late-31-wrong-wait-beside-a-sleeper.md) | beside a sleeper, a voter whose own minute was over named the wrong wait | fixed |
 | [LATE 32](late-32-invitations-address-seldom-tried.md) | a peer that had restarted behind a cut seldom tried its invitation's address | fixed |

@@ -1,6 +1,6 @@
 # LATE 19: a peer in a forked child was mute and did not leave in good order, and two schedulers raised
 
-**Fixed.** A child's peer speaks, and leaves in good order whichever thread makes it, and when.
+**Narrowed.** A child's peer speaks, and leaves in good order whichever thread makes it, and when. A signal can still end one abruptly that was made after the child's target had returned.
 
 ## How it showed
 
@@ -31,7 +31,16 @@ Such a peer now starts the waiting thread itself: `test_and_so_it_does_if_a_thre
 that ran when it began, so the peer was closed under one that those had started. It now lasts until none is left: `test_a_childs_peer_stays_open_for_a_thread_that_another_thread_has_started`.
 Both failed before.
 
+A fifth found that Ctrl-C during the wait ended the child without storing its newest state. A handler now closes the peer, as for SIGTERM:
+`test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`. That tester also found that a thread which joins all others joined the waiting thread, and each waited for the other for ever.
+Such a join now returns at once, and the waiting thread ends once the peer is closed: `test_a_childs_thread_may_wait_for_all_the_others`. Both failed before.
+
 ## Cost
 
 None. The tester also saw that a write in place which changes no value, such as that of `Embedding(max_norm=...)`, has every batch dropped, with a warning. That is kept on purpose:
 it looks the same as a loop that moves the weights, computes a gradient there, and moves them back.
+
+## What is left
+
+Only a main thread can set a signal's handler. If a thread makes the peer after the child's target has returned, the main thread is already in its last wait, so Ctrl-C or SIGTERM ends the child as a crash would.
+Nothing saved is lost. The expected failure is the late case of `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`.

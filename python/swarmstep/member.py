@@ -31,6 +31,9 @@ MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
 
+_CLOSER_POLL_S = 0.1
+"""How often `_Closer` looks whether the program has closed the peer itself."""
+
 MOST_LOAD_TRIES = 4
 """Signals do not reach a load, but a device can fail, and a debugger can throw an exception into a thread."""
 
@@ -299,14 +302,23 @@ class _Closer(threading.Thread):
         super().__init__(daemon=False)
         self._node = node
         signals.last_acts.append(self._leave)
+        signals.act_on_ctrl_c()
 
     def run(self) -> None:
         threading.main_thread().join()
-        while threads := _awaited_threads():
+        while (threads := _awaited_threads()) and self._is_open():
             # One that is being started cannot be joined yet.
             with suppress(RuntimeError):
-                threads[0].join()
+                threads[0].join(_CLOSER_POLL_S)
         self._leave()
+
+    def join(self, timeout: float | None = None) -> None:
+        """Returns at once to a thread that this one waits for. A program may join all threads that it finds."""
+        if threading.current_thread() not in _awaited_threads():
+            super().join(timeout)
+
+    def _is_open(self) -> bool:
+        return (alive := self._node()) is not None and alive.is_open()
 
     def _leave(self) -> None:
         if (alive := self._node()) is not None:

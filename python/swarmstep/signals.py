@@ -11,7 +11,7 @@ _open_peers: list[Callable[[], bool]] = []
 _terminated: list[Callable[[], bool]] = []
 """Those that were open when a SIGTERM came."""
 last_acts: list[Callable[[], None]] = []
-"""What the handler must do itself, since nothing will run after its `SystemExit`."""
+"""What a handler must do itself, since nothing will run after its exception."""
 
 
 def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
@@ -19,6 +19,13 @@ def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
     _open_peers[:] = [*(other for other in _open_peers if other()), is_open]
     if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
         signal.signal(signal.SIGTERM, _exit)
+
+
+def act_on_ctrl_c() -> None:
+    """From now on Ctrl-C does the last acts too. A handler of the program's own is left alone."""
+    is_default = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+    if threading.current_thread() is threading.main_thread() and is_default:
+        signal.signal(signal.SIGINT, _interrupt)
 
 
 def is_terminated() -> bool:
@@ -41,6 +48,16 @@ def _exit(number: int, _frame: FrameType | None) -> None:
     for act in last_acts:
         act()
     raise SystemExit(128 + number)
+
+
+def _interrupt(_number: int, _frame: FrameType | None) -> None:
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        raise KeyboardInterrupt
+    finally:
+        # They see the exception, and so do not wait for ever for a disk.
+        for act in last_acts:
+            act()
 
 
 def _let_go() -> None:

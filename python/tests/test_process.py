@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 import pytest
-from runs import COMMAND, PATIENCE_S, ROOT, command, wait_until
+from runs import COMMAND, PATIENCE_S, ROOT, KnownIssue, command, wait_until
 
 
 def test_the_package_and_the_peer_need_no_torch(office):
@@ -300,6 +300,65 @@ def test_a_childs_peer_stays_open_for_a_thread_that_another_thread_has_started(o
         multiprocessing.get_context("fork").Process(target=begin).start()
     """)
     assert process.communicate(timeout=PATIENCE_S)[0] == "trained\n"
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))
+
+
+LATE_PEER = pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: only a main thread can set a handler")
+
+
+@pytest.mark.parametrize("is_made_late", [False, pytest.param(True, marks=LATE_PEER)])
+def test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c(office, is_made_late):
+    office.init(1)
+    code = f"""
+        import multiprocessing, threading
+
+        def train(peer):
+            threading.main_thread().join()
+            peer = peer or swarmstep.Peer(**first)
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            with open({str(office.folder / "faults")!r}, "w") as rules:
+                print("sync first-peer slow 300 0 -1", file=rules)
+            print("trained")
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGINT)
+            threading.Event().wait()
+
+        def begin():
+            threading.Thread(target=train, args=[None if {is_made_late} else swarmstep.Peer(**first)]).start()
+
+        multiprocessing.get_context("fork").Process(target=begin).start()
+    """
+    assert office.script(code, env=with_faults(office)).communicate(timeout=PATIENCE_S)[0] == "trained\n"
+    if not list((office.first_folder / "states").glob(f"{3:012}-*")):
+        raise KnownIssue("the newest state was not stored")
+
+
+@pytest.mark.parametrize("closes", [False, True])
+def test_a_childs_thread_may_wait_for_all_the_others(office, closes):
+    office.init(1)
+    process = office.script(f"""
+        import multiprocessing, threading
+
+        def others():
+            return [it for it in threading.enumerate() if it is not threading.current_thread() and not it.daemon]
+
+        def train():
+            global peer
+            threading.main_thread().join()
+            peer = swarmstep.Peer(**first)
+            while peer.epoch < 3:
+                peer.step([1], 16)
+            if {closes}:
+                peer.close()
+                while any(it.is_alive() for it in others()):
+                    time.sleep(0.01)
+            for it in others():
+                it.join()
+            print("ended")
+
+        multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
+    """)
+    assert process.communicate(timeout=PATIENCE_S)[0] == "ended\n"
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
