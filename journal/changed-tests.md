@@ -416,3 +416,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_key_that_is_offline_signs_a_request…` lists an order of era 9,000,000,000 in place of 5,000,000,000 (LOST 16) | Yes. It needs an era that is far ahead of the clock, and the smaller one now counts as a copy's, whose clock has the lead | not yet |
 | `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | not yet |
 | `test_a_huge_data_set_is_hardly_read` counts the readings in shared memory, and the fixture `compare` names no reader (WRONG 1) | No. Rows are now read in a forked child, whose list the test would not see. The count is the same | not yet |
+| HOLE 7's reproduction waits for the invited peer to join, and not for its first epoch | Yes. Since WRONG 6 a peer tells no epoch without a quorum, so the script ended before its verdict | not yet |

@@ -17,7 +17,7 @@ with Run(3) as run:
     before = run.number(1, "saved")
     run.invite(2, "--no-vote")
     run.helper(2)
-    until(lambda: run.number(2, "epoch") > before, 60, "it to follow")
+    until(lambda: run.number(2, "peers_online") == 3, 60, "it to join the others")
     has_voted = until(lambda: run.number(1, "saved") > before + 30, 45)
     say("saved:", before, "and then", run.number(1, "saved"))
     verdict(not has_voted, "a machine whose only invitation has no vote goes on voting and signing receipts")
