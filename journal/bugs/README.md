@@ -117,6 +117,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 28](hang-28-sigterm-swallowed.md) | a PyTorch peer could swallow SIGTERM and train on | fixed |
 | [HANG 29](hang-29-lapsed-addresses.md) | after a blackout, waiting voters whose addresses had lapsed never made a quorum | fixed |
 | [HANG 30](hang-30-holder-fills-its-own-disk.md) | a holder whose own checkpoints had filled its disk never deleted them | **narrowed** |
+| [HANG 31](hang-31-slow-vote-file.md) | a voter whose disk took seconds to sync stopped all anchors | fixed |
 | [HANG 32](hang-32-revocations-end-the-saving.md) | two revocations in a row ended the saving, and `revoke` did not say so | **narrowed** |
 
 ## Other broken promises

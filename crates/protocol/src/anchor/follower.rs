@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::Position;
 use super::body::Tier;
 use super::file::FileWriter;
+use super::leader::SLOW_BALLOT_LIFE;
 use super::log::{ANCHOR_DELAY, ANCHOR_EVERY};
 use super::resignations::{self, Resignation};
 use super::rounds::Rounds;
@@ -37,6 +38,10 @@ struct Following {
     has_lock: Option<Ballot>,
     /// See [`Resigned::may_leave`](crate::message::Resigned::may_leave).
     may_leave: bool,
+    /// See [`Call::is_slow`].
+    is_slow: bool,
+    /// When it first said that of the next anchor.
+    slow_since: Option<Time>,
 }
 
 /// What follows from one round's roster, the voters and their resignations.
@@ -64,7 +69,9 @@ impl Follower {
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
         (self.pending, self.began) = (None, (Ballot::default(), cx.now));
-        self.following.iter_mut().for_each(|following| (following.has_lock, following.may_leave) = (None, false));
+        self.following
+            .iter_mut()
+            .for_each(|it| (it.has_lock, it.may_leave, it.is_slow, it.slow_since) = Default::default());
     }
 
     /// Whether its leader has let it go.
@@ -80,6 +87,8 @@ impl Follower {
         let limit = self.began.0.limit_after(cx.now - self.began.1);
         let Some(following) = self.following.as_mut().filter(|following| following.leader.id == from) else { return };
         following.spoke = cx.now;
+        following.is_slow = call.is_slow && call.newest == cx.anchors.id();
+        following.slow_since = following.slow_since.or(following.is_slow.then_some(cx.now));
         if let Some(lock) = call.lock.filter(|lock| cx.anchors.is_next(&lock.body)) {
             if !is_genuine(cx, &lock) {
                 return cx.refuse(Some(from), Refusal::Malformed);
@@ -103,12 +112,25 @@ impl Follower {
         if listed.is_none() && !duties.is_nominee || cx.invitation.is_none() {
             return self.following = None;
         }
-        let turn = turn(cx, position.head);
+        // A leader whose ballot waits for disks keeps its turn for both phases, however quick the epochs are.
+        let has_time =
+            |it: &&Following| it.is_slow && it.slow_since.is_some_and(|at| cx.now - at < 2 * SLOW_BALLOT_LIFE);
+        let kept = self.following.as_ref().filter(has_time);
+        let kept = kept.and_then(|it| duties.leaders.iter().position(|leader| leader.id == it.leader.id));
+        let turn = kept.map_or_else(|| turn(cx, position.head), |place| place as u64);
         let Some(leader) = choose_leader(cx, &duties.leaders, turn, &self.following, &mut self.passed_over) else {
             return self.following = None;
         };
         self.following.take_if(|following| following.leader.id != leader.id);
-        let fresh = || Following { leader, spoke: cx.now, pulse: Pulse::default(), has_lock: None, may_leave: false };
+        let fresh = || Following {
+            leader,
+            spoke: cx.now,
+            pulse: Pulse::default(),
+            has_lock: None,
+            may_leave: false,
+            is_slow: false,
+            slow_since: None,
+        };
         let following = self.following.get_or_insert_with(fresh);
 
         let able = listed.is_some() && position.may_vote && !file.is_failing();
@@ -153,6 +175,7 @@ impl Follower {
                 synced,
                 consent: offered.filter(is_news).map(|own| Consent::sign(cx, own)),
                 ballot: file.votes().ballot(),
+                is_writing: file.synced_votes() != Some(file.votes()) && !file.is_out_of_order(cx),
                 lock: file.votes().lock().filter(|lock| Some(lock.certificate.ballot) > following.has_lock).cloned(),
                 prevote: votes.and_then(Votes::prevoted).map(|(ballot, it)| sign(Phase::Prevote, ballot, it, false)),
                 precommit: votes.and_then(Votes::precommitted).map(precommit),

@@ -31,6 +31,8 @@ use crate::time::{Time, ms};
 
 /// A ballot is given up if it has come no further in this long.
 const BALLOT_LIFE: Duration = SILENCE.saturating_mul(2);
+/// Or in this long, while a vote for it is being written. That may wait for an earlier write, and each may take 15 s.
+pub(super) const SLOW_BALLOT_LIFE: Duration = ms(32_000);
 /// How many who are not voters may report.
 const MAX_OTHERS: usize = 4 * MAX_VOTERS;
 /// A voter that resigns is kept for this long, in case many are leaving with it.
@@ -60,6 +62,8 @@ pub(super) struct Leader {
     lock: Option<Lock>,
     /// Its proposal, and when that last came further.
     proposal: Option<(AnchorProposal, Time)>,
+    /// The last ballot that has had to wait for a disk.
+    slow_ballot: Option<Ballot>,
     /// That of its last proposal that failed.
     last_ballot: Ballot,
     /// The log's last handover when its proposal of the next failed, on a head that the voters may not have reached in time.
@@ -80,7 +84,7 @@ impl Leader {
     }
 
     pub fn on_new_anchor(&mut self) {
-        (self.lock, self.proposal, self.last_ballot, self.decided_at) = Default::default();
+        (self.lock, self.proposal, self.slow_ballot, self.last_ballot, self.decided_at) = Default::default();
         self.reporters.values_mut().for_each(|reporter| reporter.told = (None, None));
     }
 
@@ -133,7 +137,11 @@ impl Leader {
         if let Some(anchor) = self.decide(cx) {
             return Some(anchor);
         }
-        let life = || BALLOT_LIFE + 2 * cx.longest_hold_up(self.reporters.values().map(|reporter| reporter.id));
+        let on_disk =
+            self.proposal.as_ref().map(|(proposal, _)| proposal.ballot).filter(|&it| self.awaits_disk(cx, it));
+        self.slow_ballot = on_disk.or(self.slow_ballot);
+        let life = if on_disk.is_some() { SLOW_BALLOT_LIFE } else { BALLOT_LIFE };
+        let life = || life + 2 * cx.longest_hold_up(self.reporters.values().map(|reporter| reporter.id));
         if let Some((failed, _)) = self.proposal.take_if(|(_, moved_at)| cx.since(*moved_at) > life()) {
             self.last_ballot = failed.ballot;
             if failed.body.voters.is_some() {
@@ -146,6 +154,12 @@ impl Leader {
         let releases = self.releases(cx, position);
         self.call(cx, releases);
         None
+    }
+
+    /// Whether a quorum has voted in this ballot, and some have yet to write that down.
+    fn awaits_disk(&self, cx: &Context, ballot: Ballot) -> bool {
+        let voted = || self.voting(cx).flatten().filter(|report| report.ballot == ballot);
+        voted().any(|report| report.is_writing) && cx.anchors.voters().suffice(voted().map(|report| report.forgot))
     }
 
     /// Whether a voter has resigned, and has not consented to vote after all.
@@ -372,6 +386,7 @@ impl Leader {
         let resigned = cx.resignations.list().len();
         let proposal = self.proposal.as_ref().map(|(proposal, _)| proposal);
         let latest = (proposal.map(|proposal| proposal.ballot), self.lock_ballot());
+        let is_slow = latest.0.is_some() && latest.0 == self.slow_ballot;
         for (key, reporter) in &mut self.reporters {
             let votes = cx.anchors.voters().get(key).is_some() && reporter.report.after == cx.anchors.id();
             let proposal = proposal.filter(|_| votes && reporter.told.0 != latest.0 && latest.0 > latest.1);
@@ -380,7 +395,7 @@ impl Leader {
             let gist = (may_leave, resigned);
             if proposal.is_some() || lock.is_some() || reporter.pulse.is_due(cx, HEARTBEAT, gist, false) {
                 resignations::tell(cx, reporter.id.into(), may_leave);
-                let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned() };
+                let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned(), is_slow };
                 cx.send_anchoring(reporter.id.into(), AnchorMessage::Call(call));
             }
             if votes {

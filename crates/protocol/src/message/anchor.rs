@@ -82,6 +82,8 @@ pub struct Report {
     pub consent: Option<Consent>,
     /// It prevotes only above this.
     pub ballot: Ballot,
+    /// Whether it has cast a vote that is still on its way to the disk.
+    pub is_writing: bool,
     /// Its lock, unless the leader is known to have one as late.
     pub lock: Option<Lock>,
     /// Its last prevote.
@@ -105,6 +107,8 @@ pub struct Call {
     pub proposal: Option<AnchorProposal>,
     /// What to precommit.
     pub lock: Option<Lock>,
+    /// Whether this ballot has had to wait for a voter's disk. Another leader would have to begin again.
+    pub is_slow: bool,
 }
 
 /// See [`Call::proposal`].

@@ -5,7 +5,7 @@ use std::time::Duration;
 use swarmstep_protocol::{Checkpoint, Computed, Epoch, Manifest, Message, Peer, Work};
 use swarmstep_tensor::Hash;
 
-use crate::swarm::{Mishap, PEERS, Swarm, Trainer, uniform};
+use crate::swarm::{Mishap, PEERS, Steady, Swarm, Trainer, charter, uniform};
 use crate::{RECOVERY, settled};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -226,5 +226,26 @@ fn a_step_that_fails_or_goes_wrong_during_the_replay_is_taken_again() {
         });
         (0..PEERS).for_each(|index| swarm.reboot(index));
         assert!(swarm.run(5 * MINUTE, |swarm| swarm.closed() == closed, |_, _| {}), "after {times} failures");
+    }
+}
+
+/// A vote leaves only once it is on the disk, and may wait there behind an earlier write.
+#[test]
+fn checkpoints_are_saved_though_every_quorum_has_a_voter_whose_votes_take_seconds_to_write() {
+    for (peers, slow, seconds) in [(3, 1, 4), (3, 1, 7), (3, 3, 7), (5, 2, 7), (5, 2, 14)] {
+        let mut swarm = Swarm::of(seconds, charter(), peers, |_| Box::new(Steady));
+        let saved = |swarm: &Swarm| swarm.peer(0).anchors().saved().map(|saved| saved.rank.closed);
+        let is_settled =
+            |swarm: &Swarm| swarm.peer(0).anchors().voters().list().len() == peers && saved(swarm).is_some();
+        assert!(swarm.run(RECOVERY, is_settled, |_, _| {}));
+        swarm.meddle = Box::new(move |peer, work| {
+            let is_slow = peer >= peers - slow && matches!(work, Work::Votes { .. });
+            is_slow.then_some(Mishap::Takes(Duration::from_secs(seconds)))
+        });
+        for _ in 0..3 {
+            let closed = Some(swarm.closed());
+            let has_saved = swarm.run(RECOVERY, |swarm| saved(swarm) > closed, |_, _| {});
+            assert!(has_saved, "{slow} of {peers} voters take {seconds} s");
+        }
     }
 }

@@ -1,0 +1,28 @@
+# HANG 31: a voter whose disk took seconds to sync stopped all anchors
+
+**Fixed.** A ballot waits for the votes that are being written.
+
+## How it showed
+
+A tester of the core found it at 0c8a5b6, on real processes. With one voter of three, or two of five, whose `fsync` took 2 to 7 s, seven runs of eight saved nothing for as long as that lasted.
+Epochs closed, but none was backed, and a peer that restarted never answered.
+
+## Cause
+
+A vote leaves only after a write of the vote file, which is two syncs, and may wait behind an earlier write. The leader gave a ballot up after 6 s, and dropped the vote that then came for it.
+With quick epochs the voters also turned to the next leader every few seconds, who began again. The voter did not resign, since each write ended within 15 s.
+
+## Fix
+
+- A voter's report says whether it is writing a vote. While a quorum has voted in a ballot and one of them is, the ballot lasts 32 s.
+- The leader tells the voters so. They then stay with it until the anchor is made or the ballot fails, and for 64 s at most.
+
+## Tests
+
+`checkpoints_are_saved_though_every_quorum_has_a_voter_whose_votes_take_seconds_to_write`, in `crates/protocol/tests/hostile/disks.rs`, failed before.
+The tester's case with one voter of three at 2.5 s a sync now saves and backs on real processes, and the restarted peer answers (one run).
+
+## Cost
+
+One more byte in a report and in a call (wire version 18). A voter whose disk hangs can prolong one ballot to 15 s. A leader that lies keeps its turn for up to 64 s, and a voter that lies can prolong a failing ballot to 32 s.
+Anchors come at the pace of the slowest disk that a quorum needs, so with writes of over 6 s peers are unbacked between them.
