@@ -417,3 +417,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | not yet |
 | `test_a_huge_data_set_is_hardly_read` counts the readings in shared memory, and the fixture `compare` names no reader (WRONG 1) | No. Rows are now read in a forked child, whose list the test would not see. The count is the same | not yet |
 | HOLE 7's reproduction waits for the invited peer to join, and not for its first epoch | Yes. Since WRONG 6 a peer tells no epoch without a quorum, so the script ended before its verdict | not yet |
+| The forged calls in `hostile/handovers.rs` have the new field `is_slow`, as false (HANG 31) | No | not yet |
+| `an_owner_that_vanishes_among_thin_uplinks…` puts each of the six owners to sleep in turn, and demands of five what it did of a random one (LATE 13) | Yes. The sleeper was the group's host, whose chunks are dealt again by a muster or by the next host, with no note of a replacement. That no other is replaced after the host does not always hold, and is now an expected failure | not yet |

@@ -1,6 +1,7 @@
 # LATE 13: a swarm on thin links kept falling apart
 
 **Narrowed.** Such a swarm now stays together and saves. Now and then one peer still stops until it has the newest update, and says that it waits for a quorum.
+And after a host has died, live owners can be replaced too.
 
 ## How it showed
 
@@ -58,11 +59,24 @@ Six real processes with 20 MB, on kernel links of 2 and 100 Mbit/s, on a busy ma
 
 Fuzz seeds 0 to 299 all pass, before and after, and close 5,652 and 5,649 epochs.
 
+## Two more causes
+
+The fix of [HANG 31](hang-31-slow-vote-file.md) made two messages a byte longer, and the test of thin downlinks failed with five musters. It had passed by its seeds: 3 of seeds 1 to 36 had musters without that byte, and 2 with it.
+
+6. An owner's acknowledgements all waited behind parts on its own downlink. Since no receiver was prompt, it took its uplink for full, read it at a twentieth of its speed, and was barred as collapsed. Half of the plays had such a bar.
+   Now a receiver whose answer may be behind its own chunks is no sign of a full uplink.
+7. That owner was also the group's host, and stepped down. Its roll lived on, but not its word that eight members lacked the last update, and their check-ins to the next host were held up. So the next seal left them two epochs behind.
+   Now members who are only on such a roll count as not yet heard, and get the same bounded wait.
+
+With both fixes none of the 36 plays has a muster after its first seal, or a bar for collapse. Either fix alone mends the play that failed. Six peers on 2 and 2 Mbit/s have the same epochs as before, on seeds 1 to 4.
+`answers_that_wait_behind_their_senders_chunks_do_not_lower_the_speed` and `a_seal_waits_for_the_members_of_a_host_that_has_stepped_down_until_they_have_found_the_next` each fail without their fix.
+
 ## Cost
 
 - An order's `insists` has a second meaning (wire 18).
 - A peer that sends bytes and no longer does its work is given up later: up to 30 s later for a heartbeat, and a minute for an answer. A member can feign that. Where chunks take under a third of a second, nothing is added.
 - A member that says it is starved can take three quarters of another's uplink while that one uploads.
+- An uplink that has really slowed is found later while its receivers are sending slow chunks. Where few can be dialled, a seal waits for the members of a host that has stepped down.
 - A chunk is encrypted and written in four times as many pieces. What that costs on a fast link was not measured.
 - Peers whose links keep stalling stay in their round for longer, so its parts compete for longer with a checkpoint that they are copying.
 - The rates of the standard scenarios were not measured again.
@@ -76,6 +90,9 @@ Up to 9 s of silence were allowed on connections with a long hold-up. Peers on l
 
 The anchor of a checkpoint can reach a peer seconds before the seal that it names, since the two come over different connections. That peer leaves its round. It then says that it waits for a quorum, and does not train,
 until it has the update: 28 s in the play that was traced. It goes on by itself. Five plays of 28 with eight peers on 4 Mbit/s had one. The expected failure is `no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there`.
+
+When a group's host dies and the round is begun again, the news can reach a member half a minute late. Its held-up hails can draw another back into the old round meanwhile. Both are then found gone, and their chunks are sent again.
+That was in 2 of 10 seeds with six peers on 2 Mbit/s, of which one was traced, and never when another owner died. No fix was tried. The expected failure is `no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks`.
 
 A round is still mustered again now and then, and saves are often late, which is [LATE 16](late-16-checkpoint-saved-an-epoch-late.md). Messages would have to overtake chunks to end all of this. That was not tried.
 Three peers of six whose uplinks fall from 200 Mbit/s to 1 also fell apart, and were not played again.

@@ -136,18 +136,42 @@ fn no_peer_on_a_thin_link_waits_for_a_quorum_that_is_there() {
     }
 }
 
-/// It falls asleep a minute into an upload, while everybody's heartbeats wait behind chunks for ten seconds.
+/// When owners are found gone, in six plays. In each, another of six owners falls asleep a minute into an upload, while
+/// everybody's heartbeats wait behind chunks for ten seconds.
+fn replacements_among_thin_uplinks(seed: u64) -> [Vec<f64>; 6] {
+    let link = "count = 1, samples_per_s = 3, up_mbit = 2, down_mbit = 100, latency_ms = 20";
+    let names = ["a", "b", "c", "d", "e", "f"];
+    let classes = names.map(|name| format!("{{ name = '{name}', {link} }}")).join(", ");
+    names.map(|sleeper| {
+        let text = format!(
+            "seed = {seed}
+            duration_s = 150
+            run = {{ target_samples = 800, padding_mb = 40, checkpoint_every = 2 }}
+            class = [{classes}]
+            event = [{{ at_s = 60, do = 'sleep', class = '{sleeper}', for_s = 3000 }}]"
+        );
+        let lines = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default()).lines;
+        let gone = lines.iter().filter(|line| matches!(line.entry, Entry::Replaced { failing: Failing::Gone, .. }));
+        gone.map(|line| line.t).collect()
+    })
+}
+
+/// The sixth is the group's host, who cannot note that it was replaced.
 #[test]
 fn an_owner_that_vanishes_among_thin_uplinks_is_replaced_within_seconds_and_no_other_is() {
-    let text = "seed = 1
-        duration_s = 150
-        run = { target_samples = 800, padding_mb = 40, checkpoint_every = 2 }
-        class = [{ name = 'a', count = 6, samples_per_s = 3, up_mbit = 2, down_mbit = 100, latency_ms = 20 }]
-        event = [{ at_s = 60, do = 'sleep', count = 1, for_s = 3000 }]";
-    let lines = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default()).lines;
-    let gone = lines.iter().filter(|line| matches!(line.entry, Entry::Replaced { failing: Failing::Gone, .. }));
-    let times: Vec<f64> = gone.map(|line| line.t).collect();
-    assert!(!times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t)), "{times:?}");
+    let plays = replacements_among_thin_uplinks(1);
+    let is_prompt = |times: &&Vec<f64>| !times.is_empty() && times.iter().all(|t| (60.0..70.0).contains(t));
+    assert!(plays.iter().filter(is_prompt).count() >= 5, "{plays:?}");
+}
+
+/// One seed in five has that, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue LATE 13")]
+fn no_live_owner_is_replaced_after_a_host_has_vanished_among_thin_uplinks() {
+    for seed in 1..40 {
+        let plays = replacements_among_thin_uplinks(seed);
+        assert!(plays.iter().flatten().all(|&t| t < 70.0), "known issue LATE 13: seed {seed}: {plays:?}");
+    }
 }
 
 /// Few checkpoints are late, so this plays until it finds one.

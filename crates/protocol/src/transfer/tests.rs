@@ -140,3 +140,23 @@ fn receivers_that_may_have_slow_downlinks_are_no_evidence_against_the_uplink() {
     (1..).zip(tickets).for_each(|(from, ticket)| _ = uplink.acknowledged(&mut cx, peer(from), ticket));
     assert!(uplink.speed().0 > before.0 / 2, "{:?}", uplink.speed());
 }
+
+#[test]
+fn answers_that_wait_behind_their_senders_chunks_do_not_lower_the_speed() {
+    let keeps_speed = |are_sending: bool| {
+        let (mut cx, mut uplink, chunk) = (context(peer(0)), Uplink::default(), chunks(1.0).remove(0));
+        uplink.send(&mut cx, peer(1).into(), Label::Filler, chunk.clone());
+        cx.set_time(cx.now + ms(10));
+        uplink.acknowledged(&mut cx, peer(1), Ticket(1));
+        let before = uplink.speed();
+        (1..=2).for_each(|to| uplink.send(&mut cx, peer(to).into(), Label::Filler, chunk.clone()));
+        for _ in 0..16 {
+            (1..=2).filter(|_| are_sending).for_each(|from| cx.heard_bytes(peer(from)));
+            cx.set_time(cx.now + ms(250));
+            uplink.rest(&cx);
+        }
+        uplink.acknowledged(&mut cx, peer(1), Ticket(2));
+        uplink.speed() == before
+    };
+    assert_eq!([true, false].map(keeps_speed), [true, false]);
+}

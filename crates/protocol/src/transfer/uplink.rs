@@ -327,8 +327,11 @@ impl Uplink {
     /// To be called when there is nothing more to send for now.
     pub fn rest(&mut self, cx: &Context) {
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
-        // either, but when none of several is prompt, this link is the likelier cause.
-        let queueing = self.flights.len() >= 2 && cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx);
+        // either, but when none of several is prompt, this link is the likelier cause. Not so while their answers
+        // may be waiting behind their own chunks.
+        let is_unexcused = |(peer, it): &(&PeerId, &Flights)| cx.now - it.list[0].sent >= cx.inbound_hold_up(**peer);
+        let queueing = cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx)
+            && self.flights.iter().filter(is_unexcused).nth(1).is_some();
         if self.has_room(cx) {
             self.breadth.had_slack();
             if !queueing {

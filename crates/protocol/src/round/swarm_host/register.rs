@@ -75,6 +75,12 @@ impl Register {
         self.mentions.0.contains_key(&peer.key)
     }
 
+    /// Those who are on the roll of one who no longer `proposes`, and on no other.
+    pub fn orphans(&self, proposes: impl Fn(PeerId) -> bool) -> impl Iterator<Item = PeerId> {
+        let left = self.rolls.iter().filter(move |(proposer, _)| !proposes(**proposer)).flat_map(|(_, (_, roll))| roll);
+        left.map(|(card, _)| card.contact.id).filter(|peer| self.mentions.0.get(&peer.key) == Some(&1))
+    }
+
     /// How many peers are present, each counted once.
     pub fn peers(&self) -> usize {
         self.mentions.0.len()

@@ -128,11 +128,13 @@ pub(super) fn patience(plan: &Plan, update_bytes: u64) -> Duration {
     CATCH_UP_TIME + 4 * plan.spreading_time(update_bytes)
 }
 
-/// The members of the roster who have checked in nowhere.
+/// The members of the roster who have checked in nowhere, or only with a host that has stepped down. Its roll outlives
+/// it, but what it said of stragglers does not.
 fn absent(plan: &Plan, entries: &Entries, register: &Register) -> impl Iterator<Item = PeerId> {
     let is_unfit = |seat| entries.counts().any(|counts| counts.unfit.contains(&Seat(seat)));
     let members = plan.roster.0.iter().map(|member| member.card.contact.id).zip(0..);
-    members.filter(move |&(peer, seat)| !register.has(peer) && !is_unfit(seat)).map(|(peer, _)| peer)
+    let orphans = register.orphans(|host| entries.0.get(&host).is_some_and(|entry| entry.group.is_some()));
+    members.filter(move |&(peer, seat)| !register.has(peer) && !is_unfit(seat)).map(|(peer, _)| peer).chain(orphans)
 }
 
 #[cfg(test)]

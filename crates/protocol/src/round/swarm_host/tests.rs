@@ -76,3 +76,28 @@ fn one_invitations_receipts_push_its_oldest_out() {
     };
     assert_eq!(kept(fill, |host| host.sum.receipts.iter().count()), [MACHINES as usize, 8]);
 }
+
+#[test]
+fn a_seal_waits_for_the_members_of_a_host_that_has_stepped_down_until_they_have_found_the_next() {
+    let (mut cx, parent) = (context(peer(0)), Seal::genesis(&CHARTER));
+    let plan =
+        Plan::new(parent.hash(), 1, Roster::default().succeed((0..8).map(|at| card(at, at < 2, 1000)), Epoch(1)));
+    let seat = |index| plan.seat_of(peer(index)).unwrap();
+    let mut host = SwarmHost::new(&cx, &plan, &parent, seat(0), &Delegate::new(cx.now), Past::default());
+    let terms = Terms { epoch: Epoch(1), bases: &[Hash([1; 32])], chunks: CHUNKS, verifier: VERIFIER };
+    let mut waits_after = |index: u32, heads: Option<u32>| {
+        cx.set_time(cx.now + HEARTBEAT);
+        (1..8).for_each(|member| cx.heard(peer(member)));
+        let group = heads.map(|heads| {
+            let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
+            let roll = Some((0..heads).map(|at| (card(at, at < 2, 1000), true)).collect());
+            GroupTally { counts, first, extra, is_delivered: false, roll, receipt: None }
+        });
+        let tally = Tally { card: card(index, true, 1000), may_own: true, holding: None, group };
+        host.on_tally(&mut cx, &plan, seat(index), terms, peer(index), tally);
+        host.attend_stragglers(&mut cx, &plan, Epoch(1), &mut Forbearance::default());
+        host.awaits_stragglers()
+    };
+    let waits = [(1, Some(8)), (1, None), (0, Some(4)), (0, Some(8))].map(|(index, heads)| waits_after(index, heads));
+    assert_eq!(waits, [false, true, true, false]);
+}
