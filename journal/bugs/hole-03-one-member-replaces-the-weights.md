@@ -93,5 +93,4 @@ It stopped the attack, also by a voter that leads the anchors. None of 600 storm
 It was left out because, on top of LATE 13's fix, `a_swarm_whose_only_owners_have_thin_downlinks_stays_together` failed with one muster. Why was not traced. It also does nothing for states of 512 MB or more,
 and lets a hostile leader stop the anchors for good, by having a head anchored that no scattered voter has kept.
 
-That trial showed an older hang, which is still there and has no test in the tree yet. A voter that has downloaded another's state after a short cut may not know by hash that it has the head (`Replica::shuns`).
-A longer branch with no witnesses then draws it out of the quorum's round again and again.
+That trial also showed an older hang, [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md).

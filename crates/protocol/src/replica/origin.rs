@@ -145,9 +145,11 @@ impl Replica {
         let has = |seal: Hash| theirs.get(seal).is_some();
         // This goes by rank, as their states may be older than these seals. It only decides what is worth downloading.
         let witnesses = cx.witnesses.held(cx).filter(|held| !self.has_passed(held.seal) && tip.descends_from(*held));
-        let head = cx.anchors.newest().head.seal;
+        let head = cx.anchors.newest().head;
+        // The seals that come with a download may not reach back to the head.
+        let has_head = self.has_passed(head.seal) || self.origin.is_witnessed && own.has_behind_it(head);
         let may_step = has(own.hash()) && !self.origin.refused.is_some_and(has);
         // A voter that lacks the head must look for it, wherever that is.
-        !may_step && witnesses.count() < guard as usize && self.has_passed(head)
+        !may_step && witnesses.count() < guard as usize && has_head
     }
 }

@@ -427,3 +427,41 @@ fn voters_that_each_trained_alone_in_a_short_cut_settle_on_one_branch() {
         assert!(anchors_again_within_a_minute(swarm), "after a cut of {cut_s} s");
     }
 }
+
+const VOTELESS: usize = PEERS;
+
+/// Three voters of four and a fast peer with no vote, each of which has been alone for the length of the `cut`.
+fn cut_beside_a_fast_peer_without_a_vote(seed: u64, cut: Duration) -> Swarm {
+    let mut swarm = Swarm::of(seed, charter(), PEERS + 1, |_| Box::new(Paced(ms(200))));
+    swarm.disk(VOTELESS).passes = Some(Arc::new(NoVote(&[VOTELESS])));
+    swarm.reboot(VOTELESS);
+    wait(&mut swarm, MINUTE / 3);
+    swarm.freeze(3, FOR_GOOD);
+    swarm.set_trainer(0, Paced(ms(60)));
+    swarm.set_trainer(VOTELESS, Paced(ms(20)));
+    swarm.tamper = Box::new(|_| None);
+    wait(&mut swarm, cut);
+    swarm
+}
+
+#[test]
+fn voters_that_have_taken_one_anothers_state_stay_away_from_a_longer_branch_that_no_voter_is_on() {
+    for seed in 0..4 {
+        let mut swarm = cut_beside_a_fast_peer_without_a_vote(seed, ms(20_000));
+        swarm.tamper = Box::new(|sent| Some(sent).filter(|it| ![it.from, it.to].contains(&VOTELESS) && !is_vote(it)));
+        wait(&mut swarm, MINUTE / 2);
+        swarm.tamper = Box::new(|sent| Some(sent).filter(|it| !is_vote(it)));
+        wait(&mut swarm, MINUTE / 2);
+        let branch = |index| swarm.peer(index).snapshot().tip.rank().branch;
+        assert!((0..3).all(|voter| branch(voter) != branch(VOTELESS)), "seed {seed}");
+        assert!(anchors_again_within_a_minute(swarm), "seed {seed}");
+    }
+}
+
+#[test]
+fn voters_anchor_again_after_a_short_cut_in_which_a_peer_without_a_vote_got_furthest() {
+    for (seed, cut_ms) in [(31, 21_300), (80, 12_000), (103, 18_900)] {
+        let swarm = cut_beside_a_fast_peer_without_a_vote(seed, ms(cut_ms));
+        assert!(anchors_again_within_a_minute(swarm), "seed {seed}");
+    }
+}
