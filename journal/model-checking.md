@@ -73,7 +73,7 @@ The rules of anchors were modelled before their code was finished, and the model
 | A backed peer has every head that was anchored before it woke | none | 4 voters, 3 anchors that arrive however late, 2 wakings | 946,179 |
 | No series of cuts loses a backed epoch | `AnchorLog::next`, `AnchorBody::tier` | 3 voters and 3 anchors, or one more of either †; 6 seals; no restart or handover | 1,995,752 with 4 voters |
 | A blackout loses one backed update at most, however the disks lag, and voters know each branch that would lose more | `AnchorLog::next`, `AnchorBody::tier`, `AnchorBody::lacks_lasting` | 3 anchors, or 4 †; 9 seals; any report of what is synced; one blackout | |
-| What is saved while a recovery is on its way is in the next anchor | `AnchorLog::tier`, the vote file's writer | the same 3 voters before and after; 5 seals; any restarts that keep the state | |
+| What is saved while a recovery is on its way is in the next anchor, and so is a head beyond it that a quorum had | `AnchorLog::tier`, the vote file's writer | the same 3 voters before and after; 6 seals; any restarts that keep the state | |
 
 ### What the voters bear
 

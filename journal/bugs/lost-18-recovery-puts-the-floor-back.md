@@ -28,7 +28,7 @@ descend from the floor. Peers take whatever has the head to have the floor.
 No look can close the time between itself and the order's arrival. So the peers now keep what the order would have made them forget (`crates/protocol/src/anchor/log/late_floor.rs`).
 
 - A peer that takes a recovery notes the floor of its last anchor, or of its lock, since the leader may have made that anchor and told nobody but its own user. It writes that beside its handovers, so it outlasts a restart.
-- Until the next anchor, a branch that has this *late floor* outranks all others that the order allows, even one that has the order's head. A voter on it votes for no other.
+- Until the next anchor, a branch that has this *late floor* outranks all others that the order allows, even one that has the order's head. A voter on it votes for no other. Among those that have it, one with the head wins.
 - Peers tell each other the latest that they know. Otherwise those who never saw it would stay on the longer branch, and neither side would have a quorum.
 - It rules no branch out, and nobody waits for it. To keep it as the peer's own floor, as was first proposed, would have stopped every recovery from a floor that nobody has.
 
@@ -37,7 +37,7 @@ Holders needed no new rule: an order already makes them keep every checkpoint th
 The model is `crates/protocol/src/anchor/models/overruling.rs`. It finds a loss without the new tier, without the locks, and without the writing. `crates/protocol/tests/hostile/recoveries.rs` plays the tester's story with five peers,
 also with a restart, and with a late floor that nobody has. The first two fail without the rule, and without the telling.
 
-It costs one more message and one more tier, in version 18 of the wire. `handovers.log` has one more kind of entry, so a folder that has taken an order cannot go back to an older program.
+It costs one more message, two more tiers and a field in the answer to a visitor, in version 18 of the wire. `handovers.log` has one more kind of entry, so a folder that has taken an order cannot go back to an older program.
 Where two logs conflict and the organiser chooses one that has saved nothing since they parted, the other's saved checkpoint can now win, if it is heard of before the first anchor. A rollback ends either for certain.
 
 ## Attacks
@@ -56,6 +56,18 @@ Each change has a test with scripted peers that failed without it. A third teste
 - Four backed epochs were lost without `--force`, in two runs of two, when a quorum came back during the prompt and went again. Now any newer anchor stops the order, unless a quorum has been at work all along.
 
 `a_recovery_no_longer_holds_once_the_voters_are_cut_off_…` and `nor_once_a_quorum_has_come_back_and_gone_again` failed before. Both scripts were run again, once each: the command stopped, and gave no order.
+
+A fourth tester attacked the late floor on real processes, with the organiser's order held up while the quorum saved on. There 12ee7ec lost 14 saved epochs, and e48ece8 none in five runs. That tester found three things at e48ece8.
+
+- **The late floor had made a new bug.** It put all branches that have it in one tier. So if it lay before the order's head, a longer branch that forked between the two beat the head. Six backed epochs were lost in 4 runs of 4, which 12ee7ec kept.
+  Now the late floor with the head is a higher tier. A peer that has the late floor and lacks a head beyond it also waits for that head again, as it did before.
+  The model has that fork now, and found the loss before the change. So did `a_recoverys_head_outranks_a_longer_branch_that_left_it_after_the_late_floor`. The tester's script then lost nothing in two runs.
+- **A second `recover` said that nothing saved is lost, and lost nine saved epochs**, in 3 runs of 3. No anchor had followed the first order, the holders were away, and visitors never heard of the late floor.
+  Now a peer names it in its answer, and ranks its state by it. A draft whose state lacks it says "SAVED EPOCHS ARE GIVEN UP", and takes `--force`. It says so too of a late floor that was only a lock's, or that the first recovery gave up on purpose.
+  `a_second_recovery_says_that_it_gives_up_…` and `a_peer_tells_a_visitor_the_late_floor_…` failed before. In two runs of the tester's script the command then refused, and nothing was lost.
+- `saved` and `export` go back between the order and its first anchor. That is [left](#what-is-left).
+
+From reading, a restarted peer that had the order's head could do without an unreadable file that leads to the late floor. Now it waits for that file. Only the condition has a test.
 
 A fourth tester lost seven or eight backed epochs with `--force --offline`, whose request cannot be moved on once it is signed. The command now stops if the quorum has backed more since:
 `a_recovery_that_is_signed_already_no_longer_holds_…` failed before.
@@ -82,6 +94,10 @@ both knows of the checkpoint and is on a branch that has it:
 - They had only the lock, and were drawn to the longer branch before the order came. The model's expected failure is `it_is_kept_though_the_voters_who_are_locked_on_it_have_left_its_branch`.
 
 Its holders then set it aside, and warn. The late floor counts only until the first anchor, which names it as the floor if three of the new voters hold it. Backed epochs beyond it have no such protection.
+
+**Until that anchor, `saved` falls to none, and `export` gives the order's floor, or fails if that has been deleted**, even beside three holders of the later checkpoint. `export --epoch` says that the later one is not kept. `export --newest` prefers a state
+that has it, but not with `--offline`. A visitor takes as saved only what an anchor proves, and the late floor is a peer's word. To mend this, peers would have to keep the overruled anchor with its votes and the handovers before it, and show them. That has not been tried.
+The expected failure is `what_was_saved_while_a_recovery_was_on_its_way_is_exported_before_the_next_anchor`.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

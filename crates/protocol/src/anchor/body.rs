@@ -113,6 +113,8 @@ pub enum Tier {
     Vouched,
     /// The anchor is a recovery, and this branch has a later floor of the voters whom that overruled.
     HasLateFloor,
+    /// The same, and it has the recovery's head too.
+    HasLateFloorAndHead,
 }
 
 /// What the organiser orders when the voters cannot go on, or should not.

@@ -31,7 +31,7 @@ pub(crate) use self::records::Records;
 use self::resume::Resume;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
 use crate::action::{Action, JobId, Work};
-use crate::anchor::{AnchorId, Tier, Voters};
+use crate::anchor::{AnchorId, Voters};
 use crate::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
 use crate::context::Context;
 use crate::ids::{Contact, Epoch, RoundId};
@@ -115,7 +115,7 @@ impl Checkpoints {
 
     /// Whether its disk showed at the start that it had reached this epoch on a branch that lacks the anchored head.
     pub fn reached_off_branch(&self, cx: &Context, epoch: Epoch) -> bool {
-        self.last_found.as_ref().is_some_and(|seal| seal.epoch == epoch && cx.anchors.tier(seal) < Tier::HasHead)
+        self.last_found.as_ref().is_some_and(|seal| seal.epoch == epoch && cx.anchors.lacks_head(seal))
     }
 
     pub fn is_writing(&self) -> bool {

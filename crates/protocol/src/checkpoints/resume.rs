@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::checks::Retry;
 use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
-use crate::anchor::Tier;
 use crate::branch::Rank;
 use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
@@ -161,8 +160,8 @@ impl Checkpoints {
         let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
         // A peer waits for a file that cannot be read, unless a quorum is going on without it, as if this peer were away.
         let trained = replica.position().filter(|ours| ours.closed > 0);
-        let can_do_without = cx.anchors.age(cx.now).is_some()
-            && trained.is_some_and(|ours| cx.anchors.newest().tier(ours) >= Tier::HasHead);
+        let can_do_without =
+            cx.anchors.age(cx.now).is_some() && trained.is_some_and(|ours| cx.anchors.has_head_and_late_floor(ours));
         let best = better
             .filter(|&(base, end)| !(can_do_without && has_failed(base, end)))
             .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end), base.rank()));

@@ -71,7 +71,9 @@ pub struct Holdings {
     pub has_open_vote: bool,
     /// The newest checkpoint that it knows to be saved.
     pub saved: Option<Checkpoint>,
-    /// The seal whose state it is at, and how that agrees with its anchor.
+    /// A later floor than its anchor's, if that is a recovery and has overruled one. It may have been saved.
+    pub late_floor: Option<Rank>,
+    /// The seal whose state it is at, and how that agrees with its anchor and the late floor.
     pub held: Option<(Tier, Rank)>,
     /// Whether its disk may yet turn out to hold a better state than that.
     pub is_reading: bool,

@@ -99,7 +99,7 @@ impl Peer {
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
         let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
-        let is_astray = goes_on && self.cx.anchors.tier(self.replica.tip()) < Tier::HasHead;
+        let is_astray = goes_on && self.cx.anchors.lacks_head(self.replica.tip());
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
         let is_complete = self.is_everybody_back();
         self.clearance.complete_since = is_complete.then(|| self.clearance.complete_since.unwrap_or(self.cx.now));

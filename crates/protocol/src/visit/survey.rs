@@ -205,7 +205,7 @@ impl Survey {
         self.is_complete() && (self.confirmed.is_some() || !self.is_fresh() || self.has_conflict || has_waited)
     }
 
-    /// The checkpoints that peers have called saved since the last order.
+    /// The checkpoints that peers have called saved since the last order, or have named as its late floor.
     pub fn claims(&self) -> impl Iterator<Item = Rank> {
         self.claims.values().filter(|(era, _)| *era >= self.anchors.id().era).map(|(_, saved)| *saved)
     }
@@ -288,8 +288,9 @@ impl Survey {
             self.compare(from, holdings.anchor, last, outcome);
         }
         self.answered_at.get_or_insert(self.now);
-        if let Some(saved) = holdings.saved.filter(|_| self.claims.len() < MAX_ADDRESSES_KEPT) {
-            let claim = (holdings.anchor.era, saved.rank);
+        let saved = holdings.late_floor.or(holdings.saved.map(|saved| saved.rank));
+        if let Some(saved) = saved.filter(|_| self.claims.len() < MAX_ADDRESSES_KEPT) {
+            let claim = (holdings.anchor.era, saved);
             self.claims.entry(from.key).and_modify(|known| *known = claim.max(*known)).or_insert(claim);
         }
         // An anchor's age leaves out the time that it spent on its way.

@@ -39,6 +39,7 @@ struct Script {
     anchors: Vec<Anchor>,
     is_fresh: bool,
     has_open_vote: bool,
+    late_floor: Option<Rank>,
     conduct: Conduct,
 }
 
@@ -82,7 +83,15 @@ fn anchors(saved: &[usize]) -> Vec<Anchor> {
 fn script(tip: usize, stored: &[usize], conduct: Conduct) -> Script {
     let (seals, anchors) = (history(), anchors(&[1][..tip.min(1)]));
     let stored = stored.iter().map(|&epoch| seals[epoch].clone()).collect();
-    Script { seals: seals[..=tip].into(), stored, anchors, is_fresh: false, has_open_vote: false, conduct }
+    Script {
+        seals: seals[..=tip].into(),
+        stored,
+        anchors,
+        is_fresh: false,
+        has_open_vote: false,
+        late_floor: None,
+        conduct,
+    }
 }
 
 fn honest(tip: usize, stored: &[usize]) -> Script {
@@ -123,6 +132,7 @@ impl Script {
                             .last()
                             .map(|seal| seal.checkpoint())
                             .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved),
+                        late_floor: self.late_floor,
                         age: None,
                         has_open_vote: self.has_open_vote,
                         held: Some(newest.merit(tip)),

@@ -19,7 +19,7 @@ use crate::seal::{Ballot, Seal};
 pub struct LateFloor {
     anchor: AnchorId,
     ballot: Ballot,
-    floor: Rank,
+    pub(crate) floor: Rank,
 }
 
 impl AnchorLog {
@@ -27,7 +27,24 @@ impl AnchorLog {
     pub fn tier(&self, seal: &Seal) -> Tier {
         let (tier, late) = (self.newest().tier(seal), self.late_floor());
         let has_it = tier > Tier::BelowFloor && late.is_some_and(|late| seal.has_behind_it(late.floor));
-        if has_it { Tier::HasLateFloor } else { tier }
+        match tier {
+            Tier::HasHead if has_it => Tier::HasLateFloorAndHead,
+            _ if has_it => Tier::HasLateFloor,
+            _ => tier,
+        }
+    }
+
+    /// Whether a branch should wait for the anchored head. With the late floor, only a head beyond that can be better.
+    pub(crate) fn lacks_head(&self, seal: &Seal) -> bool {
+        match self.tier(seal) {
+            Tier::HasLateFloor => self.late_floor().is_some_and(|late| late.floor.epoch < self.newest().head.epoch),
+            tier => tier < Tier::HasHead,
+        }
+    }
+
+    /// Whether a branch has the anchored head, and the late floor if there is one.
+    pub(crate) fn has_head_and_late_floor(&self, seal: &Seal) -> bool {
+        self.tier(seal) == if self.late_floor().is_some() { Tier::HasLateFloorAndHead } else { Tier::HasHead }
     }
 
     /// Orders the states that a peer might go on from.

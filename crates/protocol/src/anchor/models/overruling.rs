@@ -20,14 +20,15 @@ use crate::keys::{FakeSigner, Signer};
 use crate::seal::{Ballot, Seal};
 
 const KEPT: &str = "the first anchor after the recovery has what was saved";
+const HEAD_KEPT: &str = "it has the recovery's head too, if that has what was saved and a quorum was on it";
 const VOTERS: usize = 3;
 const QUORUM: usize = 2;
 
 /// An index into [`SEALS`].
 type Name = usize;
 
-/// The run's start, the checkpoint that is saved late, its child, and a rival with a child that is the recovery's head.
-const PARENTS: [Option<Name>; 5] = [None, Some(0), Some(1), Some(0), Some(3)];
+/// The run's start, the checkpoint that is saved late, its child, a rival with a child, and a second child of that checkpoint.
+const PARENTS: [Option<Name>; 6] = [None, Some(0), Some(1), Some(0), Some(3), Some(1)];
 const LATE: Name = 1;
 static SEALS: LazyLock<Vec<Seal>> = LazyLock::new(|| {
     let mut seals = vec![Seal::genesis(&CHARTER)];
@@ -54,6 +55,8 @@ enum Knew {
 struct Voter {
     knew: Knew,
     has_order: bool,
+    /// Whether it took the order on a branch that has its head, and that head has the late checkpoint.
+    had_head: bool,
     has_restarted: bool,
     /// Whether another has told it the late floor in this life.
     was_told: bool,
@@ -96,6 +99,7 @@ enum Step {
 enum Rules {
     Real,
     TiersGoByTheOrderAlone,
+    OneTierForTheLateFloor,
     LocksDoNotCount,
     NothingIsWritten,
     /// The real rules, held to the promise also if a voter that has only the lock leaves its branch before the order comes.
@@ -131,6 +135,7 @@ impl Machine {
 
 struct Overruling {
     rules: Rules,
+    head: Name,
     /// Under the order, by what a voter knew, whether it has restarted, and whether it was told.
     tiers: BTreeMap<(Knew, bool, bool), Vec<Tier>>,
 }
@@ -174,12 +179,13 @@ impl Overruling {
                 word.filter(|_| was_told).into_iter().for_each(|word| _ = log.hear_late_floor(word));
                 let tier = |seal| match rules {
                     Rules::TiersGoByTheOrderAlone => log.newest().tier(seal),
+                    Rules::OneTierForTheLateFloor => log.tier(seal).min(Tier::HasLateFloor),
                     _ => log.tier(seal),
                 };
                 tiers.insert((knew, has_restarted, was_told), SEALS.iter().map(tier).collect());
             }
         }
-        Self { rules, tiers }
+        Self { rules, head, tiers }
     }
 
     fn will_do(&self, voter: &Voter, name: Name) -> bool {
@@ -224,7 +230,10 @@ impl Model for Overruling {
         let mut state = state.clone();
         match step {
             Step::Learn(index, knew) => state.voters[index].knew = knew,
-            Step::TakeOrder(index) => state.voters[index].has_order = true,
+            Step::TakeOrder(index) => {
+                let voter = &mut state.voters[index];
+                (voter.has_order, voter.had_head) = (true, has(voter.seal, self.head) && has(self.head, LATE));
+            }
             // It is a holder, and so keeps its state.
             Step::Restart(index) => (state.voters[index].has_restarted, state.voters[index].was_told) = (true, false),
             Step::Tell(index) => state.voters[index].was_told = true,
@@ -243,6 +252,10 @@ impl Model for Overruling {
             Property::always(KEPT, |_, state: &State| {
                 !state.may_be_saved() || head(state).is_none_or(|it| has(it, LATE))
             }),
+            Property::always(HEAD_KEPT, |model: &Self, state: &State| {
+                let had_head = state.voters.iter().filter(|voter| voter.had_head).count();
+                had_head < QUORUM || head(state).is_none_or(|it| has(it, model.head))
+            }),
             Property::sometimes("it is saved and anchored", |_, state: &State| {
                 state.may_be_saved() && head(state).is_some()
             }),
@@ -255,7 +268,7 @@ impl Model for Overruling {
 
 #[test]
 fn what_is_saved_while_a_recovery_is_on_its_way_is_kept_whichever_head_that_names() {
-    [0, 4].into_iter().for_each(|head| explore(Overruling::new(Rules::Real, head)));
+    [0, 2, 4].into_iter().for_each(|head| explore(Overruling::new(Rules::Real, head)));
 }
 
 #[test]
@@ -263,6 +276,11 @@ fn it_takes_a_tier_for_the_late_floor_and_locks_that_count_and_outlast_a_restart
     for rules in [Rules::TiersGoByTheOrderAlone, Rules::LocksDoNotCount, Rules::NothingIsWritten] {
         refute(Overruling::new(rules, 0), KEPT);
     }
+}
+
+#[test]
+fn it_takes_a_higher_tier_for_a_head_that_is_beyond_the_late_floor() {
+    refute(Overruling::new(Rules::OneTierForTheLateFloor, 2), HEAD_KEPT);
 }
 
 #[test]

@@ -292,6 +292,72 @@ fn a_recovery_does_not_go_on_from_a_state_that_a_quorum_has_left_behind_during_t
     assert_eq!((order.floor.rank, order.head), (saved, saved));
 }
 
+/// A recovery that names epoch 1 as its floor, and this head.
+fn recovery(head: &Seal) -> Anchor {
+    let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
+    let order = AnchorBody { head: head.rank(), ..order };
+    Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash())), body: order.into() }
+}
+
+/// The log of a peer that saw the epoch `saved` be saved before that recovery came.
+fn overruled(saved: usize, head: &Seal) -> AnchorLog {
+    let mut log = AnchorLog::new(&CHARTER, ORGANISER);
+    let all = anchors(&[1, saved]).into_iter().chain([recovery(head)]);
+    all.for_each(|anchor| assert_eq!(log.accept(anchor, VERIFIER), Ok(true)));
+    log
+}
+
+#[test]
+fn a_recoverys_head_outranks_a_longer_branch_that_left_it_after_the_late_floor() {
+    let (head, longer) = (&history()[4], &loner().seals[9]);
+    let log = overruled(2, head);
+    assert!(log.merit(head) > log.merit(longer), "backed epochs are lost");
+}
+
+#[test]
+fn a_peer_is_astray_without_a_recoverys_head_unless_the_late_floor_is_the_later_of_the_two() {
+    let (seals, rival) = (history(), loner().seals);
+    assert!(overruled(2, &seals[4]).lacks_head(&rival[9]) && !overruled(2, &seals[4]).lacks_head(&seals[4]));
+    assert!(!overruled(4, &rival[3]).lacks_head(&seals[4]));
+}
+
+#[test]
+fn a_recoverys_head_is_not_all_that_a_peer_needs_while_the_late_floor_is_beyond_it() {
+    let seals = history();
+    let log = overruled(3, &seals[2]);
+    assert_eq!([2, 3].map(|epoch| log.has_head_and_late_floor(&seals[epoch])), [false, true]);
+}
+
+#[test]
+fn a_peer_tells_a_visitor_the_late_floor_and_that_its_state_has_it() {
+    let (mut holder, seals) = (Holder::new(), history());
+    holder.0.anchors = overruled(3, &seals[2]);
+    holder.1.resume(&mut holder.0, seals[3].clone(), chunks(3.0).into());
+    let answer = holder.ask(Visit::Inquire { anchor: AnchorId::default(), widely: true });
+    let Some(Visit::Catalogue(catalogue)) = answer else { panic!("a peer answers an inquiry") };
+    assert_eq!(catalogue.holdings.late_floor, Some(seals[3].rank()));
+    assert!(catalogue.holdings.held > Some(holder.0.anchors.newest().merit(&loner().seals[9])));
+}
+
+/// A peer that has taken a recovery whose head is epoch 2, and had seen epoch 3 be saved.
+fn knowing_late_floor(peer: Script) -> Script {
+    Script { anchors: vec![recovery(&history()[2])], late_floor: Some(history()[3].rank()), ..peer }
+}
+
+#[test]
+fn a_second_recovery_says_that_it_gives_up_what_was_saved_while_the_first_was_on_its_way() {
+    let given_up = |peer| Scene::new(vec![knowing_late_floor(peer); 3]).draft(Wish::Best).stakes.given_up;
+    assert_eq!(given_up(Script { stored: Vec::new(), ..loner() }), Some(Epoch(3)));
+    assert_eq!(given_up(honest(4, &[])), None);
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_before_the_next_anchor() {
+    let copy = Scene::new(vec![knowing_late_floor(honest(4, &[1, 3])); 3]).export();
+    assert_eq!(copy.seal.epoch, Epoch(3), "known issue LOST 18: the order's floor is exported");
+}
+
 #[test]
 fn a_checkpoint_that_is_saved_while_a_recovery_is_on_its_way_outranks_a_longer_branch() {
     let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
