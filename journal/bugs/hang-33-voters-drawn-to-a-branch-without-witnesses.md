@@ -31,8 +31,7 @@ The first test's swarm was also run on seeds 0 to 299, with cuts of 12 s + 0.3 s
 | before | 46 | 16 | three had not got there in 150 s |
 | after | 2 | 1 | 62 s |
 
-In those two, seeds 1 and 200, the voters were on one branch within 14 s and stayed there, yet made no anchor for about 45 s more. That has another cause, and both were slower before the fix.
-In seed 1 the only voter with the state, which put its own uplink at 800 bytes a second, declined the others' requests for it all that time. Why was not traced.
+In those two, seeds 1 and 200, the voters were on one branch within 14 s and stayed there, yet made no anchor for about 45 s more. That is [LATE 41](late-41-donor-declines-after-a-cut.md), and both were slower before the fix.
 
 ## Cost
 

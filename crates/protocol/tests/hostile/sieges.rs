@@ -465,3 +465,13 @@ fn voters_anchor_again_after_a_short_cut_in_which_a_peer_without_a_vote_got_furt
         assert!(anchors_again_within_a_minute(swarm), "seed {seed}");
     }
 }
+
+/// About one swarm in 200 is late, so this plays until it finds one.
+#[test]
+#[should_panic(expected = "known issue LATE 41")]
+fn they_do_so_within_a_minute_whatever_the_cut_has_done_to_the_donors_measured_uplink() {
+    for seed in [200].into_iter().chain(0..1000) {
+        let swarm = cut_beside_a_fast_peer_without_a_vote(seed, ms(12_000 + 300 * (seed % 40)));
+        assert!(anchors_again_within_a_minute(swarm), "known issue LATE 41: seed {seed}");
+    }
+}
