@@ -19,7 +19,12 @@ A tester of the core suspected it from reading 0c8a5b6, and a test then showed i
 ## Tests
 
 `a_file_that_is_not_found_for_a_moment_during_the_replay_is_looked_for_again`, in `crates/protocol/tests/hostile/replays.rs`, failed before. `an_update_that_stays_gone_is_not_waited_for_without_end` is its control.
-`an_update_is_not_taken_for_gone_while_its_disk_is_unplugged` is in `crates/node/src/disk/tests/updates.rs`. It has not been played on real processes.
+`an_update_is_not_taken_for_gone_while_its_disk_is_unplugged` is in `crates/node/src/disk/tests/updates.rs`.
+
+## Attacks
+
+A second tester lost 10 and 11 backed epochs on real processes, with files that were not found for the first 8 s of a start, before their seals had been read. Those now get 15 s too (`disk/unreadable.rs` in the node):
+`an_update_that_is_not_found_at_the_start_is_looked_for_a_while_longer` failed before.
 
 ## Cost
 

@@ -1,5 +1,6 @@
 //! The files of states and updates whose seals could not be read at the start. They may be sound, so they are tried again.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
 
@@ -10,10 +11,14 @@ use super::file::{is_of, open_stored};
 use super::states::read_header;
 use super::updates::read_seal;
 
+/// A file is taken for gone once it has been looked for in vain so often, which takes about 15 s.
+const MAX_MISSES: u32 = 8;
+
 #[derive(Default)]
 pub(crate) struct Unreadable {
     pub(super) states: Vec<PathBuf>,
     pub(super) updates: Vec<PathBuf>,
+    misses: BTreeMap<PathBuf, u32>,
 }
 
 impl Unreadable {
@@ -26,16 +31,20 @@ impl Unreadable {
     /// Tries each again, and gives the seals that it has found. `None` if all are still unreadable.
     pub(crate) fn reread(&mut self) -> Option<(Vec<StoredState>, Vec<UncheckedSeal>)> {
         let (before, mut stored, mut seals) = (self.states.len() + self.updates.len(), Vec::new(), Vec::new());
-        let is_there = |error: io::Error| error.kind() != io::ErrorKind::NotFound;
+        let mut may_be_there = |path: &PathBuf, error: io::Error| {
+            let misses = self.misses.entry(path.clone()).or_default();
+            *misses += u32::from(error.kind() == io::ErrorKind::NotFound);
+            *misses < MAX_MISSES
+        };
         self.states.retain(|path| match open_stored(path).map_err(checkpoint::Error::Io).and_then(read_header) {
-            Err(checkpoint::Error::Io(error)) => is_there(error),
+            Err(checkpoint::Error::Io(error)) => may_be_there(path, error),
             read => {
                 stored.extend(read.ok().flatten().filter(|state| is_of(path, state.seal.proposal.hash())));
                 false
             }
         });
         self.updates.retain(|path| match open_stored(path).and_then(|mut file| read_seal(&mut file)) {
-            Err(error) => is_there(error),
+            Err(error) => may_be_there(path, error),
             Ok(seal) => {
                 seals.extend(seal.filter(|seal| is_of(path, seal.proposal.hash())));
                 false

@@ -82,3 +82,19 @@ fn an_update_is_not_taken_for_gone_while_its_disk_is_unplugged() {
     fs::remove_dir_all(file.parent().unwrap()).unwrap();
     assert_eq!(failure(), Some(std::io::ErrorKind::NotFound));
 }
+
+#[test]
+#[cfg(unix)]
+fn an_update_that_is_not_found_at_the_start_is_looked_for_a_while_longer() {
+    for (misses, is_found) in [(7, true), (8, false)] {
+        let home = tempdir().unwrap();
+        let (file, away) = (store(home.path()).1, home.path().join("away"));
+        fs::rename(&file, &away).unwrap();
+        std::os::unix::fs::symlink("nowhere", &file).unwrap();
+        let mut unreadable = open(home.path()).unwrap().unreadable;
+        (0..misses).for_each(|_| _ = unreadable.reread());
+        assert_eq!(unreadable.highest_epoch().is_some(), is_found, "after {misses} misses");
+        fs::rename(&away, &file).unwrap();
+        assert_eq!(unreadable.reread().is_some_and(|(_, updates)| updates.len() == 1), is_found);
+    }
+}
