@@ -25,6 +25,10 @@ A peer with company looks its names up every 30 s, and greets each address that 
 
 Two lookups a minute for each name and peer, and as many dials while the named machine is off.
 
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. Its script passes. The tester found [LATE 40](late-40-slow-name-never-found.md).
+
 ## What is left
 
 A name that is given with `--peer` at a peer's start is looked up only then.

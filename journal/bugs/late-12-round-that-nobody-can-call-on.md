@@ -24,3 +24,7 @@ in `crates/protocol/tests/hostile/roles.rs`, aims at the cause, and fails withou
 ## Cost
 
 One more muster, in such a round only.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. 20 restarts, some with cuts and 24 dead addresses, took at most 33 s.

@@ -35,3 +35,7 @@ Both seeds pass. The models have no waits for a minute, so they say nothing of t
 ## Cost
 
 A lone peer that an order gives a state musters 1.5 s later.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. In six rollbacks and two recoveries a peer was paused or killed just after the order. All were backed within 11 s.

@@ -25,3 +25,7 @@ The seed shows nothing about the fix: by ace7f90 it passed without it, since tim
 ## Cost
 
 Seventeen addresses share the greetings of sixteen.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. 20 restarts, some with cuts and 24 dead addresses, took at most 33 s.

@@ -22,3 +22,7 @@ A member that has yet to answer, and whose card in the roster is from before it 
 ## Cost
 
 None is known.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. 36 restarts with pauses took at most 39 s.

@@ -24,3 +24,7 @@ it is fresh if the one before still was, or if the peer has only lately entered 
 ## Cost
 
 None is known. If it is not fresh it backs nobody, and the next one does.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. The only dialable peer was killed, paused or cut off 30 times, which took at most 28 s. It was not confirmed that a voter held a lock at any of those times.

@@ -24,3 +24,7 @@ What a voter checks before it prevotes a handover is as it was.
 ## Cost
 
 If the voters do hear the one who would be dropped, the second try fails too, and the next anchor is 6 s later for it.
+
+## Attacks
+
+A tester who had not written the fix tried it on real processes at e48ece8. Three of seven voters left, behind 4 and 7 Mbit/s, and saving went on.

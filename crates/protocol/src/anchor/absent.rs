@@ -15,10 +15,14 @@ impl AnchorLog {
     /// Whether to anchor a round on `head` would give up backed epochs that somebody who is not in it may still have.
     pub(crate) fn lacks_backed(&self, plan: &Plan, head: &Seal) -> bool {
         let (anchor, keepers) = (self.newest(), || self.voters_and_holders().chain(self.former_voters()));
-        // A blackout may cost the last of them, but not to make haste past a disk that is there, and has yet to be read.
+        // A blackout may cost the last of them. But while only unread disks can be dialled no epoch would close, so to give
+        // it up gains nothing.
+        let is_hosted_unread = || plan.dialable().all(Card::has_unread_disk);
         let lacks_any = anchor.tier(head) < Tier::HasHead && !head.has_behind_it(anchor.lasting);
         anchor.lacks_lasting(head) && keepers().any(|peer| is_away(plan, peer))
-            || lacks_any && keepers().any(|peer| plan.card_of(peer).is_some_and(Card::has_unread_disk))
+            || lacks_any
+                && is_hosted_unread()
+                && keepers().any(|peer| plan.card_of(peer).is_some_and(Card::has_unread_disk))
     }
 
     /// Whether that may be so, for all that a peer in this round can tell. A roster that has no seat for this life of it

@@ -223,7 +223,8 @@ impl Host<'_> {
             stored: self.checkpoints.on_disk().rev().take(MAX_STORED).collect(),
             mark: self.replica.mark.epoch(),
             peers: self.plan.roster.0.len() as u32,
-            voter: self.voter.map(|voter| (voter, cx.passes.own())),
+            // It casts no vote until its read has ended, so an order that named it might make no anchor.
+            voter: self.voter.filter(|_| !self.checkpoints.has_hung()).map(|voter| (voter, cx.passes.own())),
         }
     }
 

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::json;
 use swarmstep_protocol::{Charter, Peer, Seal, Wait, Work};
 
-use crate::RECOVERY;
 use crate::forger::kind;
 use crate::histories::{Paced, descends};
 use crate::sieges::NoVote;
 use crate::swarm::{Letter, Mishap, PEERS, Steady, Swarm, charter};
+use crate::{RECOVERY, letter};
 
 const SLEEPER: usize = 3;
 const HOLDER: usize = 2;
@@ -498,4 +499,78 @@ fn no_backed_epoch_is_given_up_while_the_only_dialable_peer_has_it_on_a_disk_tha
         assert!(swarm.closes(2, RECOVERY));
         assert_eq!(lost_of(&swarm, &told), 0);
     }
+}
+
+/// Only the first peer has the last backed updates, and its disk hangs for good. It hosts the others until the second comes.
+fn hosted_until_a_sound_peer_comes(seed: u64, lacking: u64) -> (Swarm, Seal) {
+    const PEERS: usize = 6;
+    let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
+    (2..PEERS).for_each(|index| swarm.hide(index));
+    let is_settled = |peer: &Peer| peer.anchors().voters().list().len() == PEERS && peer.snapshot().is_backed();
+    assert!(swarm.closes(8, RECOVERY) && swarm.run(RECOVERY, |swarm| swarm.peers().all(is_settled), |_, _| {}));
+    let told = swarm.peer(0).snapshot().held.expect("it is backed");
+    for index in 1..PEERS {
+        swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed + lacking <= told.closed);
+    }
+    swarm.meddle =
+        Box::new(|at, work| (at == 0 && matches!(work, Work::Load(_))).then_some(Mishap::Takes(10 * RECOVERY)));
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    (2..PEERS).for_each(|index| swarm.hide(index));
+    swarm.freeze(1, NAP);
+    swarm.run(NAP, |_| false, |_, _| {});
+    assert_eq!(swarm.peer(2).snapshot().assurance.waits, Some(Wait::Backed { epoch: told.epoch }));
+    swarm.reboot(1);
+    (swarm, told)
+}
+
+/// By the draw, it is in some of these plays the swarm's host, and so keeps its seat.
+#[test]
+fn a_host_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_dialable_peer_has_come() {
+    for seed in 0..16 {
+        let (mut swarm, told) = hosted_until_a_sound_peer_comes(seed, 1);
+        let go_on = |swarm: &Swarm| {
+            swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed() && it.tip.closed > told.closed + 1)
+        };
+        assert!(swarm.run(Duration::from_secs(90), go_on, |_, _| {}), "seed {seed}: they still wait");
+        let before = &swarm.history[&told.parent];
+        assert!(descends(&swarm, &swarm.peer(1).snapshot().tip, before), "seed {seed}: two updates are lost");
+    }
+}
+
+#[test]
+fn two_backed_updates_on_a_disk_that_hangs_are_awaited_though_a_sound_dialable_peer_has_come() {
+    let (mut swarm, told) = hosted_until_a_sound_peer_comes(0, 2);
+    swarm.run(Duration::from_secs(150), |_| false, |_, _| {});
+    assert_eq!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::Backed { epoch: told.epoch }));
+}
+
+#[test]
+fn a_peer_whose_disk_hangs_as_it_starts_does_not_offer_to_be_an_orders_voter() {
+    const ASKER: usize = 2;
+    let (mut swarm, _) = hosted_until_a_sound_peer_comes(0, 2);
+    let offers = [0, 1].map(|to| {
+        let inquiry = json!({ "Visit": { "Inquire": { "anchor": swarm.peer(to).anchors().id(), "widely": false } } });
+        swarm.post_later(letter(ASKER, to, inquiry));
+        let mut offers = None;
+        swarm.run(
+            Duration::from_secs(1),
+            |_| false,
+            |_, sent| {
+                if kind(&sent.message) == "Visit.Catalogue" {
+                    offers = Some(!json!(sent.message)["Visit"]["Catalogue"]["holdings"]["voter"].is_null());
+                }
+            },
+        );
+        offers
+    });
+    assert_eq!(offers, [Some(false), Some(true)]);
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 11")]
+fn a_peer_whose_disk_hangs_as_it_starts_says_so() {
+    let (mut swarm, _) = hosted_until_a_sound_peer_comes(0, 2);
+    swarm.run(NAP, |_| false, |_, _| {});
+    let waits = swarm.peer(0).snapshot().assurance.waits;
+    assert!(matches!(waits, Some(Wait::Disk { .. })), "known issue LATE 11: it gives its wait as {waits:?}");
 }
