@@ -413,9 +413,18 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The minute after a disk has hung begins though that disk is still full (CHECK 6) | Yes: it blamed a peer one second after the only state could be read | Checked: **looser**, by that minute. A swarm now gets it also if the disk stays full, as it did if the disk had room. Nobody may be running, a wait must have had a cause, and a new test holds it to a second. It still does not ask whether this disk was the cause, so a full disk that brings no state and no vote gives the minute too. That is not tightened |
 | A peer whose disk hangs is away, in a wait for a `newer_state` (CHECK 6) | Yes: it blamed a swarm for its minute's wait for a peer that could not finish starting | Checked: **a little looser than the fix needs**. Any peer with a hung disk will do, as any absent one does, even if it had finished starting or has nothing newer. That is not tightened. Nobody may be running, and those in reach must lack the head or the highest epoch. The limit of 120 s is the same, and the reviewer has the test hold it to a second. The wait `backed` is unchanged |
 | `a_second_copy_of_the_first_peer_with_other_voters…` lets the later copy have left as a copy | Yes. It failed once under load because both copies had met one peer, after which the later is promised to leave | Yes, as a reviewer found by reading. The warning is demanded as before, and the other four must still leave without an error |
-| `a_key_that_is_offline_signs_a_request…` lists an order of era 9,000,000,000 in place of 5,000,000,000 (LOST 16) | Yes. It needs an era that is far ahead of the clock, and the smaller one now counts as a copy's, whose clock has the lead | not yet |
-| `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | not yet |
-| `test_a_huge_data_set_is_hardly_read` counts the readings in shared memory, and the fixture `compare` names no reader (WRONG 1) | No. Rows are now read in a forked child, whose list the test would not see. The count is the same | not yet |
-| HOLE 7's reproduction waits for the invited peer to join, and not for its first epoch | Yes. Since WRONG 6 a peer tells no epoch without a quorum, so the script ended before its verdict | not yet |
-| The forged calls in `hostile/handovers.rs` have the new field `is_slow`, as false (HANG 31) | No | not yet |
-| `an_owner_that_vanishes_among_thin_uplinks…` puts each of the six owners to sleep in turn, and demands of five what it did of a random one (LATE 13) | Yes. The sleeper was the group's host, whose chunks are dealt again by a muster or by the next host, with no note of a replacement. That no other is replaced after the host does not always hold, and is now an expected failure | not yet |
+| `a_key_that_is_offline_signs_a_request…` lists an order of era 9,000,000,000 in place of 5,000,000,000 (LOST 16) | Yes. It needs an era that is far ahead of the clock, and the smaller one now counts as a copy's, whose clock has the lead | Yes, checked. A clock with the lead shows about 6,100,000,000, and passes the new number in 2119. The next era must still be exactly one more |
+| `test_such_a_loop_waits_for_an_anchor_after_two_seconds_at_most` also tries one second, and is renamed (LATE 17) | No | Stricter, checked. The old case is kept as it was, and the old limit of 1.5 s could not pass the new one |
+| `test_a_huge_data_set_is_hardly_read` counts the readings in shared memory, and the fixture `compare` names no reader (WRONG 1) | No. Rows are now read in a forked child, whose list the test would not see. The count is the same | Yes, checked. The same data set and the same exact count. The fixture now reads rows as a user's peer does |
+| HOLE 7's reproduction waits for the invited peer to join, and not for its first epoch | Yes. Since WRONG 6 a peer tells no epoch without a quorum, so the script ended before its verdict | Yes, checked. The peer must still be back among the three, and the verdict and its 45 s are the same. It passes at 664a2e2, and was not run on a build that has the bug |
+| The forged calls in `hostile/handovers.rs` have the new field `is_slow`, as false (HANG 31) | No | Yes, checked. The attacks and assertions are the same, and the control shows that the calls are still well formed |
+| `an_owner_that_vanishes_among_thin_uplinks…` puts each of the six owners to sleep in turn, and demands of five what it did of a random one (LATE 13) | Yes. The sleeper was the group's host, whose chunks are dealt again by a muster or by the next host, with no note of a replacement. That no other is replaced after the host does not always hold, and is now an expected failure | Checked: the same seed, links and limit, and five plays for one. The old play was traced at f75d983: the round is begun again 2.8 s after the sleep, with no note. But **the sixth play is held to nothing**, and may be any of them. That is not tightened |
+| The new rule `backed_epoch_lies_between_saved_and_epoch` gives a new `saved` 3 s. Its first draft gave none, and failed on four answers | In part. [The documents](../docs/history.md) say that a new epoch is not backed for about a second, but also that one which the floor has reached is. A peer works out what is backed before it announces an epoch, so `backed_epoch` lags until its next step. That promises too little, and never too much | **No, it is looser than it needs to be**, a reviewer found. It allows 3 s for the documents' one, and excuses an epoch that is not new: its honest record has epoch 12, with 10 saved and 9 backed. With seed 7201 the draft fails on three answers of 33,733, each the first of its epoch, and mended within 0.22 s. That is not tightened. No older rule is loosened |
+| The check from outside reads `backed_epoch`: its client asks for the status with every answer that it records after a step, and `backed_epochs_are_kept` is split | No | Yes, checked. That rule judges the same answers as before, and `backing_lapses_in_time` judges more. A client asks for its status up to three times a second more. No case, limit or seed has changed |
+| The expected failure of LOST 18 in `in_time.rs` becomes a test, and asks the log for a branch's merit, not its newest anchor | Yes. The late floor is in no anchor | Yes, checked. Peers choose their branch by the same function. The anchors and the two branches are the same |
+| `a_former_holder_keeps_its_journal…` reads the end that `synced` now gives by itself, and the tests of the uplink lend their context mutably | No: the functions have changed | Yes, checked: no value or assertion has changed |
+| The model in `keeping.rs` has a holder with a full disk (HANG 30), `hostile/swarm.rs` a disk with room for only so many states, and `crowds.rs` is split (HOLE 12) | No | Yes, checked. The old tests use none of the new settings, and take the same steps |
+| The model in `overruling.rs` has a sixth seal, a third head and a second property (LOST 18), and the visitor's scripted peers can have a late floor | No | Yes, checked. The model has every old step and property. The old scripts have no late floor |
+| `a_quorum_meets_though_the_disk_of_the_only_dialable_peer_hangs…` and LATE 30's expected failure become tests in `meeting_again.rs`. LATE 11's new one demands training, with a hang of 250 s | No | Yes, checked. The two have the same swarms, faults, limits and 20 seeds. The longer hang is only in the new expected failure |
+| The expected failures of WRONG 12 and WRONG 26 become tests that demand more | No | Stricter, checked. The first demands the new state, where either whole one would do. The second also tries without `--offline`, and demands the refusal |
+| Two tests of a backup's lead were replaced in 12ee7ec, and are back since its rule was undone (LOST 16). That rule's own two tests went with it | No | The old two are back word for word. What the removed ones demanded of two folders is now a test and an expected failure. That an order goes by its voters' clocks is no longer promised |

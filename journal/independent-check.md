@@ -364,3 +364,19 @@ The checker judged 168,937 answers and 1,029 saved checkpoints, and recomputed a
   - In nine, a trainer read `backed` for parameters that the swarm had passed during its batch, just after a pause of 0.11 s or less. That is WRONG 9: backed is not newest.
   - In one, `swarmstep status` called a running peer stopped, two minutes after its disk had room again. It had started on a full disk. That is [the cost of HANG 19](bugs/hang-19-refusals-to-start.md#cost), and lasts until the peer is restarted.
   - In two, `audit` rightly refused a log that the mix had damaged. In one more, and in one of the nine, a rule of the second checker did not allow for rollbacks.
+
+## At 664a2e2
+
+On 2027-01-06, on a release build, by another who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 7201: each once, five at a time, at a load average of 21 to 65.
+**Of 33 runs 30 held and 3 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 87,201 answers and 501 saved checkpoints, and recomputed all 4,442 updates,
+through 580 kills, 588 pauses, 49 blackouts and 29 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `blinks` | WRONG 9 | After pauses of 0.55 to 1.49 s, five backed answers are one or two epochs below what is saved. All are in the final history |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+- **`home-storm` and `one-bad-pair` held.** They had failed on LATE 17 with seed 7102, but under more load than this.
+- **What the rules excused.** A second reading, with no allowances, found updates that were backed or saved missing from the final history in three runs. The blackout of `sleeper-and-last-update` lost one backed epoch,
+  `rollback` undid 20 saved updates, and the order in `recovered-too-soon` gave up 38, with a warning (L9). In three of 33,733 answers `backed_epoch` was one below `saved`, for 0.22 s at most ([changed-tests.md](changed-tests.md#later-changes)).
+- **Later commits were not checked.** They include the fixes of HANG 31 and HANG 33, and further ones of LATE 13 and LOST 18. Of the reproductions only the script of HOLE 7 was run, and it passed.
