@@ -18,6 +18,6 @@ shape = PRESETS[args.preset]
 data, _ = text.load(args.text, shape.context_bytes)
 model = GPT(shape)
 swarmstep.save_weights(model, args.out)
-swarmstep.save_fingerprint(data, args.out.with_name("rows.json"))
+swarmstep.save_fingerprint(data.rows, args.out.with_name("rows.json"))
 print(f"Wrote {sum(parameter.numel() for parameter in model.parameters()):,} parameters to {args.out}.")
 print(f"The run's TOML file should say: rows = {len(data)}")

@@ -25,7 +25,7 @@ shape = PRESETS[args.preset]
 data, held_out = text.load(args.text, shape.context_bytes)
 model = GPT(shape).to(args.device)
 optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
-loader = DataLoader(data, batch_sampler=optimizer.sampler(data, args.batch_size))  # 2: not shuffle=True
+loader = DataLoader(data, batch_sampler=optimizer.sampler(data.rows, args.batch_size))  # 2: not shuffle=True
 
 with SummaryWriter(args.folder / "tensorboard") as board:
     for rows in loader:

@@ -23,7 +23,7 @@ config = AutoConfig.from_pretrained(Path(__file__).parent)
 data, _ = text.load(args.text, config.max_position_embeddings - 1)
 model = AutoModelForCausalLM.from_config(config).to(args.device)
 optimizer = swarmstep.Optimizer(model, args.invitation, folder=args.folder)  # 1: not torch.optim.AdamW
-loader = DataLoader(data, batch_sampler=optimizer.sampler(data, args.batch_size))  # 2: not shuffle=True
+loader = DataLoader(data, batch_sampler=optimizer.sampler(data.rows, args.batch_size))  # 2: not shuffle=True
 
 with SummaryWriter(args.folder / "tensorboard") as board:
     for rows in loader:

@@ -34,6 +34,7 @@ Both failed before.
 A fifth found that Ctrl-C during the wait ended the child without storing its newest state. A handler now closes the peer, as for SIGTERM:
 `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`. That tester also found that a thread which joins all others joined the waiting thread, and each waited for the other for ever.
 Such a join now returns at once, and the waiting thread ends once the peer is closed: `test_a_childs_thread_may_wait_for_all_the_others`. Both failed before.
+A sixth hung a thread that polled `is_alive()` of all others. The waiting thread now seems ended to those that it waits for: `test_it_may_poll_them_too_while_its_peer_is_open`, which failed before.
 
 ## Cost
 

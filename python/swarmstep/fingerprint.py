@@ -1,29 +1,28 @@
 """A data set's fingerprint, by which a peer tells whether it has the organiser's rows in the organiser's order.
 
-A hash would refuse sound loops, whose rows are augmented at random or rounded otherwise. So each part of a few rows is
-reduced to a *sketch*, a short vector that keeps distances, and rows are read twice to see how much they vary by
-themselves. See journal/bugs/wrong-01-data-sets-of-different-lengths.md.
+A hash would refuse rows that are only rounded otherwise. So each part of a few rows is reduced to a *sketch*, a short
+vector that keeps distances. Only plain data is read, such as a tensor or a list: running a data set's own code, in this
+process or in a forked one, has broken sound loops. See journal/bugs/wrong-01-data-sets-of-different-lengths.md.
 """
 
 import base64
+import bisect
 import dataclasses
 import hashlib
 import json
 import os
-import re
 import sys
 import warnings
-from collections.abc import Iterator, Mapping, Sequence, Sized
-from contextlib import suppress
-from itertools import islice
+from collections import UserDict
+from collections.abc import Iterator, Sized
+from itertools import islice, takewhile
+from pathlib import PurePath
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import isolation
 from .errors import DataSetError
-from .records import Values
 
 FORMAT = "swarmstep fingerprint 1"
 ROWS_READ = 32
@@ -33,52 +32,57 @@ MOST_PARTS = 8
 MOST_VALUES = 1 << 18
 """Of a part."""
 MOST_FOREIGN_ROWS = ROWS_READ // 4
-"""Augmentation that is fixed for each peer can make a few rows look like others."""
-USUAL_SHARE = 0.9
-"""Of the rows, whose changes between two readings set what is usual. The largest change would hide too much."""
+"""Masking or noise that each peer has added can make a few rows look like others."""
 ROUNDING = 0.02
-"""The share of the usual distance between two rows that a narrower float type, or another decoder, may move one."""
+"""The share of the usual distance between two rows that another decoder may move one."""
 MOST_SUM_WEIGHT = 10
 """In a second comparison no sum counts for more than so many usual ones. A column of times would hide the rest."""
 FLOAT_ERROR = 1e-6
 """The share of a sum's size by which float32 arithmetic may move it."""
 NARROW_FLOAT_ERROR = 2**-8
 """The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
-PATH = re.compile(r'.*[/\\]([^/\\<>"|\n]{0,254}[^/\\<>"|\s.!?])[/\\]?')
-"""A line that ends in what may be a file's name. Only the name decides, so that the folder cannot."""
-MOST_PATH_LENGTH = 4096
+ADVICE = "the array, tensor or list that its rows are made from, such as the list of its files"
 
-Sketches = dict[str, Values]
-"""One reading of a row, by the names of its parts."""
+
+@dataclasses.dataclass
+class _Part:
+    """One part of all the rows that were read."""
+
+    sketches: NDArray[np.float64]
+    precision: float
+    """The share of a value by which its type may have rounded it."""
+
+
+class _NotPlainError(Exception):
+    """Reading a row would run the data set's own code."""
 
 
 def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     """Writes the file that `fingerprint` names in a run's TOML file.
 
-    `data` is what the volunteers' loops give to `sampler` or `draw`. It replaces a file that this function wrote, and
-    raises `FileExistsError` for any other.
+    `data` is what the volunteers' loops give to `sampler` or `draw`: an array, a tensor, a list, or a `TensorDataset`,
+    `Subset` or `ConcatDataset` of those. It replaces a file that this function wrote, and raises `FileExistsError` for
+    any other.
     """
     if os.path.lexists(path) and not _is_fingerprint(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and is no fingerprint: remove it first")
     try:
-        parts = _read(data, _rows(len(data)), may_change_it=not hasattr(os, "fork")) if _has_rows(data) else {}
-    except OSError as error:
-        raise DataSetError(
-            f"these rows could not be read, as {error}. If they can be read only in this process, give this function "
-            "and sampler() what they are made from, such as the list of their files"
-        ) from error
-    telling = [name for name, readings in parts.items() if _noise(readings, USUAL_SHARE) < _spread(readings[0])]
+        parts = _read(data) if _has_rows(data) else {}
+    except _NotPlainError as error:
+        raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
+    telling = dict(islice(((name, it) for name, it in parts.items() if _spread(it.sketches) > 0), MOST_PARTS))
     if not telling:
         raise DataSetError(
-            "these rows cannot be told apart, as they hold no numbers or text, are all alike, or change too much at "
-            "each reading: give this function and sampler() what they are made from, such as the list of their files"
+            "these rows cannot be told apart, as they hold no numbers or text, or are all alike: give this function "
+            "and sampler() what they are made from, such as the list of their files"
         )
-    rotated = (_compare(np.roll(parts[name], 1, axis=1), parts[name])[1] for name in telling[:MOST_PARTS])
+    rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
     if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
         warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
-    encoded = {name: base64.b64encode(parts[name].astype("<f4").tobytes()).decode() for name in telling[:MOST_PARTS]}
+    encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
+    precisions = {name: it.precision for name, it in telling.items()}
     with open(path, "w", encoding="utf-8") as file:
-        json.dump({"format": FORMAT, "rows": len(data), "parts": encoded}, file)
+        json.dump({"format": FORMAT, "rows": len(data), "parts": encoded, "precisions": precisions}, file)
 
 
 def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
@@ -92,21 +96,22 @@ def check(fingerprint: str | None, data: Sized) -> None:
     """Raises `DataSetError` if `data` is plainly not the run's, and warns if it may not be."""
     if fingerprint is None or not _has_rows(data):
         return
-    rows = _rows(len(data))
     try:
-        ours = _read(data, rows)
-    except Exception as error:
-        # If the loop cannot read them either, it will say so itself.
-        return warnings.warn(f"the data set was not compared with the run's: {error}", stacklevel=3)
-    theirs = {name: text for name, text in json.loads(fingerprint)["parts"].items() if name in ours}
+        ours = _read(data)
+    except _NotPlainError as error:
+        advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
+        return warnings.warn(f"the data set was not compared with the run's, as {error}: {advice}", stacklevel=3)
+    noted = json.loads(fingerprint)
+    theirs = {name: text for name, text in noted["parts"].items() if name in ours}
     if not theirs:
         return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
-    doubt = None
+    rows, doubt = _rows(len(data)), None
     for name, text in theirs.items():
-        runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ours[name].shape).astype(np.float64)
-        differs, is_foreign = _compare(ours[name], runs)
-        # Some data sets give a blank for a row that they cannot read, as may happen in the child alone.
-        if is_foreign.sum() > MOST_FOREIGN_ROWS and _spread(ours[name][0]) > 0:
+        runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ROWS_READ, -1).astype(np.float64)
+        # Two sides with one type have rounded alike.
+        precisions = {noted["precisions"][name], ours[name].precision}
+        differs, is_foreign = _compare(ours[name].sketches, runs, max(precisions) if len(precisions) > 1 else 0)
+        if is_foreign.sum() > MOST_FOREIGN_ROWS:
             raise DataSetError(
                 f"{is_foreign.sum()} of the {ROWS_READ} rows that were compared are not the run's, such as "
                 f"data[{rows[is_foreign.argmax()]}]{name}: every peer needs the organiser's data in the same order. If "
@@ -118,30 +123,31 @@ def check(fingerprint: str | None, data: Sized) -> None:
         warnings.warn(f"{doubt}: check that you have the organiser's data in the same order", stacklevel=3)
 
 
-def _compare(ours: NDArray[np.float64], runs: NDArray[np.float64]) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """For each row, whether it differs from the run's by far more than chance explains, and whether it is foreign.
+def _compare(
+    ours: NDArray[np.float64], runs: NDArray[np.float64], narrowing: float
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """For each row, whether it differs from the run's by more than a little, and whether it is foreign.
 
-    A foreign row differs by more than most do between two readings, and is no nearer to the run's than to another.
+    A foreign row differs by more than a narrower type explains, and is no nearer to the run's than to another.
     """
     # A label or a token is one whole number. Nothing rounds it, and the next is as unlike it as any other.
-    is_exact = not runs[..., 1:].any() and not (runs % 1).any()
+    is_exact = not narrowing and not runs[:, 1:].any() and not (runs % 1).any()
     # Large sums may hide the others, or may be all that tells rows apart, so both ways are tried.
-    scales = [(np.ones(SKETCH_VALUES), FLOAT_ERROR), (_weights(runs[0]), NARROW_FLOAT_ERROR)]
-    ways = [_compare_once(ours * weights, runs * weights, is_exact, error) for weights, error in scales]
+    scales = [(np.ones(SKETCH_VALUES), FLOAT_ERROR), (_weights(runs), NARROW_FLOAT_ERROR)]
+    ways = [_compare_once(ours * weights, runs * weights, is_exact, error, narrowing) for weights, error in scales]
     differs, is_foreign = max(ways, key=lambda it: (it[1].sum() > MOST_FOREIGN_ROWS, it[0].any()))
     return differs, is_foreign
 
 
 def _compare_once(
-    ours: NDArray[np.float64], runs: NDArray[np.float64], is_exact: bool, error: float
+    ours: NDArray[np.float64], runs: NDArray[np.float64], is_exact: bool, error: float, narrowing: float
 ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    # From each of our rows to each of the run's, by their nearest readings.
-    distances = np.linalg.norm(ours[:, None, :, None] - runs[None, :, None, :], axis=-1).min(axis=(0, 1))
+    distances = np.linalg.norm(ours[:, None] - runs, axis=-1)
     own = distances.diagonal().copy()
     np.fill_diagonal(distances, np.inf)
-    usual, most = (max(_noise(ours, share), _noise(runs, share)) for share in (USUAL_SHARE, 1))
-    rounding = (0 if is_exact else ROUNDING * _spread(runs[0])) + error * np.abs(runs).max()
-    return own > 2 * most + rounding, (own > usual + rounding) & (is_exact | (distances.min(axis=1) <= own))
+    rounding = (0 if is_exact else ROUNDING * _spread(runs)) + error * np.abs(runs).max()
+    is_far = own > rounding + narrowing * np.linalg.norm(runs, axis=-1)
+    return own > rounding, is_far & (is_exact | (distances.min(axis=1) <= own))
 
 
 def _weights(sketches: NDArray[np.float64]) -> NDArray[np.float64]:
@@ -152,11 +158,6 @@ def _weights(sketches: NDArray[np.float64]) -> NDArray[np.float64]:
     sizes = spreads + NARROW_FLOAT_ERROR / ROUNDING * np.abs(sketches).max(axis=0)
     most = MOST_SUM_WEIGHT * np.quantile(sizes[spreads > 0], 0.5, method="lower")
     return np.asarray(most / np.maximum(sizes, most))
-
-
-def _noise(readings: NDArray[np.float64], share: float) -> float:
-    """The most that this share of the rows have moved between two readings."""
-    return float(np.quantile(np.linalg.norm(readings[0] - readings[1], axis=-1), share))
 
 
 def _spread(sketches: NDArray[np.float64]) -> float:
@@ -170,63 +171,85 @@ def _has_rows(data: Sized) -> bool:
 
 
 def _rows(count: int) -> list[int]:
-    """The rows to read, twice over: one from each of so many equal stretches, at a place that follows no period."""
+    """The rows to read: one from each of so many equal stretches, at a place that follows no period."""
     places = [int.from_bytes(hashlib.sha256(bytes([at])).digest()[:8], "little") for at in range(ROWS_READ)]
-    return 2 * [(at * count + place % count) // ROWS_READ for at, place in enumerate(places)]
+    return [(at * count + place % count) // ROWS_READ for at, place in enumerate(places)]
 
 
-def _parts(readings: list[Sketches]) -> dict[str, NDArray[np.float64]]:
-    """The sketches of each part that all rows have, by reading and by row."""
-    names = [name for name in readings[0] if all(name in it for it in readings)]
-    return {name: np.array([it[name] for it in readings], np.float64).reshape(2, ROWS_READ, -1) for name in names}
+def _read(data: Sized) -> dict[str, _Part]:
+    """The parts that all the rows have, by name."""
+    rows = [dict(islice(_values(_row(data, at), "", depth=4), 4 * MOST_PARTS)) for at in _rows(len(data))]
+    return {name: _part([it[name] for it in rows]) for name in rows[0] if all(name in it for it in rows)}
 
 
-def _read(data: Any, rows: list[int], may_change_it: bool = False) -> dict[str, NDArray[np.float64]]:
-    """Reads rows in a forked child, unless no code of the user's would run. A child could not read those on a GPU."""
+def _row(data: Any, at: int) -> object:
+    """Goes by exact types, since a subclass may read its rows in a way of its own."""
+    kind, torch = type(data), sys.modules.get("torch")
+    if kind in (list, tuple, range, np.ndarray, np.memmap) or (torch and kind is torch.Tensor):
+        return data[at]
+    if torch and kind is torch.utils.data.TensorDataset:
+        return tuple(_row(it, at) for it in data.tensors)
+    if torch and kind is torch.utils.data.Subset:
+        inner: Any = _row(data.indices, at)
+        return _row(data.dataset, int(inner))
+    if torch and kind is torch.utils.data.ConcatDataset:
+        which = bisect.bisect_right(data.cumulative_sizes, at)
+        return _row(data.datasets[which], at - (data.cumulative_sizes[which - 1] if which else 0))
+    raise _NotPlainError(f"a {kind.__name__} is no plain array, tensor or list")
+
+
+def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
+    """The texts, arrays and tensors in a row. Anything else is left out."""
     torch = sys.modules.get("torch")
-    if may_change_it or type(data) in (np.ndarray, *([torch.Tensor, torch.utils.data.TensorDataset] if torch else [])):
-        return _parts([sketch(data[row]) for row in rows])
-    return _parts(isolation.map_in_child(lambda row: sketch(data[row]), rows))
-
-
-def sketch(row: object) -> Sketches:
-    """Each value of a part is added to one of the sketch's, with a sign that follows from its place."""
-    sketches = {}
-    for name, values in islice(_values(row, "", depth=4), 4 * MOST_PARTS):
-        finite = np.nan_to_num(values[:MOST_VALUES].astype(np.float64), posinf=0, neginf=0).clip(-1e30, 1e30)
-        mixed = np.arange(1, len(finite) + 1, dtype=np.uint64)
-        for _ in range(3):
-            mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0xD1342543DE82EF95)
-        signed = np.where(mixed >> np.uint64(63), -finite, finite)
-        sketches[name] = np.bincount(np.arange(len(finite)) % SKETCH_VALUES, signed, SKETCH_VALUES).astype(np.float32)
-    return sketches
-
-
-def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, NDArray[Any]]]:
-    """The numbers and the text in a row, as flat arrays. Anything else is left out."""
-    if isinstance(part, os.PathLike):
-        part = os.fsdecode(part)
-    if isinstance(part, str):
-        if len(part) <= MOST_PATH_LENGTH and (path := PATH.fullmatch(part)):
-            # Each machine has the files in a folder of its own.
-            part = path[1]
-        part = part[:MOST_VALUES].encode(errors="replace")
-    if isinstance(part, bytes):
-        part = np.frombuffer(part, np.uint8)
-    elif (torch := sys.modules.get("torch")) and isinstance(part, torch.Tensor):
-        if part.layout != torch.strided or part.is_complex():
-            return
-        part = part.detach().reshape(-1)[:MOST_VALUES].cpu().double().numpy()
-    elif dataclasses.is_dataclass(part):
-        part = {field.name: getattr(part, field.name) for field in dataclasses.fields(part)}
-    if isinstance(part, Mapping):
-        inner = [(f"{name}[{key!r}]", value) for key, value in islice(part.items(), 4 * MOST_PARTS)]
-    elif isinstance(part, Sequence) and not all(isinstance(it, int | float) for it in islice(part, MOST_VALUES)):
-        inner = [(f"{name}[{at}]", value) for at, value in enumerate(islice(part, 4 * MOST_PARTS))]
-    else:
-        inner = []
-        with suppress(TypeError, ValueError):
-            if (values := np.asarray(part)).dtype.kind in "biuf":
-                yield name, values.reshape(-1)
+    if isinstance(part, UserDict):
+        part = part.data
+    elif dataclasses.is_dataclass(type(part)):
+        part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
+    inner = []
+    if isinstance(part, str | PurePath):
+        yield name, str(part)[:MOST_VALUES]
+    elif isinstance(part, bytes):
+        yield name, np.frombuffer(part, np.uint8)
+    elif isinstance(part, dict):
+        inner = [(f"{name}[{key!r}]", value) for key, value in islice(dict.items(part), 4 * MOST_PARTS)]
+    elif isinstance(part, list | tuple) and not all(isinstance(it, int | float) for it in part[:MOST_VALUES]):
+        inner = [(f"{name}[{at}]", value) for at, value in enumerate(part[: 4 * MOST_PARTS])]
+    elif isinstance(part, int | float | list | tuple | np.ndarray | np.generic):
+        if (values := np.asarray(part)).dtype.kind in "biuf":
+            yield name, values
+    elif torch and type(part) is torch.Tensor:
+        is_dense = part.layout == torch.strided and not (part.is_nested or part.is_quantized or part.is_meta)
+        if is_dense and not part.is_complex():
+            yield name, part
     for inner_name, value in inner if depth else []:
         yield from _values(value, inner_name, depth - 1)
+
+
+def _part(rows: list[Any]) -> _Part:
+    # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
+    folders = [it.replace("\\", "/").split("/")[:-1] for it in rows if isinstance(it, str)]
+    shared = takewhile(lambda names: len(set(names)) == 1, zip(*folders, strict=False))
+    skipped = sum(len(names[0]) + 1 for names in shared)
+    sketches, precision = [], 0.0
+    for row in rows:
+        if isinstance(row, str):
+            row = np.frombuffer(row[skipped:].replace("\\", "/").encode(errors="replace"), np.uint8)
+        if isinstance(row, np.ndarray):
+            precision = max(precision, float(np.finfo(row.dtype).eps) if row.dtype.kind == "f" else 0)
+            values = row.flat[:MOST_VALUES]
+        else:
+            precision = max(precision, sys.modules["torch"].finfo(row.dtype).eps if row.is_floating_point() else 0)
+            values = row.detach().reshape(-1)[:MOST_VALUES].cpu().double().resolve_neg().numpy()
+        sketches.append(_sketch(values))
+    # A sketch is kept as float32, so a finer type counts as exact.
+    return _Part(np.array(sketches, np.float64), precision if precision > FLOAT_ERROR else 0)
+
+
+def _sketch(values: NDArray[Any]) -> NDArray[np.float32]:
+    """Each value is added to one of the sketch's, with a sign that follows from its place."""
+    finite = np.nan_to_num(values.astype(np.float64), posinf=0, neginf=0).clip(-1e30, 1e30)
+    mixed = np.arange(1, len(finite) + 1, dtype=np.uint64)
+    for _ in range(3):
+        mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0xD1342543DE82EF95)
+    signed = np.where(mixed >> np.uint64(63), -finite, finite)
+    return np.bincount(np.arange(len(finite)) % SKETCH_VALUES, signed, SKETCH_VALUES).astype(np.float32)

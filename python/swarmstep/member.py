@@ -317,6 +317,10 @@ class _Closer(threading.Thread):
         if threading.current_thread() not in _awaited_threads():
             super().join(timeout)
 
+    def is_alive(self) -> bool:
+        """False to a thread that this one waits for. A program may poll all threads that it finds."""
+        return super().is_alive() and threading.current_thread() not in _awaited_threads()
+
     def _is_open(self) -> bool:
         return (alive := self._node()) is not None and alive.is_open()
 

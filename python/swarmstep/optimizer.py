@@ -122,7 +122,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         sampler has no end, unless `batches` gives it a length. It replaces any that was made before. If a prefetcher
         stands between the DataLoader and the loop, `ahead` is the number of batches that it holds at each step.
 
-        If the run has a fingerprint, the first pass begins by comparing a few rows of `data` with it.
+        If the run has a fingerprint, the first pass begins by comparing a few rows of `data` with it. That takes an
+        array, a tensor or a list: in place of a `Dataset` of your own, give the one that its rows are made from.
         """
         self._node.use_rows(len(data))
         check = functools.partial(fingerprint.check, self.run.fingerprint, data)

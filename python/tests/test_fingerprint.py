@@ -1,22 +1,18 @@
-"""A peer whose data set is not the organiser's is refused, and one whose rows only vary in a sound way is not."""
+"""A peer whose data set is not the organiser's is refused, and one whose rows are only rounded otherwise is not."""
 
 import multiprocessing
 import os
-import random
-import socket
 import subprocess
-import threading
 import warnings
 
 import numpy as np
-import psutil
 import pytest
 import swarmstep
 import torch
 from runs import COMMAND, KnownIssue
 from swarmstep import fingerprint
 from torch import nn
-from torch.utils.data import DataLoader, Dataset, Subset, TensorDataset
+from torch.utils.data import ConcatDataset, DataLoader, Dataset, Subset, TensorDataset
 
 ROWS = 1024
 _numbers = np.random.default_rng(0)
@@ -39,22 +35,10 @@ class Made(Dataset):
         return self.make(row)
 
 
-def masked(row, numbers=np.random):
-    return torch.where(torch.from_numpy(numbers.random(128) < 0.15), 0, TOKENS[row])
-
-
-def flipped(row, chance=0.5):
-    return IMAGES[row].flip(0) if random.random() < chance else IMAGES[row], row % 10
-
-
 @pytest.fixture
 def compare(tmp_path):
-    random.seed(0), np.random.seed(0), torch.manual_seed(0)
-
     def compare(organisers, volunteers):
         swarmstep.save_fingerprint(organisers, tmp_path / "rows.json")
-        # As on another machine.
-        random.seed(1), np.random.seed(1), torch.manual_seed(1)
         fingerprint.check((tmp_path / "rows.json").read_text(), volunteers)
 
     return compare
@@ -107,11 +91,9 @@ SETS = {
     "bytes with a period": torch.arange(ROWS) % 256,
     "text": [f"{row} times 7 is {7 * row}" for row in range(ROWS)],
     "lists in dictionaries": [{"ids": it.tolist(), "mask": [1] * 128} for it in TOKENS],
-    "masked": Made(masked),
-    "flipped": Made(flipped),
-    "seldom flipped": Made(lambda row: flipped(row, 0.02)),
-    "noisy": Made(lambda row: IMAGES[row] + 0.1 * torch.randn(8, 8)),
-    "cropped, with labels": Made(lambda row: (TOKENS[row].roll(random.randrange(128))[:16], row % 10)),
+    "float16": IMAGES.half(),
+    "tensors with labels": TensorDataset(IMAGES, LABELS),
+    "two in a row": ConcatDataset([IMAGES[:300], Subset(IMAGES, range(300, ROWS))]),
 }
 
 
@@ -133,16 +115,33 @@ def test_other_contents_under_the_same_labels_are_refused(compare):
 @pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize(
     "data",
-    [IMAGES.nextafter(IMAGES + 1), IMAGES.bfloat16(), IMAGES.numpy(), Made(lambda it: flipped(it)[0]), range(ROWS)],
-    ids=["last bit", "bfloat16", "numpy", "augmented only here", "a length"],
+    [
+        IMAGES.nextafter(IMAGES + 1),
+        IMAGES.bfloat16(),
+        IMAGES.numpy(),
+        ConcatDataset([IMAGES[:9], IMAGES[9:]]),
+        range(ROWS),
+    ],
+    ids=["last bit", "bfloat16", "numpy", "in two pieces", "a length"],
 )
-def test_rounding_augmentation_and_a_bare_length_pass_in_silence(compare, data):
+def test_rounding_and_a_bare_length_pass_in_silence(compare, data):
     compare(IMAGES, data)
+
+
+@pytest.mark.filterwarnings("ignore:some rows differ")
+@pytest.mark.parametrize("narrow", [torch.float16, torch.bfloat16])
+@pytest.mark.parametrize("mean", [30, 1000])
+@pytest.mark.parametrize("shape", [(), (2,), (8,)])
+def test_a_narrower_type_on_either_side_is_not_refused(compare, narrow, mean, shape):
+    table = mean + torch.randn(ROWS, *shape, generator=torch.Generator().manual_seed(0))
+    compare(table, table.to(narrow))
+    if table.to(narrow).unique().numel() > 8:
+        compare(table.to(narrow), table)
 
 
 def test_masking_that_is_fixed_for_each_peer_is_only_warned_of(compare):
     def masked_by(seed):
-        return Made(lambda row: masked(row, np.random.default_rng([seed, row])))
+        return torch.where(torch.from_numpy(np.random.default_rng(seed).random(TOKENS.shape) < 0.15), 0, TOKENS)
 
     with pytest.warns(UserWarning, match="rows differ"):
         compare(masked_by(0), masked_by(1))
@@ -159,6 +158,13 @@ def test_so_may_those_that_strings_name_whatever_is_on_the_disk(compare, folder)
     compare(*([f"{it}clip {row * 7919}" for row in range(ROWS)] for it in ("/mnt/ann/", folder)))
 
 
+@pytest.mark.parametrize("form", ["/mnt/ann/{}/0.png", "train/{}/0.png", "12/{}/2020"])
+def test_what_tells_strings_apart_may_come_before_their_last_slash(compare, form):
+    names = [form.format(row) for row in range(ROWS)]
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(names, Subset(names, SHUFFLED))
+
+
 @pytest.mark.filterwarnings("error")
 def test_a_list_of_files_passes_whether_or_not_they_are_there(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
@@ -169,104 +175,56 @@ def test_a_list_of_files_passes_whether_or_not_they_are_there(tmp_path, monkeypa
     fingerprint.check((tmp_path / "rows.json").read_text(), names)
 
 
-@pytest.mark.parametrize("make", [lambda row: 1 / 0, lambda row: {"other": row}])
-def test_rows_that_cannot_be_compared_are_warned_of(compare, make):
+def test_rows_with_other_parts_are_warned_of(compare):
     with pytest.warns(UserWarning, match="not compared"):
-        compare(IMAGES, Made(make))
+        compare(IMAGES, [{"other": row} for row in range(ROWS)])
 
 
 def test_a_huge_data_set_is_hardly_read(compare):
-    read = multiprocessing.Value("i")
-
-    def count(row):
-        read.value += 1
-        return row % 1009
-
-    huge = Made(count, 10**15)
+    huge = Subset(range(10**15), range(10**15))
     compare(huge, huge)
-    assert read.value == 4 * fingerprint.ROWS_READ
 
 
-class Augmented(Made):
-    """It draws from every kind of generator, and notes which process has opened it."""
+class Lazy:
+    """It counts each attempt to read it."""
 
-    def __init__(self):
-        self.own = [random.Random(0), np.random.default_rng(0), np.random.RandomState(0), torch.Generator()]
-        self.rows, self.opened_by = ROWS, None
+    reads = 0
 
-    def draws(self):
-        plain = [it.random() for it in [random, np.random, *self.own[:3]]]
-        return [*plain, torch.rand(()).item(), torch.rand((), generator=self.own[3]).item()]
+    def __len__(self):
+        return ROWS
 
-    def __getitem__(self, row):
-        self.opened_by = self.opened_by or os.getpid()
-        assert self.opened_by == os.getpid()
-        return IMAGES[row] + 0.01 * sum(self.draws())
+    def __getitem__(self, _):
+        Lazy.reads += 1
+        return 0
 
-
-@pytest.mark.filterwarnings("error:the data set")
-@pytest.mark.parametrize("workers", [0, 1])
-def test_the_loop_gets_the_same_random_numbers_and_its_workers_open_their_own_files(office, workers):
-    optimizer = office.first(begin(office, Augmented()))
-
-    def draws_after_a_batch(is_compared):
-        random.seed(0), np.random.seed(0), torch.manual_seed(0)
-        data = Augmented()
-        sampler = optimizer.sampler(data if is_compared else range(ROWS), 1)
-        for _ in range(2):
-            next(iter(DataLoader(data, batch_sampler=sampler, num_workers=workers)))
-        return data.draws()
-
-    assert draws_after_a_batch(True) == draws_after_a_batch(False)
+    def __array__(self, *_, **__):
+        Lazy.reads += 1
+        return np.zeros(1)
 
 
-class Opened(Made):
-    """It opens its file at the first reading, so that each worker has its own."""
-
-    def __init__(self, path):
-        path.write_bytes(IMAGES.numpy().tobytes())
-        self.path, self.rows, self.file = path, ROWS, None
-
-    def __getitem__(self, row):
-        self.file = self.file or self.path.open("rb")
-        self.file.seek(512 * row)
-        return np.frombuffer(self.file.read(512))
+class LazyTensors(Lazy, TensorDataset):
+    pass
 
 
-@pytest.mark.filterwarnings("error:the data set")
-@pytest.mark.parametrize("reader", ["save_fingerprint", "draw", "sampler"])
-def test_no_file_is_left_open_for_later_workers_to_share(office, tmp_path, reader):
-    data, children = Opened(tmp_path / "rows"), set(psutil.Process().children())
-    model = begin(office, data if reader == "save_fingerprint" else IMAGES)
-    if reader == "draw":
-        office.first().draw(4, data=data)
-    elif reader == "sampler":
-        next(iter(office.first(model).sampler(data, 4)))
-    assert data.file is None and set(psutil.Process().children()) <= children
-
-
-@pytest.mark.filterwarnings("error")
-def test_a_file_that_is_open_already_is_read_and_keeps_its_place(compare, tmp_path):
-    data = Opened(tmp_path / "rows")
-    data[0]
-    with data.file:
-        place = data.file.raw.tell()
+@pytest.mark.parametrize(
+    "data",
+    [
+        Lazy(),
+        LazyTensors(IMAGES),
+        Subset(Lazy(), SHUFFLED),
+        Subset(IMAGES, Lazy()),
+        ConcatDataset([Lazy()]),
+        [Lazy()] * ROWS,
+    ],
+    ids=["own", "subclass", "subset", "indices", "joined", "in a list"],
+)
+def test_a_data_sets_own_code_is_never_run_here_or_in_a_child(compare, tmp_path, monkeypatch, data):
+    monkeypatch.setattr(os, "fork", lambda: pytest.fail("a child may hang, or share a file or a lock with the loop"))
+    with pytest.warns(UserWarning, match="not compared"):
         compare(IMAGES, data)
-        assert data.file.raw.tell() == place
-
-
-def test_nothing_is_taken_from_a_connection_of_the_loops(compare):
-    ours, theirs = socket.socketpair()
-    with ours, theirs:
-        theirs.sendall(bytes(range(100)))
-        with pytest.warns(UserWarning, match="not compared"):
-            compare(IMAGES, Made(lambda _: ours.recv(1)))
-        assert ours.recv(1) == b"\0"
-
-
-def test_a_data_set_that_gives_a_blank_for_each_row_that_it_cannot_read_is_only_warned_of(compare):
-    with pytest.warns(UserWarning, match="rows differ"):
-        compare(TensorDataset(IMAGES, LABELS), Made(lambda row: (torch.zeros(8, 8), LABELS[row])))
+    with pytest.raises(swarmstep.DataSetError, match="made from"):
+        swarmstep.save_fingerprint(data, tmp_path / "rows.json")
+    assert Lazy.reads == 0
 
 
 @pytest.mark.filterwarnings("error:the data set")
@@ -287,32 +245,12 @@ def test_each_worker_is_set_up_once_and_rows_that_the_loader_wraps_are_compared(
         first_batch(Subset(IMAGES, SHUFFLED))
 
 
-@pytest.mark.parametrize("make", [lambda _: threading.Event().wait(), lambda _: os._exit(0)], ids=["hangs", "exits"])
-def test_a_reading_that_gives_no_row_is_warned_of(compare, monkeypatch, make):
-    children = set(psutil.Process().children())
-    monkeypatch.setattr("swarmstep.isolation.PATIENCE_S", 1)
-    with pytest.warns(UserWarning, match="not compared"):
-        compare(IMAGES, Made(make))
-    assert set(psutil.Process().children()) <= children
-
-
-@pytest.mark.filterwarnings("error")
-def test_rows_that_take_pytorchs_threads_are_read_after_the_loop_has_used_them(compare):
-    data, threads = Made(lambda row: IMAGES[row] + torch.zeros(1 << 18).sum()), torch.get_num_threads()
-    torch.set_num_threads(2)
-    try:
-        data[0]
-        compare(IMAGES, data)
-    finally:
-        torch.set_num_threads(threads)
-
-
 def test_the_organiser_is_warned_of_a_fingerprint_that_would_let_another_order_pass(tmp_path):
     with pytest.warns(UserWarning, match="another order"):
         swarmstep.save_fingerprint(1.7e9 + np.arange(ROWS) / 2, tmp_path / "rows.json")
 
 
-@pytest.mark.parametrize("data", [range(ROWS), torch.zeros(ROWS), Made(lambda _: torch.rand(4))])
+@pytest.mark.parametrize("data", [range(ROWS), torch.zeros(ROWS)])
 def test_no_fingerprint_is_made_of_rows_that_cannot_be_told_apart(compare, data):
     with pytest.raises(swarmstep.DataSetError, match="cannot be told apart"):
         compare(data, data)
@@ -360,12 +298,11 @@ def test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused(office):
 
 
 @pytest.mark.filterwarnings("ignore:the data set")
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: rows that only a worker can read are not compared")
-def test_a_shuffled_data_set_that_its_workers_must_open_is_refused(office):
-    optimizer, opened = office.first(begin(office, IMAGES)), []
-    data, set_up = Made(lambda row: opened[0][SHUFFLED[row]]), lambda _: opened.append(IMAGES)
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: a data set with code of its own is not compared")
+def test_a_shuffled_data_set_of_a_class_of_its_own_is_refused(office):
+    optimizer, data = office.first(begin(office, IMAGES)), Made(lambda row: IMAGES[SHUFFLED[row]])
     with pytest.raises(swarmstep.DataSetError):
-        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4), num_workers=1, worker_init_fn=set_up)))
+        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4))))
         raise KnownIssue("it is only warned of")
 
 

@@ -362,6 +362,25 @@ def test_a_childs_thread_may_wait_for_all_the_others(office, closes):
     assert list((office.first_folder / "states").glob(f"{3:012}-*"))
 
 
+def test_it_may_poll_them_too_while_its_peer_is_open(office):
+    office.init(1)
+    process = office.script("""
+        import multiprocessing, threading
+
+        def train():
+            global peer
+            threading.main_thread().join()
+            peer = swarmstep.Peer(**first)
+            others = set(threading.enumerate()) - {threading.current_thread()}
+            while any(it.is_alive() and not it.daemon for it in others):
+                time.sleep(0.01)
+            print("ended")
+
+        multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
+    """)
+    assert process.communicate(timeout=PATIENCE_S)[0] == "ended\n"
+
+
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
     office.init(1)
     process = office.script("""
