@@ -45,3 +45,6 @@ it looks the same as a loop that moves the weights, computes a gradient there, a
 
 Only a main thread can set a signal's handler. If a thread makes the peer after the child's target has returned, the main thread is already in its last wait, so Ctrl-C or SIGTERM ends the child as a crash would.
 Nothing saved is lost. The expected failure is the late case of `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`.
+
+The waiting thread is counted by `threading.active_count()`. A child's thread that waits for that count to fall, with its peer open, waits for ever. Only Python's private tables could hide it.
+The expected failure is `test_it_may_wait_until_the_count_of_threads_has_fallen`. The tester who found that could not break polling, timed joins or joins from a second thread.

@@ -56,6 +56,13 @@ Rows that a peer has changed much beforehand, or has spread over other folders, 
   would pass in another order. Three such tables are among the sets of `test_the_same_rows_pass_in_silence_and_in_another_order_are_refused`.
 - The same rows as float16 could be refused. The fingerprint now notes each part's precision, and where the two sides differ in it, the narrower sets the room: `test_a_narrower_type_on_either_side_is_not_refused`.
 
+A third tester, at 6e6d27b, had thirteen kinds of plain data pass, and be refused when shuffled. The first reproduction, the walk-through and both examples ran. That tester found three faults, each now with a test that failed before.
+
+- A PIL image beside a label was left out in silence, so another order within classes passed, and up to 207 rows counted twice in an epoch. Both sides are now warned of a part that is not read:
+  `test_so_are_both_sides_if_a_part_beside_a_label_cannot_be_read`. It is still not compared.
+- So was a part that is `None` in some rows. It now counts as empty there: `test_a_part_that_some_rows_lack_is_compared`.
+- A path that follows other text was refused under another folder: `test_and_so_may_those_that_follow_other_text`.
+
 ## What is left
 
 One row can still have different ids at two peers, and count twice in an epoch:
@@ -63,7 +70,7 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - In a run without `fingerprint`. `init` says so. It is not demanded, since older runs have none and some data sets cannot have one. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
 - If the difference is in rows that are not read. Reading all would take a pass over the data set at each start. The expected failure is `test_a_data_set_with_two_rows_swapped_is_refused`.
 - If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
-- If the data set is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
+- If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
 - If each row is much like the one in whose place it is, as when numbered files are shifted by one. That is warned of.
 - If the loop gives `sampler` or `draw` only a length, or other data than it trains on.

@@ -11,11 +11,12 @@ import dataclasses
 import hashlib
 import json
 import os
+import re
 import sys
 import warnings
 from collections import UserDict
 from collections.abc import Iterator, Sized
-from itertools import islice, takewhile
+from itertools import islice
 from pathlib import PurePath
 from typing import Any
 
@@ -41,6 +42,7 @@ FLOAT_ERROR = 1e-6
 """The share of a sum's size by which float32 arithmetic may move it."""
 NARROW_FLOAT_ERROR = 2**-8
 """The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
+SEPARATOR = re.compile(r"[/\\]")
 ADVICE = "the array, tensor or list that its rows are made from, such as the list of its files"
 
 
@@ -106,6 +108,8 @@ def check(fingerprint: str | None, data: Sized) -> None:
     if not theirs:
         return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
     rows, doubt = _rows(len(data)), None
+    if lacking := [name for name in noted["parts"] if name not in ours]:
+        doubt = f"the run's rows have a part {lacking[0]}, which was not compared"
     for name, text in theirs.items():
         runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ROWS_READ, -1).astype(np.float64)
         # Two sides with one type have rounded alike.
@@ -177,9 +181,13 @@ def _rows(count: int) -> list[int]:
 
 
 def _read(data: Sized) -> dict[str, _Part]:
-    """The parts that all the rows have, by name."""
+    """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
     rows = [dict(islice(_values(_row(data, at), "", depth=4), 4 * MOST_PARTS)) for at in _rows(len(data))]
-    return {name: _part([it[name] for it in rows]) for name in rows[0] if all(name in it for it in rows)}
+    unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
+    for name, kind in islice(unread.items(), 1):
+        warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
+    names = {name: None for it in rows for name in it if name not in unread}
+    return {name: _part([it.get(name, np.empty(0)) for it in rows]) for name in islice(names, 4 * MOST_PARTS)}
 
 
 def _row(data: Any, at: int) -> object:
@@ -199,41 +207,47 @@ def _row(data: Any, at: int) -> object:
 
 
 def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
-    """The texts, arrays and tensors in a row. Anything else is left out."""
+    """The texts, arrays and tensors in a row. For anything else but None it gives the type."""
     torch = sys.modules.get("torch")
     if isinstance(part, UserDict):
         part = part.data
     elif dataclasses.is_dataclass(type(part)):
         part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
-    inner = []
+    if isinstance(part, list | tuple) and all(isinstance(it, int | float) for it in part[:MOST_VALUES]):
+        part = np.array(part[:MOST_VALUES])
     if isinstance(part, str | PurePath):
         yield name, str(part)[:MOST_VALUES]
     elif isinstance(part, bytes):
         yield name, np.frombuffer(part, np.uint8)
-    elif isinstance(part, dict):
-        inner = [(f"{name}[{key!r}]", value) for key, value in islice(dict.items(part), 4 * MOST_PARTS)]
-    elif isinstance(part, list | tuple) and not all(isinstance(it, int | float) for it in part[:MOST_VALUES]):
-        inner = [(f"{name}[{at}]", value) for at, value in enumerate(part[: 4 * MOST_PARTS])]
-    elif isinstance(part, int | float | list | tuple | np.ndarray | np.generic):
-        if (values := np.asarray(part)).dtype.kind in "biuf":
-            yield name, values
-    elif torch and type(part) is torch.Tensor:
-        is_dense = part.layout == torch.strided and not (part.is_nested or part.is_quantized or part.is_meta)
-        if is_dense and not part.is_complex():
-            yield name, part
-    for inner_name, value in inner if depth else []:
-        yield from _values(value, inner_name, depth - 1)
+    elif isinstance(part, dict) and depth:
+        for key, value in islice(dict.items(part), 4 * MOST_PARTS):
+            yield from _values(value, f"{name}[{key!r}]", depth - 1)
+    elif isinstance(part, list | tuple) and depth:
+        for at, value in enumerate(part[: 4 * MOST_PARTS]):
+            yield from _values(value, f"{name}[{at}]", depth - 1)
+    elif isinstance(part, int | float | np.ndarray | np.generic) and np.asarray(part).dtype.kind in "biuf":
+        yield name, np.asarray(part)
+    elif torch and type(part) is torch.Tensor and _is_dense(part):
+        yield name, part
+    elif part is not None:
+        yield name, type(part)
+
+
+def _is_dense(tensor: Any) -> bool:
+    is_odd = tensor.is_nested or tensor.is_quantized or tensor.is_meta or tensor.is_complex()
+    return tensor.layout == sys.modules["torch"].strided and not is_odd
 
 
 def _part(rows: list[Any]) -> _Part:
     # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
-    folders = [it.replace("\\", "/").split("/")[:-1] for it in rows if isinstance(it, str)]
-    shared = takewhile(lambda names: len(set(names)) == 1, zip(*folders, strict=False))
-    skipped = sum(len(names[0]) + 1 for names in shared)
+    folders = [set(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str)]
+    shared = set.intersection(*folders) if folders else set()
     sketches, precision = [], 0.0
     for row in rows:
         if isinstance(row, str):
-            row = np.frombuffer(row[skipped:].replace("\\", "/").encode(errors="replace"), np.uint8)
+            *names, last = SEPARATOR.split(row)
+            text = "/".join([*(it for it in names if it not in shared), last])
+            row = np.frombuffer(text.encode(errors="replace"), np.uint8)
         if isinstance(row, np.ndarray):
             precision = max(precision, float(np.finfo(row.dtype).eps) if row.dtype.kind == "f" else 0)
             values = row.flat[:MOST_VALUES]

@@ -1,9 +1,11 @@
 """The PyTorch optimizer whose steps are the swarm's epochs."""
 
 import functools
+import inspect
 import math
 import operator
 import warnings
+import weakref
 from collections.abc import Callable, Sequence, Sized
 from typing import TYPE_CHECKING, Any, TypeVar, cast
 
@@ -31,6 +33,7 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
 
     @functools.wraps(method)
     def guarded(self: "Optimizer", *arguments: Any, **keywords: Any) -> Any:
+        self = self._unwrapped()
         try:
             return method(self, *arguments, **keywords)
         except BaseException:
@@ -69,11 +72,16 @@ class Optimizer(Member, torch.optim.Optimizer):
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
             raise TypeError("pass the model itself, not its parameters: their groups are in the run's TOML file")
+        self._itself = weakref.ref(self)
         self._model = model
         self._dropped = 0
         self._sampler: Sampler | None = None
         self._versions: list[tuple[int, int]] = []
         self._join(invitation, False, **settings)
+
+    def _unwrapped(self) -> "Optimizer":
+        """Lightning's wrappers are subclasses that forward reads. What we wrote on one would hide the true value."""
+        return cast("Optimizer", self._itself())
 
     def _check(self, run: Run) -> None:
         named = weights.match(self._model, run)
@@ -125,6 +133,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         If the run has a fingerprint, the first pass begins by comparing a few rows of `data` with it. That takes an
         array, a tensor or a list: in place of a `Dataset` of your own, give the one that its rows are made from.
         """
+        self = self._unwrapped()
         self._node.use_rows(len(data))
         check = functools.partial(fingerprint.check, self.run.fingerprint, data)
         replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, check, batch_size, batches, ahead)
@@ -169,8 +178,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._check_parameters()
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
         used = self._used(batches, samples)
-        # These two are GradScaler's.
-        overflowed, scale = getattr(self, "found_inf", None), self._grad_scale
+        overflowed, scale = self._scaling()
         parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
         edited = self._is_edited()
         if edited:
@@ -225,6 +233,20 @@ class Optimizer(Member, torch.optim.Optimizer):
                 if key in notes:
                     group.setdefault(key, notes[key])
 
+    def _scaling(self) -> tuple[torch.Tensor | None, torch.Tensor | float | None]:
+        """Whether a GradScaler has found an overflow, and the scale that it has left for `step` to divide by.
+
+        It writes both on what it was given, which may be a wrapper that forwards only reads.
+        """
+        overflowed = getattr(self, "found_inf", None)
+        scaler, given = _calling_scaler() or (None, self)
+        if scaler is None or given is self:
+            return overflowed, self._grad_scale
+        scales = (getattr(given, "grad_scale", None), getattr(given, "_grad_scale", None), self._grad_scale)
+        # The one on a wrapper may have been multiplied by another that an interrupt left there.
+        scale = scaler.get_scale() if any(it is not None for it in scales) else None
+        return getattr(given, "found_inf", overflowed), scale
+
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
         if self._sampler is not None and samples is None:
             return self._sampler.take(batches)
@@ -269,6 +291,14 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
             group.update(shown)
+
+
+def _calling_scaler() -> tuple[torch.amp.GradScaler, object] | None:
+    """The GradScaler whose `step` is under way on this thread, and the optimizer that it was given."""
+    frame, code = inspect.currentframe(), torch.amp.GradScaler.step.__code__
+    while frame is not None and frame.f_code is not code:
+        frame = frame.f_back
+    return None if frame is None else (frame.f_locals["self"], frame.f_locals["optimizer"])
 
 
 def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | None:

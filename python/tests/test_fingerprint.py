@@ -137,6 +137,10 @@ def test_a_narrower_type_on_either_side_is_not_refused(compare, narrow, mean, sh
     compare(table, table.to(narrow))
     if table.to(narrow).unique().numel() > 8:
         compare(table.to(narrow), table)
+    # Where the type is too narrow to tell rows apart, another order is only warned of.
+    with pytest.raises((swarmstep.DataSetError, UserWarning), match="same order"), warnings.catch_warnings():
+        warnings.filterwarnings("error", "some rows differ")
+        compare(table, table.to(narrow)[SHUFFLED])
 
 
 def test_masking_that_is_fixed_for_each_peer_is_only_warned_of(compare):
@@ -156,6 +160,11 @@ def test_files_may_be_in_a_folder_of_each_machines_own(compare, tmp_path):
 @pytest.mark.parametrize("folder", ["train/", "/home/ben/my data/", "D:\\data\\", ""])
 def test_so_may_those_that_strings_name_whatever_is_on_the_disk(compare, folder):
     compare(*([f"{it}clip {row * 7919}" for row in range(ROWS)] for it in ("/mnt/ann/", folder)))
+
+
+@pytest.mark.filterwarnings("error")
+def test_and_so_may_those_that_follow_other_text(compare):
+    compare(*([f"clip{row} {it}/{row}.wav" for row in range(ROWS)] for it in ("/mnt/ann", "/home/ben/data")))
 
 
 @pytest.mark.parametrize("form", ["/mnt/ann/{}/0.png", "train/{}/0.png", "12/{}/2020"])
@@ -178,6 +187,27 @@ def test_a_list_of_files_passes_whether_or_not_they_are_there(tmp_path, monkeypa
 def test_rows_with_other_parts_are_warned_of(compare):
     with pytest.warns(UserWarning, match="not compared"):
         compare(IMAGES, [{"other": row} for row in range(ROWS)])
+
+
+@pytest.mark.parametrize("unread", [lambda image: object(), nn.Parameter, lambda image: np.array(["a", "b"])])
+def test_so_are_both_sides_if_a_part_beside_a_label_cannot_be_read(compare, unread):
+    data = [(unread(IMAGES[row]), row // 16) for row in range(ROWS)]
+    with pytest.warns(UserWarning, match=r"\[0\] .* not compared") as warned:
+        compare(data, data)
+    assert len(warned) == 2
+
+
+def test_so_is_a_peer_that_lacks_one_of_the_runs_parts(compare):
+    with pytest.warns(UserWarning, match="not compared"):
+        compare([{"image": it, "row": at} for at, it in enumerate(IMAGES)], [{"row": at} for at in range(ROWS)])
+
+
+@pytest.mark.filterwarnings("error")
+def test_a_part_that_some_rows_lack_is_compared(compare):
+    data = [{"image": IMAGES[row] if row % 5 else None, "label": row // 16} for row in range(ROWS)]
+    compare(data, data)
+    with pytest.raises(swarmstep.DataSetError, match="image"):
+        compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
 def test_a_huge_data_set_is_hardly_read(compare):

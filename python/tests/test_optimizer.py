@@ -156,6 +156,50 @@ def test_the_stock_grad_scaler_works_and_the_rows_of_a_skipped_step_are_not_coun
     assert_is_sgd(original, model, optimizer)
 
 
+class Forwarding:
+    def __init__(self, inner):
+        self.inner = inner
+
+    def __getattr__(self, name):
+        return getattr(self.inner, name)
+
+    def step(self):
+        return self.inner.step()
+
+
+class Posing(Forwarding, swarmstep.Optimizer):
+    """Like Lightning's, it inherits the methods of what it wraps."""
+
+
+@pytest.mark.parametrize("unscale_first", [False, True])
+@pytest.mark.parametrize("wrap", [Forwarding, Posing])
+def test_so_it_does_if_it_is_given_a_wrapper(office, wrap, unscale_first):
+    original, model, optimizer, batches = begin(office)
+    scaler, wrapper, steps = torch.amp.GradScaler("cpu", init_scale=2.0**12), wrap(optimizer), 0
+    while optimizer.epoch < 3:
+        scaler.scale(model(next(batches))).backward()
+        steps += 1
+        if steps % 3 == 0:
+            model.hidden.bias.grad[0] = torch.inf
+        if unscale_first:
+            scaler.unscale_(wrapper)
+        scaler.step(wrapper)
+        scaler.update()
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_wrapper_that_inherits_skip_and_sampler_goes_on_telling_the_models_epoch(office):
+    original, model, optimizer, _ = begin(office)
+    wrapper = Posing(optimizer)
+    batches = iter(DataLoader(DATA, batch_sampler=wrapper.sampler(DATA, 4)))
+    next(batches), wrapper.skip()
+    while optimizer.epoch < 3:
+        model(next(batches)).backward()
+        wrapper.step()
+    assert (wrapper.epoch, wrapper.state_hash) == (optimizer.epoch, optimizer.state_hash)
+    assert_is_sgd(original, model, optimizer)
+
+
 def test_a_loop_inside_bf16_autocast_always_computes_on_the_newest_parameters(office):
     """Each step is redone in bf16 from the parameters before it, as steps this large magnify any other rounding."""
     original, model, optimizer, _ = begin(office)

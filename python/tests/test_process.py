@@ -381,6 +381,25 @@ def test_it_may_poll_them_too_while_its_peer_is_open(office):
     assert process.communicate(timeout=PATIENCE_S)[0] == "ended\n"
 
 
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="LATE 19: the thread that closes the peer is counted")
+def test_it_may_wait_until_the_count_of_threads_has_fallen(office):
+    office.init(1)
+    process = office.script("""
+        import multiprocessing, threading
+
+        def train():
+            global peer
+            threading.main_thread().join()
+            before = threading.active_count()
+            peer = swarmstep.Peer(**first)
+            print(threading.active_count() - before)
+
+        multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(target=train).start()).start()
+    """)
+    if int(process.communicate(timeout=PATIENCE_S)[0]) > 0:
+        raise KnownIssue("the count has risen by a thread that waits for this one")
+
+
 def test_a_sigterm_that_python_swallows_still_ends_the_loop(office):
     office.init(1)
     process = office.script("""

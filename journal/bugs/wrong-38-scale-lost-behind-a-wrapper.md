@@ -1,0 +1,24 @@
+# WRONG 38: behind a wrapper, `GradScaler`'s scale stayed in the gradients
+
+**Fixed.** `step` finds the scale wherever the scaler has put it.
+
+## How it showed
+
+A tester of the clients found it at 6e6d27b. A loop gave its own scaler a wrapper of the optimizer: one with a `__getattr__`, or Lightning's or Fabric's. Gradients 65,536 times too large were sealed and saved with no warning,
+and an exported weight was -1310.72 for -0.02. Those frameworks' own scalers, and Accelerate, were sound.
+
+## Cause
+
+The scaler reads through the wrapper that the optimizer will divide by the scale itself. It then writes the scale on the wrapper, where `step` did not look.
+
+## Fix
+
+`step` looks up the stack for `GradScaler.step`, and reads from the object that this was given whether the gradients are still scaled, and whether they overflowed (`_scaling` in `python/swarmstep/optimizer.py`).
+
+## Tests
+
+`test_so_it_does_if_it_is_given_a_wrapper`, in `python/tests/test_optimizer.py`, failed before in the two forms that leave the division to `step`. The tester's script now gives -0.02 with each wrapper.
+
+## Cost
+
+A walk up the stack in each step. It rests on the name of that method's argument, which the test holds. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
