@@ -153,7 +153,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 34](late-34-old-anchor-called-fresh.md) | an anchor that was finished long after its round kept its voters apart | fixed |
 | [LATE 35](late-35-absent-voters-kept-on-slow-links.md) | where updates spread slowly, voters who had gone were never replaced | fixed |
 | [LATE 40](late-40-slow-name-never-found.md) | a name whose lookup took over 4 s was never found | fixed |
-| [LATE 41](late-41-donor-declines-after-a-cut.md) | after a short cut, the only donor can decline every request for most of a minute | **open** |
+| [LATE 41](late-41-donor-declines-after-a-cut.md) | after a short cut, a scripted donor declined every request for most of a minute: the fault was in the test | fixed |
 
 ## The checks themselves
 

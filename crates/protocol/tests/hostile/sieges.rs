@@ -1,6 +1,7 @@
 //! One member makes itself a round's only decider, seals weights of its choice, and keeps at it for longer than an anchor
 //! stays fresh. No honest peer may adopt them, and the rule that sees to that must not keep the voters from going on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -432,6 +433,11 @@ const VOTELESS: usize = PEERS;
 
 /// Three voters of four and a fast peer with no vote, each of which has been alone for the length of the `cut`.
 fn cut_beside_a_fast_peer_without_a_vote(seed: u64, cut: Duration) -> Swarm {
+    cut_and_keep_letters(seed, cut).0
+}
+
+/// The same, with the letters that were sent into the cut.
+fn cut_and_keep_letters(seed: u64, cut: Duration) -> (Swarm, Vec<Letter>) {
     let mut swarm = Swarm::of(seed, charter(), PEERS + 1, |_| Box::new(Paced(ms(200))));
     swarm.disk(VOTELESS).passes = Some(Arc::new(NoVote(&[VOTELESS])));
     swarm.reboot(VOTELESS);
@@ -440,8 +446,9 @@ fn cut_beside_a_fast_peer_without_a_vote(seed: u64, cut: Duration) -> Swarm {
     swarm.set_trainer(0, Paced(ms(60)));
     swarm.set_trainer(VOTELESS, Paced(ms(20)));
     swarm.tamper = Box::new(|_| None);
-    wait(&mut swarm, cut);
-    swarm
+    let mut letters = Vec::new();
+    swarm.run(cut, |_| false, |_, letter| letters.push(letter.clone()));
+    (swarm, letters)
 }
 
 #[test]
@@ -466,12 +473,25 @@ fn voters_anchor_again_after_a_short_cut_in_which_a_peer_without_a_vote_got_furt
     }
 }
 
-/// About one swarm in 200 is late, so this plays until it finds one.
+/// Ends the cut in one of the two ways that a driver may: the letters in it come late, or their connections close.
+fn heal(swarm: &mut Swarm, letters: Vec<Letter>, is_reset: bool) {
+    swarm.tamper = Box::new(Some);
+    if is_reset {
+        let connections = BTreeSet::from_iter(letters.iter().map(|it| [it.from.min(it.to), it.from.max(it.to)]));
+        connections.into_iter().for_each(|ends| swarm.reset(ends));
+    } else {
+        letters.into_iter().for_each(|letter| swarm.post(letter));
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue LATE 41")]
 fn they_do_so_within_a_minute_whatever_the_cut_has_done_to_the_donors_measured_uplink() {
-    for seed in [200].into_iter().chain(0..1000) {
-        let swarm = cut_beside_a_fast_peer_without_a_vote(seed, ms(12_000 + 300 * (seed % 40)));
-        assert!(anchors_again_within_a_minute(swarm), "known issue LATE 41: seed {seed}");
+    // The first six were late while the cut dropped letters and closed no connection.
+    for seed in [200, 521, 560, 565, 760, 960].into_iter().chain(0..100) {
+        for is_reset in [false, true] {
+            let (mut swarm, letters) = cut_and_keep_letters(seed, ms(12_000 + 300 * (seed % 40)));
+            heal(&mut swarm, letters, is_reset);
+            assert!(anchors_again_within_a_minute(swarm), "seed {seed}, reset: {is_reset}");
+        }
     }
 }
