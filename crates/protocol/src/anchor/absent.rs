@@ -1,10 +1,16 @@
 //! Whether anybody is away who may have the backed epochs that a branch lacks, and which rosters can tell.
 
+use std::time::Duration;
+
 use super::{AnchorLog, Tier};
 use crate::ids::PeerKey;
 use crate::plan::Plan;
 use crate::roster::Card;
 use crate::seal::Seal;
+use crate::time::ms;
+
+/// How long everybody must have been in a voter's rosters for it to wait no longer. A holder needs time to be heard.
+pub(crate) const SHORT_GRACE: Duration = ms(20_000);
 
 /// One that has yet to read its disk may still bring what is on it.
 pub(crate) fn is_away(plan: &Plan, peer: &PeerKey) -> bool {

@@ -9,18 +9,17 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::{AnchorBody, AnchorId, AnchorLog, Tier, Voter, is_away};
+use crate::anchor::{AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, is_away};
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
 use crate::plan::Plan;
+use crate::round::Round;
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 
 /// How long a swarm at rest waits for machines that it could do without.
 const GRACE: Duration = ms(60_000);
-/// How long everybody must have been in its rosters for it to wait no longer. A holder needs time to be heard.
-const SHORT_GRACE: Duration = ms(20_000);
 
 /// How far a user can rely on a peer's epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -284,8 +283,10 @@ impl Peer {
     }
 
     fn is_newly_astray(&self) -> bool {
-        // A roster lists the dead until an update closes its round, so only a later round shows that nobody is away.
-        let complete = self.clearance.complete_since.zip(self.round.as_ref().filter(|it| it.parent.update.is_some()));
+        // A roster lists the dead until its round ends, and a skip keeps them. So only a later round shows that nobody is
+        // away, if it follows an update or was mustered with this life of this peer.
+        let lists_no_dead = |it: &&Round| it.parent.update.is_some() || it.plan.term > 0 && it.seat.is_some();
+        let complete = self.clearance.complete_since.zip(self.round.as_ref().filter(lists_no_dead));
         let is_nobody_away = complete.is_some_and(|(at, round)| round.entered_at >= at + SHORT_GRACE);
         !is_nobody_away && self.clearance.astray_since.is_some_and(|at| self.cx.since(at) < GRACE)
     }

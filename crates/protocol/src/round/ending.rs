@@ -88,6 +88,7 @@ impl Round {
                     || verdict::guests_bring_quorum(cx, host, plan)
                     || verdict::needs_upkeep(cx, host, plan, upload)
                     || verdict::needs_new_cards(cx, host, plan, upload)
+                    || verdict::must_show_all_are_back(cx, host, plan, parent)
                     || verdict::is_doubted(cx, host, plan, parent))
             {
                 return Some(Outcome::Regroup(roster(false)));

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::swarm_host::SwarmHost;
+use crate::anchor::SHORT_GRACE;
 use crate::context::Context;
 use crate::ids::{Epoch, Samples, Seat};
 use crate::payload::Manifest;
@@ -161,6 +162,20 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
 /// Whether the round should begin again because its roster cannot show the voters that everybody is back.
 pub(super) fn is_doubted(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
     host.age(cx) > YOUNG && is_gathered(cx, host, plan) && cx.anchors.doubts_roster(plan, parent)
+}
+
+/// Whether the round should begin again because voters that have just started wait for a head that nobody has, though
+/// all seem to be back. Only a new roster shows them so, and no seal will soon bring one.
+pub(super) fn must_show_all_are_back(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
+    let is_present = |peer| plan.card_of(peer).is_some_and(|card| host.register.has(card.contact.id));
+    // The voters count from when they came into the round, which is a little later.
+    host.age(cx) > SHORT_GRACE + YOUNG
+        && cx.anchors.lacks_head(parent)
+        && !cx.anchors.lacks_backed(plan, parent)
+        && host.outlook().within().is_none_or(|within| within > DISTANT)
+        && is_gathered(cx, host, plan)
+        && host.register.present().any(|card| card.started.is_some())
+        && cx.anchors.voters_and_holders().all(is_present)
 }
 
 /// Whether a rollback has come since the round's parent. Only a mustered round may seal under it.

@@ -255,13 +255,40 @@ fn all_are_backed_within_a_minute_once_every_voter_is_back_beside_a_sleeper_thou
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 15")]
 fn so_they_are_if_an_epoch_takes_twenty_seconds() {
     let slow_down = |swarm: &mut Swarm| (0..PEERS).for_each(|it| swarm.set_trainer(it, Paced(Duration::from_secs(5))));
     for seed in 0..4 {
         let waited = wait_beside_a_sleeper(seed, slow_down);
-        assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+        assert!(waited < Duration::from_secs(60), "nobody is away, and all waited {waited:?}");
     }
+}
+
+fn pace_all(swarm: &mut Swarm, batch_s: u64) {
+    (0..swarm.peers().count()).for_each(|it| swarm.set_trainer(it, Paced(Duration::from_secs(batch_s))));
+}
+
+#[test]
+fn so_they_are_however_long_an_epoch_takes() {
+    for (seed, batch_s) in (4..).zip([1, 2, 3, 4, 6, 8, 20, 200]) {
+        let waited = wait_beside_a_sleeper(seed, |swarm| pace_all(swarm, batch_s));
+        assert!(waited < Duration::from_secs(60), "with batches of {batch_s} s all waited {waited:?}");
+    }
+}
+
+/// One of the others has lost its disk, and with it its vote.
+#[test]
+#[should_panic(expected = "known issue LATE 15")]
+fn so_they_are_if_the_quorum_needs_the_sleepers_vote() {
+    let waited = wait_beside_a_sleeper(0, |swarm| swarm.restart(1, None));
+    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
+}
+
+/// In this play a later head is anchored just before the blackout, and its update is lost too.
+#[test]
+#[should_panic(expected = "known issue LATE 15")]
+fn so_they_are_if_the_last_two_anchored_updates_are_lost() {
+    let waited = wait_beside_a_sleeper(200, |_| {});
+    assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
 }
 
 #[test]
@@ -318,6 +345,47 @@ fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_if_its_disk_is_sl
     };
     for seed in 0..3 {
         assert!(keeps_the_head_of_a_late_holder(seed, slow_down), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_only_holder_of_the_head_has_its_minute_beside_a_sleeper_though_epochs_are_long() {
+    let delay = |swarm: &mut Swarm| {
+        pace_all(swarm, 20);
+        swarm.freeze(HOLDER, LATE);
+    };
+    for seed in 0..3 {
+        assert!(keeps_the_head_of_a_late_holder(seed, delay), "seed {seed}");
+    }
+}
+
+/// It first comes back without the head's update and gets a seat. Then it is away, and comes back with it.
+#[test]
+fn the_only_holder_of_the_head_has_its_minute_though_a_long_rounds_roster_lists_it_while_it_is_away() {
+    for (seed, stays_s) in [(0, 8), (1, 14), (2, 18)] {
+        let mut swarm = settled_with(seed, 5);
+        swarm.freeze(SLEEPER, NAP);
+        swarm.run(NAP - Duration::from_secs(8), |_| false, |_, _| {});
+        let head = lose_the_heads_update(&mut swarm, &[0, 1, 4]);
+        let whole = swarm.disk(HOLDER).updates.clone();
+        swarm.disk(HOLDER).updates.retain(|_, (seal, _)| seal.closed < head.closed);
+        [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+        swarm.tamper = Box::new(|letter: Letter| Some(letter).filter(|it| it.from == it.to));
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.epoch > head.epoch, |_, _| {}));
+
+        // With a close that is further off, the round would soon begin again without the holder.
+        pace_all(&mut swarm, 2);
+        [0, 1, HOLDER, 4].into_iter().for_each(|index| swarm.reboot(index));
+        swarm.tamper = Box::new(Some);
+        let stays = Duration::from_secs(stays_s);
+        swarm.run(stays, |_| false, |_, _| {});
+        assert!(swarm.is_seated(HOLDER), "seed {seed}");
+        swarm.disk(HOLDER).updates = whole;
+        swarm.freeze(HOLDER, LATE - stays);
+        swarm.reboot(HOLDER);
+        let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+        assert!(swarm.run(RECOVERY, is_backed, |_, _| {}));
+        assert!(descends(&swarm, &swarm.peer(0).snapshot().tip, &head), "seed {seed}");
     }
 }
 
