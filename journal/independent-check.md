@@ -380,3 +380,26 @@ through 580 kills, 588 pauses, 49 blackouts and 29 old or empty disks.
 - **What the rules excused.** A second reading, with no allowances, found updates that were backed or saved missing from the final history in three runs. The blackout of `sleeper-and-last-update` lost one backed epoch,
   `rollback` undid 20 saved updates, and the order in `recovered-too-soon` gave up 38, with a warning (L9). In three of 33,733 answers `backed_epoch` was one below `saved`, for 0.22 s at most ([changed-tests.md](changed-tests.md#later-changes)).
 - **Later commits were not checked.** They include the fixes of HANG 31 and HANG 33, and further ones of LATE 13 and LOST 18. Of the reproductions only the script of HOLE 7 was run, and it passed.
+
+## At 69f08a4
+
+On 2027-01-06, on a release build, by another who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 7301: each once, four at a time, at a load average of 23 to 100.
+**Of 33 runs 30 held and 3 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 90,648 answers and 529 saved checkpoints, and recomputed all 4,546 updates,
+through 560 kills, 594 pauses, 50 blackouts and 31 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `blinks` | WRONG 9 | After pauses of 0.50 to 1.44 s, four backed answers are one or two epochs below what is saved. All are in the final history |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+- **Of 43 more cases, each played once, 42 held.** Seven that `make bugs` lists had seed 1, and the others 7301. `stutter` showed WRONG 9: after a pause of 1.15 s, epoch 11 was backed while 15 was saved.
+  Only `crowd`, `crowd-churn`, `heavy`, `large`, `stragglers` and `starved` were not played.
+- **What the rules excused.** A second checker, which has no allowances and is not in this repository, read all the records but that of `fixed-seed`, and recomputed 9,797 updates. The blackout of `sleeper-and-last-update` lost one backed epoch,
+  `rollback` undid 20 saved updates, and the order in `recovered-too-soon` gave up 38, with a warning (L9). Two exports behind a cut were older than what was saved, and said that they might be.
+- **Backed is not newest, with no pause too.** In `after-fixes`, the runs with those two orders aside, 429 backed answers in the middle of a batch lacked a checkpoint that another peer had been told was saved, 1.8 s before at most.
+  In 412 the peer had not been paused in the last 5 s. [WRONG 9's page](bugs/wrong-09-stale-after-a-pause.md#what-is-left) allows that.
+- **All 55 runs of the scripts of `make bugs` came to their end, and 52 passed.** `hang_04_emptied_voter.py` shows [what is left of HANG 4](bugs/hang-04-voters-leave-in-a-long-epoch.md#what-is-left).
+  The two of LOST 10 fail for another reason than their bug, and its page does not say so: each waits for an epoch from a peer that has started with no quorum, and such a peer now tells none.
+  `lost_10_past_the_epoch_limit.py` fails in the same way with a lead of 60,000, which was its control. Its `recover` works, and the swarm is backed again.
+
+The rows that were "not checked" after the fixes were checked only as far as those cases and scripts reach.
