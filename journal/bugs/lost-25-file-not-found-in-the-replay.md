@@ -26,6 +26,11 @@ A tester of the core suspected it from reading 0c8a5b6, and a test then showed i
 A second tester lost 10 and 11 backed epochs on real processes, with files that were not found for the first 8 s of a start, before their seals had been read. Those now get 15 s too (`disk/unreadable.rs` in the node):
 `an_update_that_is_not_found_at_the_start_is_looked_for_a_while_longer` failed before.
 
+A third, at 69f08a4, lost nothing in ten runs with files not found for 9 to 13 s, or a disk unplugged for 45 s. But five failed reads and then one miss lost six backed updates, since both were counted together.
+They are now counted apart: `so_it_is_after_many_reads_of_it_have_failed` failed before.
+
+A file that is not even listed at the start, as in a subfolder that is mounted late, gets no such time. The peer cannot tell it from one that is gone, so that is the damaged disk of [LOST 19](lost-19-backed-epochs-given-up.md#what-is-left), which is open.
+
 ## Cost
 
 A file that is really removed between a start and its replay delays that peer by up to half a minute. A state on a disk that was unplugged is read again after the pauses of an unreadable file, and no longer at the next listing.

@@ -33,21 +33,28 @@ const MAX_MISSING: usize = 32;
 pub(super) struct Retry {
     due: Time,
     failures: u32,
+    /// The reads that have not found it are counted apart, so that failed ones do not use up its time.
+    misses: u32,
 }
 
 impl Retry {
     pub fn fail(&mut self, cx: &Context) {
-        self.due = cx.now + FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failures)).min(reread_gap(cx));
+        self.due = cx.now + pause_after(cx, self.failures);
         self.failures = self.failures.saturating_add(1);
     }
 
+    pub fn miss(&mut self, cx: &Context) {
+        self.due = cx.now + pause_after(cx, self.misses);
+        self.misses = self.misses.saturating_add(1);
+    }
+
     pub fn has_failed(self) -> bool {
-        self.failures > 0
+        self.failures > 0 || self.misses > 0
     }
 
     /// Whether a file that was not found is still to be waited for.
     pub fn may_be_back(self) -> bool {
-        self.failures < MAX_MISSES
+        self.misses < MAX_MISSES
     }
 
     pub fn is_due(self, cx: &Context) -> bool {
@@ -97,6 +104,10 @@ impl Checks {
             self.missing.pop_first();
         }
     }
+}
+
+fn pause_after(cx: &Context, earlier_tries: u32) -> Duration {
+    FIRST_PAUSE.saturating_mul(2u32.saturating_pow(earlier_tries)).min(reread_gap(cx))
 }
 
 fn reread_gap(cx: &Context) -> Duration {
@@ -152,6 +163,7 @@ impl Checkpoints {
     pub fn on_bad_read(&mut self, cx: &mut Context, rank: Rank, output: Option<&[Payload]>) {
         // The peer would go on from an older state before a listing showed that this one is back.
         let is_awaited = self.is_reading() && self.checks.retry_of(rank).may_be_back();
+        let note = if output.is_some() { Retry::miss } else { Retry::fail };
         let output = output.filter(|chunks| !(chunks.is_empty() && is_awaited));
         // A file that is being written anew is no longer the one that was read.
         let Some(stored) = self.stored.get_mut(&rank).filter(|it| !matches!(it.condition, Condition::Writing(_)))
@@ -161,7 +173,7 @@ impl Checkpoints {
         match output {
             None => {
                 stored.condition = Condition::Unread;
-                self.checks.doubted.entry(rank).or_default().fail(cx);
+                note(self.checks.doubted.entry(rank).or_default(), cx);
                 self.disk_failed_at = Some(cx.now);
             }
             Some(chunks) => self.discard_damaged(cx, rank, !chunks.is_empty()),

@@ -80,13 +80,22 @@ impl Resume {
     }
 
     /// Notes that an update could not be read or applied.
-    fn try_later(&mut self, cx: &Context, update: &Seal) -> Retry {
+    fn try_later(&mut self, cx: &Context, update: &Seal) {
+        self.retry_of(update).fail(cx);
+    }
+
+    /// Notes that an update was not found, and says whether it is still to be waited for.
+    fn look_later(&mut self, cx: &Context, update: &Seal) -> bool {
+        let retry = self.retry_of(update);
+        retry.miss(cx);
+        retry.may_be_back()
+    }
+
+    fn retry_of(&mut self, update: &Seal) -> &mut Retry {
         if self.unreadable_update.take_if(|(rank, _)| *rank != update.rank()).is_some() {
             self.wrong_steps = 0;
         }
-        let (_, retry) = self.unreadable_update.get_or_insert((update.rank(), Retry::default()));
-        retry.fail(cx);
-        *retry
+        &mut self.unreadable_update.get_or_insert((update.rank(), Retry::default())).1
     }
 
     /// Takes the next update on a verified state, or gives that to the replica if there is none worth taking.
@@ -198,7 +207,7 @@ impl Checkpoints {
                     self.resume.try_later(cx, &next);
                     replica.resume(cx, seal, state);
                 }
-                None if output.is_some_and(<[Payload]>::is_empty) && self.resume.try_later(cx, &next).may_be_back() => {
+                None if output.is_some_and(<[Payload]>::is_empty) && self.resume.look_later(cx, &next) => {
                     replica.resume(cx, seal, state);
                 }
                 None => {

@@ -69,6 +69,22 @@ fn a_file_that_is_not_found_for_a_moment_during_the_replay_is_looked_for_again()
 }
 
 #[test]
+fn so_it_is_after_many_reads_of_it_have_failed() {
+    for is_state in [false, true] {
+        let mut swarm = settled();
+        let (backed, mut reads) = (back_more(&mut swarm), [0; PEERS]);
+        swarm.meddle = Box::new(move |peer, work| {
+            let is_read = if is_state { matches!(work, Work::Load(_)) } else { matches!(work, Work::LoadUpdate(_)) };
+            reads[peer] += usize::from(is_read);
+            (is_read && reads[peer] <= 7).then(|| Mishap::Gives((reads[peer] == 7).then(Vec::new)))
+        });
+        (0..PEERS).for_each(|index| swarm.reboot(index));
+        swarm.run(Duration::from_secs(40), |_| false, |_, _| {});
+        assert!(goes_on_from(&mut swarm, &backed), "a state: {is_state}");
+    }
+}
+
+#[test]
 fn an_update_that_stays_gone_is_not_waited_for_without_end() {
     let mut swarm = settled();
     back_more(&mut swarm);
