@@ -22,6 +22,14 @@ With quick epochs the voters also turned to the next leader every few seconds, w
 `checkpoints_are_saved_though_every_quorum_has_a_voter_whose_votes_take_seconds_to_write`, in `crates/protocol/tests/hostile/disks.rs`, failed before.
 The tester's case with one voter of three at 2.5 s a sync now saves and backs on real processes, and the restarted peer answers (one run).
 
+## Attacks
+
+A second tester, at 69f08a4, slowed only the vote file, to 4.5 and 7 s a write. Checkpoints were saved, and a restarted peer answered within 42 s.
+
+But with every sync of that disk at 2.5 s, the first case still ended the saving after a few minutes: `saved` stayed at 30 up to epoch 108. The status's files and the log of seals are written whether or not the last write is done,
+on the thread that stores states, so its queue grew without end. Such a write is now folded into one of its kind that is waiting (`merge` in `crates/node/src/driver/storage.rs`), and seals that wait together share one sync.
+`what_comes_by_the_clock_does_not_pile_up_before_a_state_on_a_slow_disk` there fails without that. A power cut may now tear more than the last record of such a log, which only `audit` reads.
+
 ## Cost
 
 One more byte in a report and in a call (wire version 18). A voter whose disk hangs can prolong one ballot to 15 s. A leader that lies keeps its turn for up to 64 s, and a voter that lies can prolong a failing ballot to 32 s.

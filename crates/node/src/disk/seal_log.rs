@@ -87,19 +87,27 @@ impl SealLog {
         file::sync_name(&self.path)
     }
 
+    #[cfg(test)]
     pub(crate) fn append(&mut self, seal: &UncheckedSeal) -> Result<(), FolderError> {
+        self.append_all([seal.clone()])
+    }
+
+    /// Takes one sync, however many there are.
+    pub(crate) fn append_all(&mut self, seals: impl IntoIterator<Item = UncheckedSeal>) -> Result<(), FolderError> {
         if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {
             self.turn_over().map_err(FolderError::at(&self.path))?;
         }
-        let body = file::checksummed(seal);
-        let len = body.len() as u32;
-        let record = [&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat();
+        let mut records = Vec::new();
+        for body in seals.into_iter().map(|seal| file::checksummed(&seal)) {
+            let len = body.len() as u32;
+            records.extend([&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat());
+        }
         let written = self.file.seek(SeekFrom::Start(self.end)).and_then(|_| {
-            self.file.write_all(&record)?;
+            self.file.write_all(&records)?;
             self.file.sync_data()
         });
         match written {
-            Ok(()) => self.end += record.len() as u64,
+            Ok(()) => self.end += records.len() as u64,
             Err(_) => _ = self.file.set_len(self.end),
         }
         written.map_err(FolderError::at(&self.path))

@@ -54,7 +54,7 @@ impl Driver {
             }
             Action::Log(seal) => {
                 self.watcher.enter(self.clock.now(), &self.peer, &seal, &self.admission);
-                self.storage.files.submit(storage::Task::Log(seal));
+                self.storage.files.submit(storage::Task::Log(vec![seal]));
             }
             Action::Delete(seal) => self.storage.files.submit(storage::Task::Delete(seal)),
             Action::DeleteUpdate(seal) => self.storage.updates.submit(storage::UpdateTask::Delete(seal)),

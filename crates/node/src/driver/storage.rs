@@ -1,8 +1,10 @@
 //! The threads that write the folder: one each for the mark, the votes and the updates, which must not wait behind a
 //! state, and one for all the rest.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
+use std::mem::discriminant;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -14,13 +16,16 @@ use super::worker::{Reports, Worker, measured};
 use crate::disk::{self, Folder, Lock, Page, Room};
 use crate::status::Paperwork;
 
+/// With the limit on a worker's backlog, this bounds the seals that wait for a disk that hangs.
+const MAX_SEALS_AT_ONCE: usize = 64;
+
 pub(super) enum Task {
     Store { job: JobId, seal: Seal, state: Vec<Page>, checkpoint: bool },
     Load(JobId, Seal),
     List(JobId),
     KeepFirstWeights(Vec<Chunk>),
     Delete(Hash),
-    Log(Seal),
+    Log(Vec<Seal>),
     Remember(Vec<SocketAddr>),
     Paperwork(Paperwork),
 }
@@ -67,7 +72,7 @@ impl Storage {
                 updates.delete(seal).unwrap_or_else(|error| warn!("cannot delete an update: {error}"));
             }
         })?;
-        let files = Worker::spawn("disk", reports, move |task, reports| match task {
+        let files = Worker::spawn_merging("disk", reports, merge, move |task, reports| match task {
             Task::Store { job, seal, state, checkpoint } => {
                 let stored = states.store(&charter.model, &seal, state, checkpoint).map(|()| Vec::new());
                 let stored = stored.inspect_err(|_| room.doubt());
@@ -90,9 +95,9 @@ impl Storage {
             Task::KeepFirstWeights(state) => disk::write_first_weights(&path, &charter.model, &state)
                 .unwrap_or_else(|error| warn!("cannot store the first weights: {error}")),
             Task::Delete(seal) => states.delete(seal).unwrap_or_else(|error| warn!("cannot delete a state: {error}")),
-            Task::Log(seal) => seals
+            Task::Log(new) => seals
                 .iter_mut()
-                .try_for_each(|log| log.append(&seal.unchecked()))
+                .try_for_each(|log| log.append_all(new.iter().map(Seal::unchecked)))
                 .unwrap_or_else(|error| warn!("{error}")),
             Task::Paperwork(paperwork) => paperwork.write(),
             Task::Remember(known) => addresses.write(&known).unwrap_or_else(|error| warn!("{error}")),
@@ -107,6 +112,21 @@ impl Storage {
         self.updates.drain();
         self.files.drain();
     }
+}
+
+/// Folds a task into a waiting one of its kind, if it is of those that come whether or not the last is done. Each takes
+/// a sync or more, so on a slow disk they would pile up, and keep the states waiting for ever longer.
+fn merge(waiting: &mut VecDeque<Task>, task: Task) -> Option<Task> {
+    if !matches!(task, Task::Log(_) | Task::Remember(_) | Task::Paperwork(_)) {
+        return Some(task);
+    }
+    match (waiting.iter_mut().rfind(|it| discriminant(*it) == discriminant(&task)), task) {
+        (Some(Task::Log(seals)), Task::Log(later)) if seals.len() < MAX_SEALS_AT_ONCE => seals.extend(later),
+        (Some(Task::Remember(addresses)), Task::Remember(later)) => *addresses = later,
+        (Some(Task::Paperwork(paperwork)), Task::Paperwork(later)) => paperwork.update(later),
+        (_, task) => return Some(task),
+    }
+    None
 }
 
 /// Reports a read, and tells a file that is gone or damaged from one that could not be read.
@@ -126,7 +146,32 @@ fn loaded(read: Result<Vec<Payload>, checkpoint::Error>) -> Option<Vec<Payload>>
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::channel;
+
     use super::*;
+
+    #[test]
+    fn what_comes_by_the_clock_does_not_pile_up_before_a_state_on_a_slow_disk() {
+        let ((begin, begun), (release, released), (tell, told)) = (channel(), channel(), channel());
+        let reports = Reports(tokio::sync::mpsc::unbounded_channel().0);
+        let work = move |task, _: &Reports| match task {
+            Task::KeepFirstWeights(_) => begin.send(()).map(|()| released.recv().unwrap()).unwrap(),
+            Task::Remember(addresses) => tell.send(format!("remember {}", addresses[0].port())).unwrap(),
+            Task::Log(_) => tell.send("log".into()).unwrap(),
+            _ => tell.send("delete".into()).unwrap(),
+        };
+        let worker = Worker::spawn_merging("disk", &reports, merge, work).unwrap();
+        worker.submit(Task::KeepFirstWeights(Vec::new()));
+        begun.recv().unwrap();
+        for port in 1..=50 {
+            worker.submit(Task::Log(Vec::new()));
+            worker.submit(Task::Remember(vec![([127, 0, 0, 1], port).into()]));
+            (port % 25 == 0).then(|| worker.submit(Task::Delete(Hash::default())));
+        }
+        release.send(()).unwrap();
+        worker.drain();
+        assert_eq!(Vec::from_iter(told), ["log", "remember 50", "delete", "delete"]);
+    }
 
     #[test]
     fn a_file_that_cannot_be_read_is_told_from_one_that_is_gone_and_from_one_that_is_damaged() {

@@ -1,5 +1,6 @@
 //! A thread that does one kind of blocking work, in the order given.
 
+use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -59,6 +60,16 @@ impl<T: Send + 'static> Worker<T> {
     pub(super) fn spawn(
         name: &'static str,
         reports: &Reports,
+        work: impl FnMut(T, &Reports) + Send + 'static,
+    ) -> io::Result<Self> {
+        Self::spawn_merging(name, reports, |_, task| Some(task), work)
+    }
+
+    /// The same, but `merge` may fold a task into one of those that are waiting. Otherwise it gives the task back.
+    pub(super) fn spawn_merging(
+        name: &'static str,
+        reports: &Reports,
+        merge: fn(&mut VecDeque<T>, T) -> Option<T>,
         mut work: impl FnMut(T, &Reports) + Send + 'static,
     ) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
@@ -66,8 +77,16 @@ impl<T: Send + 'static> Worker<T> {
         let (left, outlet) = (backlog.clone(), reports.clone());
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
             let drain = AssertUnwindSafe(|| {
-                for task in queue {
-                    work(task, &outlet);
+                let mut waiting = VecDeque::new();
+                while let Some(task) = waiting.pop_front().or_else(|| queue.recv().ok()) {
+                    waiting.push_front(task);
+                    for task in queue.try_iter().take(MAX_BACKLOG) {
+                        match merge(&mut waiting, task) {
+                            Some(task) => waiting.push_back(task),
+                            None => _ = left.fetch_sub(1, Relaxed),
+                        }
+                    }
+                    waiting.pop_front().into_iter().for_each(|task| work(task, &outlet));
                     left.fetch_sub(1, Relaxed);
                 }
             });

@@ -60,6 +60,13 @@ pub(crate) struct Paperwork {
 }
 
 impl Paperwork {
+    /// Takes over whatever `later` has. Each file is written whole, so only its newest contents matter.
+    pub(crate) fn update(&mut self, later: Self) {
+        self.ledger = later.ledger.or(self.ledger.take());
+        self.usage = later.usage.or(self.usage.take());
+        self.last_epoch = later.last_epoch.or(self.last_epoch);
+    }
+
     pub(crate) fn write(self) {
         if let Some(Err(error)) = self.usage.map(|usage| TrafficFile::of(&self.folder).write(&usage)) {
             warn!("{error}");
