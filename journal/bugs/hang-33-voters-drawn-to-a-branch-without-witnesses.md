@@ -33,6 +33,10 @@ The first test's swarm was also run on seeds 0 to 299, with cuts of 12 s + 0.3 s
 
 In those two, seeds 1 and 200, the voters were on one branch within 14 s and stayed there, yet made no anchor for about 45 s more. That is [LATE 41](late-41-donor-declines-after-a-cut.md), and both were slower before the fix.
 
+## Attacks
+
+A tester at 69f08a4 cut three live voters of four and a quick peer without a vote all apart, 23 times, for 12 to 25 s. Each time all were backed again within 24 s.
+
 ## Cost
 
 Such a branch loses to the voters' however long it is, as it already did where they had stepped to their state. No format changes.

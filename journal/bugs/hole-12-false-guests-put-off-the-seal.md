@@ -27,6 +27,10 @@ Each peer counts those for itself, and no roll can lower the count. So false gue
 
 `crates/protocol/tests/hostile/crowds.rs` has both attacks, and each failed before its fix.
 
+## Attacks
+
+At 69f08a4 a tester let 21 honest newcomers come at once, five behind shut ports. They answered in 6 to 9 s, and epochs closed as at 0c8a5b6. In 35 simulated crowds of 12 to 60 peers, 442 epochs closed against 439.
+
 ## Cost
 
 After several such restarts in one epoch, true guests and new holders wait longer for a roster: at most until the seal, or the skip of a round that cannot close.

@@ -29,6 +29,8 @@ Two lookups a minute for each name and peer, and as many dials while the named m
 
 A tester who had not written the fix tried it on real processes at e48ece8. Its script passes. The tester found [LATE 40](late-40-slow-name-never-found.md).
 
+At 69f08a4 another moved the named peer twelve times, with the system's resolver. All were together again in 8 to 27 s.
+
 ## What is left
 
 A name that is given with `--peer` at a peer's start is looked up only then.

@@ -58,6 +58,9 @@ In the tester's case the first answer now came 47 to 50 s after the second peer'
 
 The cost: that one update is given up, as it is for a peer that is switched off. An order counts the hung peer among the voters who did not answer, and is refused if no other can be dialled. Nobody has attacked this third change.
 
+At 69f08a4 a tester hung the sole host's read, with the last backed update only on its disk. In seven runs the others went on 50 to 57 s after a sound dialable peer had started, and lost only that update.
+They waited again when that peer left, lost nothing when the disk recovered in time, and kept waiting when two updates were lacking.
+
 ## What is left
 
 A voter's disk is seen to hang only once it has something to write, which may be after the minute for absent voters.

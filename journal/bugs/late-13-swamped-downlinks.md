@@ -71,6 +71,11 @@ The fix of [HANG 31](hang-31-slow-vote-file.md) made two messages a byte longer,
 With both fixes none of the 36 plays has a muster after its first seal, or a bar for collapse. Either fix alone mends the play that failed. Six peers on 2 and 2 Mbit/s have the same epochs as before, on seeds 1 to 4.
 `answers_that_wait_behind_their_senders_chunks_do_not_lower_the_speed` and `a_seal_waits_for_the_members_of_a_host_that_has_stepped_down_until_they_have_found_the_next` each fail without their fix.
 
+## Attacks
+
+At 69f08a4 a tester ran six storms on thin, flapping, lossy or distant links. None lost data or gave a wrong answer, though two missed the checker's 3 s for `backed` while all were in step.
+With one link of seven collapsing, 138 epochs closed, against 144 at 0c8a5b6. Of 90 simulated plays on slow links with faults, 11 missed the promised minute, against 8 at 0c8a5b6. Those were not traced.
+
 ## Cost
 
 - An order's `insists` has a second meaning (wire 18).

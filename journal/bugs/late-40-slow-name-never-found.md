@@ -19,6 +19,10 @@ In `crates/node/src/places.rs` the limit is 7 s. A later answer stands in for th
 
 `a_name_whose_every_lookup_is_too_slow_is_found_by_a_later_try`, in that file, failed before.
 
+## Attacks
+
+At 69f08a4 a tester put one or two dead name servers before the live one. Peers joined within about 30 s, and with two the swarm was together again 9 to 51 s after the name had moved.
+
 ## Cost
 
 Where the resolver hangs, each lookup holds a start up for 3 s more. `invite`, `revoke`, and a visit from a folder that has the charter look a name up once, so with two dead name servers they need an IP address.

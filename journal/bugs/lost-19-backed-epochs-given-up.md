@@ -49,6 +49,8 @@ That tester also found that the way out did not say what it gave up, if a peer w
 It now says "BACKED EPOCHS ARE GIVEN UP", and its refusal without `--force` names this wait. The test is `a_recovery_says_that_it_gives_up_backed_epochs_though_its_state_has_a_higher_number`, which fails if numbers are compared.
 Peers that were running on that branch warned of a lacking quorum, which was the wrong cause. Their warning now names the backed epoch (its kind is `lacks_backed`): see `a_quorum_that_waits_for_backed_epochs_is_not_said_to_be_lacking`.
 
+At 69f08a4 a tester ran six storms of slow syncs, full disks, failed reads, cuts and blackouts. Five held every check, and one stopped early on another bug. A sleeper's roster was not aimed at.
+
 ## What is left
 
 If every one of those peers is back and none has the epochs, their disks were damaged or put back. The run then goes on without an order, and its users are warned. A peer that is neither voter nor holder may

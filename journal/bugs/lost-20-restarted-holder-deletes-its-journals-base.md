@@ -21,6 +21,10 @@ What may be deleted goes by all that is on the disk (`Checkpoints::bases_beyond`
 
 `a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floor`, in `crates/protocol/src/checkpoints/tests.rs`, failed before. The models of retention have no journal.
 
+## Attacks
+
+A tester's storms at 69f08a4 restarted holders, and lost no epoch. A replaced holder beside lagging disks was only read, and not staged.
+
 ## Cost
 
 A restarted peer may keep an old state and its updates until the floor has passed the last of them, as one that had not restarted already did.

@@ -20,6 +20,10 @@ What a holder reports as synced, and which states it keeps for that, go by its t
 
 `a_journal_that_forks_is_replayed_along_the_backed_branch`, in `crates/protocol/tests/hostile/replays.rs`, failed before. It has not been played on real processes.
 
+## Attacks
+
+A tester at 69f08a4 forked the journals of one peer and of four, by taking an update away in one blackout and putting it back in the next. All three runs replayed the backed branch.
+
 ## Cost
 
 None.

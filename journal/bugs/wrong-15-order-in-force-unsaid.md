@@ -30,6 +30,10 @@ In `crates/cli/tests/organiser/orders.rs`: `an_order_whose_takers_have_gone_out_
 
 A third tester ran that case on real processes, and found nothing more.
 
+## Attacks
+
+At 69f08a4 a tester saw rollbacks with no anchor after them stay in force through later recoveries. The lost answer was not played again.
+
 ## Cost
 
 To go back to one checkpoint twice running takes `--force`, and so does going back beyond a rollback that a recovery has followed. The first test waits out the command's 90 s.

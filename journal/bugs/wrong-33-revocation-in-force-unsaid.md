@@ -18,6 +18,10 @@ A delivery says whether a connection was made (`crates/node/src/courier.rs`). On
 
 `a_revocation_that_only_the_revoked_peer_has_taken_may_be_in_force`, in `crates/cli/tests/invitations.rs`, failed before.
 
+## Attacks
+
+A tester at 69f08a4 tried a refused port, the revoked peer alone, and a paused peer. Each message was true.
+
 ## Cost
 
 It also says "may" if whatever accepted the connection was no peer at all.

@@ -30,6 +30,10 @@ All failed before.
 - A further check in `what_a_rollback_has_undone_stays_undone_when_a_sleeper_wakes_and_after_a_blackout`, in `crates/cli/tests/organiser/orders.rs`.
 - `test_a_scheduler_that_is_resumed_only_warns`, in `python/tests/test_inputs.py`.
 
+## Attacks
+
+A tester at 69f08a4 rolled 566 epochs back. No running, paused or restarted peer kept an undone epoch.
+
 ## Cost
 
 After so long a rollback, the ranking and `samples_counted` leave out the epochs before it too, and the status counts those as not seen. `audit` has them. If the lineages no longer show where the histories

@@ -22,6 +22,10 @@ Neither the charter nor the list tells a frozen parameter from a buffer, which m
 `a_recipe_that_wants_nothing_frozen_is_refused_if_its_weights_fix_what_could_be_trained`, in `crates/organiser/tests/recipe.rs`, and `init_says_what_a_run_from_an_export_inherits`, in
 `crates/cli/tests/organiser/init.rs`. Both failed before.
 
+## Attacks
+
+A tester at 69f08a4 tried tied and frozen tensors and buffers, with both kinds of export. The refusals were right.
+
 ## Cost
 
 `frozen = []` is also refused where the weights fix only buffers. Leave it out there.

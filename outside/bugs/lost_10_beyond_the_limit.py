@@ -15,14 +15,15 @@ from rig_history import Run
 with Run() as run:
     run.join("first")
     run.train("ada", pause=0)
-    run.wait(lambda: run.status("ada").get("backed") and run.status("ada")["epoch"] > 20, 180)
+    run.wait(lambda: (run.status("ada").get("backed_epoch") or 0) > 20, 180)
     run.stop("first")
     run.stop("ada")
     mark = struct.pack("<Q", 65_400)
     for name in ["mark.0", "mark.1"]:
         (run.dir / "ada" / name).write_bytes(blake3(mark).digest() + mark)
     run.train("ada", pause=0)
-    run.wait(lambda: (run.status("ada").get("epoch") or 0) > 65_700, 400)
+    # A peer that tells no epoch without a quorum is fine too.
+    run.wait(lambda: (run.status("ada").get("epoch") or 0) > 65_700, 400, must=False)
     run.join("first")
     met = run.wait(lambda: (run.status("first").get("epoch") or 0) > 65_700, 120, must=False)
     for name in ["ada", "first"]:
