@@ -14,12 +14,17 @@ Both lists of saved checkpoints took back only those that rank above the newest.
 ## Fix
 
 Both lists are compared with the newest anchor's record of its floors (`AnchorBody::has_passed`): the one behind `saved` when the era changes (`crates/node/src/status/backing.rs`), and the status's with each new checkpoint (`ledger.rs`).
-That covers a recovery which gives up saved checkpoints too.
+
+A later tester of the operator's tools showed at 69f08a4 that this was not enough after a recovery which gives up saved checkpoints. Of given-up weights at epoch 80, `saved` said 25, 85, 90 and so on: checkpoints of the new history.
+Whatever ranked below a seal's floor was taken for its ancestor, and a recovery, unlike a rollback, does not rank the new history above the old.
+Now that holds only if the seal is of the newest anchor's era, or that anchor has passed its floor. Otherwise the seal's own lineage must show the checkpoint.
 
 ## Tests
 
 `test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undone`, in `python/tests/test_branches.py`, failed before on both counts.
+`test_weights_that_a_recovery_gave_up_are_not_called_saved_…`, beside it, failed before the second change.
 
 ## Cost
 
 An anchor remembers the floors of 48 branches. A checkpoint from before those leaves the status's table, and after an order is no longer told as `saved`, though it may still be in the run's history.
+Of weights that an order has given up, `saved` is none if their lineage no longer reaches back to a checkpoint that was kept.

@@ -7,7 +7,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
-from runs import PATIENCE_S, command, wait_until
+from runs import COMMAND, PATIENCE_S, command, wait_until
 from swarmstep import member
 
 
@@ -176,3 +176,44 @@ def test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undon
     sleeper.send_signal(signal.SIGCONT)
     saved, *listed = map(int, sleeper.communicate(f"{reached + 1}\n", PATIENCE_S)[0].split())
     assert (saved <= target, [epoch for epoch in listed if target < epoch <= undone]) == (True, [])
+
+
+def test_weights_that_a_recovery_gave_up_are_not_called_saved_by_the_checkpoints_of_the_new_history(office):
+    office.init(1, checkpoint_every=2)
+    first = office.first()
+    address = first.address
+    others = [office.join(name, address) for name in ("ann", "ben", "cleo")]
+    train(first, lambda: any(checkpoint["holders"] == 4 for checkpoint in first.status()["checkpoints"]))
+    sleeper = office.script(
+        f"""
+        settings = first | {{"folder": {str(office.folder / "sleeper")!r}}}
+        peer = swarmstep.Peer({office.invite("sleeper", address, others[0].address, vote=False)!r}, **settings)
+        print()
+        forked = int(input())
+        while (peer.saved or 0) < forked + 30:
+            peer.step([1.0], 16)
+        print()
+        input()
+        while not peer.status()["epochs_discarded"] or (peer.status()["saved"] or 0) <= forked:
+            time.sleep(0.05)
+        print(peer.saved or 0)
+        """,
+        stdin=subprocess.PIPE,
+    )
+    sleeper.stdout.readline()
+    first.close()
+    forked = first.status()["epoch"]
+    print(forked, file=sleeper.stdin, flush=True)
+    sleeper.stdout.readline()
+    sleeper.send_signal(signal.SIGSTOP)
+    for other in others:
+        other.close()
+
+    office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, "--public-address", address)
+    command("recover", "--dir", office.dir, "--peer", address, "--yes", "--force")
+    dora, _ = (office.join(name, address) for name in ("dora", "eve"))
+    wait_until(lambda: dora.status()["peers_online"] == 3)
+    train(dora, lambda: dora.epoch >= forked + 4)
+    wait_until(lambda: (dora.status()["saved"] or 0) > forked)
+    sleeper.send_signal(signal.SIGCONT)
+    assert int(sleeper.communicate("\n", PATIENCE_S)[0]) <= forked

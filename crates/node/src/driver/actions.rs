@@ -49,7 +49,7 @@ impl Driver {
                 if seal.closed == 0 && !std::mem::replace(&mut self.has_first_weights, true) {
                     self.storage.files.submit(storage::Task::KeepFirstWeights(state.clone()));
                 }
-                self.watcher.announce(&seal, assurance);
+                self.watcher.announce(&seal, assurance, &self.peer);
                 self.observer.adopt(&seal, &state, assurance);
             }
             Action::Log(seal) => {

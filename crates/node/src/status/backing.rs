@@ -22,8 +22,8 @@ pub(super) struct Backing {
     backed: Option<(Epoch, Moment)>,
     assurance: Assurance,
     saved: VecDeque<Checkpoint>,
-    /// The era of the last anchor that `saved` was compared with.
-    era: u64,
+    /// The newest anchor. All of `saved` is in its history.
+    anchor: Option<AnchorBody>,
 }
 
 impl Backing {
@@ -50,8 +50,12 @@ impl Backing {
     /// Forgets the saved checkpoints that an order may have given up. A peer that was away hears of the order together
     /// with later checkpoints, so it never sees the newest one fall.
     pub(super) fn follow(&mut self, anchor: &AnchorBody) {
-        if std::mem::replace(&mut self.era, anchor.id.era) != anchor.id.era {
+        let last = self.anchor.as_ref().map(|last| last.id);
+        if last.is_some_and(|last| last.era != anchor.id.era) {
             self.saved.retain(|saved| anchor.has_passed(saved.rank) == Some(true));
+        }
+        if last != Some(anchor.id) {
+            self.anchor = Some(anchor.clone());
         }
     }
 
@@ -72,9 +76,12 @@ impl Backing {
 
     /// The newest saved checkpoint that is `seal`'s state, or comes before it in its history.
     pub(super) fn saved_before(&self, seal: &Seal) -> Option<Epoch> {
-        // A seal remembers only so much of its history, but all that was saved before its floor is part of that.
+        // A seal remembers only so much of its history, but all that was saved before its floor is part of that,
+        // unless an order has given the floor up. The checkpoints of the new history may then rank below it.
+        let anchor = self.anchor.as_ref()?;
+        let has_floor = seal.eras.order == anchor.id.era || anchor.has_passed(seal.floor) == Some(true);
         let mut ranks = self.saved.iter().map(|saved| saved.rank);
-        ranks.rfind(|&rank| rank <= seal.floor || seal.has_behind_it(rank)).map(|rank| rank.epoch)
+        ranks.rfind(|&rank| has_floor && rank <= seal.floor || seal.has_behind_it(rank)).map(|rank| rank.epoch)
     }
 }
 

@@ -167,8 +167,9 @@ impl Watcher {
     }
 
     /// Takes an epoch that the protocol has announced. No other is ever shown as this peer's.
-    pub(crate) fn announce(&mut self, seal: &Seal, assurance: Assurance) {
+    pub(crate) fn announce(&mut self, seal: &Seal, assurance: Assurance, peer: &Peer) {
         if self.settings.keeps_status {
+            self.board.backing().follow(peer.anchors().newest());
             self.board.backing().announce(Moment::now(), seal, assurance);
             self.present.waits_for = None;
             self.post();
