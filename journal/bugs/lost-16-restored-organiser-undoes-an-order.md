@@ -29,9 +29,14 @@ An order's era is a time in seconds, and three rules for it have been tried.
 3. No lead, and the middle one of the clocks of the order's voters and the organiser's machine. That mended all that the second tester had found, and was undone. A third tester lost 35 to 65 saved epochs
    to one machine's wrong clock, in five runs of five: often only one or two voters can be dialled, and one shares the organiser's machine. An order for a key that is offline was also dated too early.
 
+A fourth tester found at 69f08a4 that rule 2 still gave two orders one era, with both clocks right. An earlier order had been signed on a clock that was an hour fast, so for that hour every folder signed its era plus one.
+Now a clock that is behind the last era is put forward in steps of 4,096 s until it is past that (`era_at` in `crates/node/src/office.rs`). Two orders then share an era only if their clocks
+show the same second, or are an exact number of steps apart.
+
 ## Tests
 
-`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, a clock that is behind, and two folders that sign in turn.
+`crates/cli/tests/organiser/backups.rs`: a recovery and a rollback among peers that missed an order, four ways to put a backup back, a folder that is renamed or claimed, a clock that is behind, and two folders that sign in turn,
+also after an order on a fast clock. `era_at` has unit tests.
 The reproduction is `lost_16_restored_organiser.py`.
 
 ## Cost
@@ -39,6 +44,7 @@ The reproduction is `lost_16_restored_organiser.py`.
 One more file, synced with each invitation, revocation and order. A folder that is moved to another disk must be claimed, and so must one from before this change.
 On a file system that keeps neither numbers nor times of birth for its files, every order takes `--force`.
 Once a copy has signed, a folder that takes itself for the original outranks that order only if it, or a peer in reach, knows of an order with the lead.
+An era that was put forward is up to 68 minutes later than it need be, and for that long outranks the orders of a folder that does not know of it.
 
 ## What is left
 
@@ -50,6 +56,9 @@ The expected failure is `a_folder_that_was_left_behind_knows_that_its_copy_may_h
 **Between two copies the clocks still decide.** If the forgotten order had the lead too, a copy whose clock is behind it signs an order that
 loses to it, with all that is saved meanwhile. Two copies of one backup differ in nothing but their clocks. The expected failure is
 `a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind`. Set the clock before you sign from a backup.
+
+**After an order on a fast clock, the earlier of two folders' orders can win**, if it was put forward by one step more than the later. The run does not split, but what was saved under the later is lost.
+Eras in whole seconds leave no room to order the two: that would take a finer unit for every era, which has not been tried. The expected failure is `of_two_orders_after_one_on_a_fast_clock_the_later_outranks_the_other`.
 
 **An original that is used after its copy can lose to the copy's earlier order.** The second tester lost 35 saved epochs so, with all clocks right. The expected failure is
 `so_it_does_if_the_peers_in_reach_have_never_had_an_order_of_the_copy`. This came with the lead, and no rule ends both it and the bug that the lead mends. In both, the copy's clock shows an earlier time than the original's,

@@ -132,6 +132,14 @@ fn once_the_swarm_has_an_order_of_a_copy_the_later_of_two_folders_orders_still_o
 }
 
 #[test]
+fn so_it_does_if_that_order_was_signed_on_a_clock_that_was_an_hour_ahead() {
+    let run = founded();
+    shell(&run, "cp -a office copy");
+    let [earlier, later] = rival_eras(&run, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + (1 << 32) + 3600);
+    assert!(earlier < later, "{earlier} and then {later}");
+}
+
+#[test]
 #[should_panic(expected = "known issue LOST 16")]
 fn so_it_does_if_the_peers_in_reach_have_never_had_an_order_of_the_copy() {
     let run = founded();

@@ -208,7 +208,9 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
         run.attempt(&format!("sign {request} --dir office --yes")).assert_refused("AN EARLIER ORDER IS UNDONE");
         sign(&format!("{request} --force"))
     }));
-    trainer.until(|seal| seal.eras.rollback == 9_000_000_001);
+    let era: u64 = fs::read_to_string(run.path("office/orders")).unwrap().lines().last().unwrap().parse().unwrap();
+    assert!((9_000_000_001..=9_000_004_096).contains(&era), "{era}");
+    trainer.until(|seal| seal.eras.rollback == era);
     assert!(trainer.seals().last().unwrap().closed <= target.closed + 1);
 }
 
