@@ -17,18 +17,23 @@ came before that handover. Three of five are no quorum.
 The revocation is delivered first, as before. Then `revoke` visits the swarm, and waits up to 30 s for a list of voters with nobody revoked (`crates/cli/src/revoke.rs`). If the others are no quorum it says at once that
 **NOTHING MORE IS SAVED**, and to run `recover`. If they are one and have not handed over in that time, or cannot be asked, it says that too. The guide has the recovery.
 
+A later tester showed at 69f08a4 that `revoke` believed any list of voters. It reached only a peer that had been away, said "No voter is revoked now" of two newer voters in a row, and the saving ended.
+Now it speaks of the voters only once their list is known to be the last: an anchor was made during the visit, or every quorum has a member who has answered and has no open vote.
+Otherwise it says to revoke no other until epochs are backed.
+
 ## Tests
 
 `two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.
+So did `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind`, before the second change.
 
 ## Cost
 
-`revoke` returns up to about 3 s later, or 30 s if no handover comes, and so does a script's next one. It can be interrupted once it has said "Revoked". Its exit status still speaks of the revocation alone.
+`revoke` returns up to about 3 s later, or 30 s if no handover comes or the list is not known to be the last, and so does a script's next one. It can be interrupted once it has said "Revoked". Its exit status still speaks of the revocation alone.
 
 ## What is left
 
 **A revocation that leaves the other voters short of a quorum ends the saving** until `recover`. So it is with one of three voters or fewer, with a volunteer whose machines are two fifths of the voters, and with
-revocations that overlap. `revoke --deliver` has no invitation to visit with, so it only warns. The expected failure is `the_others_go_on_when_one_of_three_voters_is_revoked`.
+revocations that overlap. `revoke --deliver` has no invitation to visit with, so it only warns, as `revoke` does if too few voters answer. The expected failure is `the_others_go_on_when_one_of_three_voters_is_revoked`.
 
 The others cannot simply lower their quorum: voters who have not heard of the revocation still count the revoked, so two quorums might share no honest voter. Only an order is safe, and that can give up
 saved work, so `revoke` does not sign one unasked.

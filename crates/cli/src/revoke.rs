@@ -124,7 +124,7 @@ impl Command {
     }
 
     /// A vote ends at once, but dropping the voter takes a quorum of the old list. So the next revocation must not come
-    /// before that. `None` if the swarm cannot be asked, which does not undo this one.
+    /// before that. `None` if the swarm cannot say who its voters are, which does not undo this one.
     fn await_handover(&self, notice: &Notice) -> Option<Handover> {
         let invitation = Office::open(&self.dir).ok()?.passing_invitation(&notice.peers).ok()?;
         let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop).ok()?;

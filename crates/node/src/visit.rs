@@ -211,7 +211,7 @@ impl Visit {
         self.until(|visitor| visitor.quorum())
     }
 
-    /// Waits so long at most for the voters to drop those who are revoked. `None` if it has not heard who they are.
+    /// Waits so long at most for the voters to drop those who are revoked. `None` if it is not sure who they are.
     pub fn handover(&mut self, patience: Duration) -> Result<Option<Handover>, FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
         let is_over = |it: &Option<Handover>| it.is_some_and(|it| it != Handover::Pending) || clock.now() > deadline;

@@ -44,3 +44,17 @@ fn the_others_go_on_when_one_of_three_voters_is_revoked() {
     assert!(!said.contains("NOTHING MORE IS SAVED"), "known issue HANG 32: {said}");
     eventually("two voters", || voters(&run).filter(|&voters| voters == 2));
 }
+
+#[test]
+fn revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind() {
+    let (run, mut helpers) = swarm(&["ada", "ben", "cleo"]);
+    drop(helpers.pop());
+    helpers.push(run.join("dan", &helpers[0], ""));
+    let (old, ada) = (run.anchor("first").handover, || run.anchor("ada").handover);
+    eventually("other voters", || (ada() != old).then_some(()));
+    drop(helpers);
+
+    let first = run.start("first", "");
+    let said = run.succeed(&format!("revoke dan --dir office --peer {}", first.place));
+    assert!(said.contains("Revoked.") && said.contains("If this volunteer was a voter"), "{said}");
+}
