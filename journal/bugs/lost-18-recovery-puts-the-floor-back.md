@@ -40,6 +40,8 @@ also with a restart, and with a late floor that nobody has. The first two fail w
 It costs one more message, two more tiers and a field in the answer to a visitor, in version 18 of the wire. `handovers.log` has one more kind of entry, so a folder that has taken an order cannot go back to an older program.
 Where two logs conflict and the organiser chooses one that has saved nothing since they parted, the other's saved checkpoint can now win, if it is heard of before the first anchor. A rollback ends either for certain.
 
+A floor that a rollback has undone is no late floor ([WRONG 41](wrong-41-undone-called-given-up.md)).
+
 ## Attacks
 
 A second tester of the operator's tools got past that in two ways, on real processes.

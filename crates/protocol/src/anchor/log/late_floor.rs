@@ -52,10 +52,12 @@ impl AnchorLog {
         (self.tier(seal), seal.rank())
     }
 
-    /// The late floor, while the newest anchor is a recovery that names an earlier one.
+    /// The late floor, while the newest anchor is a recovery that names an earlier one. A floor from before the last
+    /// rollback is none: the organiser has undone it.
     pub(crate) fn late_floor(&self) -> Option<LateFloor> {
         let order = self.newest();
-        self.late.filter(|late| order.is_order() && !order.is_rollback() && late.floor.epoch > order.floor.rank.epoch)
+        let late = self.late.filter(|late| late.anchor.era >= order.rollback);
+        late.filter(|late| order.is_order() && late.floor.epoch > order.floor.rank.epoch)
     }
 
     /// The latest that it knows of, if that is later than `theirs`. It may show that theirs was never saved.

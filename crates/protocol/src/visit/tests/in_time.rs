@@ -329,6 +329,22 @@ fn a_recoverys_head_is_not_all_that_a_peer_needs_while_the_late_floor_is_beyond_
 }
 
 #[test]
+fn what_a_rollback_has_undone_is_not_the_late_floor_of_a_recovery_that_follows_it() {
+    let late_floor = |first_head| {
+        let (mut log, floor) = (AnchorLog::new(&CHARTER, ORGANISER), history()[1].checkpoint());
+        anchors(&[1, 3]).into_iter().for_each(|anchor| assert_eq!(log.accept(anchor, VERIFIER), Ok(true)));
+        for (era, head) in [(1, first_head), (2, Some(floor.rank))] {
+            let order = crate::anchor::Order { era, floor, head, reached: Epoch(4), voters: log.voters().clone() };
+            let order = log.newest().overruled(&CHARTER, order);
+            let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash()));
+            assert_eq!(log.accept(Anchor { body: order.into(), proof }, VERIFIER), Ok(true));
+        }
+        log.late_floor().map(|late| late.floor.epoch)
+    };
+    assert_eq!([Some(history()[1].rank()), None].map(late_floor), [Some(Epoch(3)), None]);
+}
+
+#[test]
 fn a_peer_tells_a_visitor_the_late_floor_and_that_its_state_has_it() {
     let (mut holder, seals) = (Holder::new(), history());
     holder.0.anchors = overruled(3, &seals[2]);
