@@ -432,3 +432,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | LATE 41's expected failure becomes a test whose cut ends as a driver's does: the messages in it arrive late, or their connections close. It plays the six seeds that were late and a hundred more, both ways, where it played up to a thousand until one was late | Yes: its cut dropped messages and raised no `Lost`, which no driver may do | Reviewed: not yet. The swarms, cuts and limit are the same. All thousand seeds passed once, both ways |
 | LOST 10's two reproductions no longer demand an epoch from a peer that has started with no quorum. The newcomer must get in before the recovery, and tell its epoch after it. Both read `backed_epoch` for `backed` | Yes. Since WRONG 6 such a peer tells none, so both ended before their verdicts | not yet |
 | `a_key_that_is_offline_signs_a_request…` demanded the last era plus one. Now it demands the era that the folder lists, within one step above the last (LOST 16) | Yes: plus one is what gave two orders one era | not yet |
+| `test_fingerprint.py` loses the tests of data sets that are read through their own code: augmented rows, open files, connections, threads, the time limit and the count of readings. The expected failure for a data set that only workers can read becomes one for any class of the user's (WRONG 1) | No. That reading is undone, so such a data set in another order is now only warned of. One test demands that none of its code runs | not yet |
+| LOST 18's expected failure for `export` becomes a test in `visit/tests/late_floor.rs` | In part: its peers said only that the checkpoint was a late floor, which may be a lock's. Now they also say that they saw it saved | not yet |

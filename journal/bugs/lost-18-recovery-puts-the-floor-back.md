@@ -67,12 +67,34 @@ A fourth tester attacked the late floor on real processes, with the organiser's 
 - **A second `recover` said that nothing saved is lost, and lost nine saved epochs**, in 3 runs of 3. No anchor had followed the first order, the holders were away, and visitors never heard of the late floor.
   Now a peer names it in its answer, and ranks its state by it. A draft whose state lacks it says "SAVED EPOCHS ARE GIVEN UP", and takes `--force`. It says so too of a late floor that was only a lock's, or that the first recovery gave up on purpose.
   `a_second_recovery_says_that_it_gives_up_…` and `a_peer_tells_a_visitor_the_late_floor_…` failed before. In two runs of the tester's script the command then refused, and nothing was lost.
-- `saved` and `export` go back between the order and its first anchor. That is [left](#what-is-left).
+- `saved` and `export` go back between the order and its first anchor. That is [mended below](#what-is-called-saved-meanwhile).
 
 From reading, a restarted peer that had the order's head could do without an unreadable file that leads to the late floor. Now it waits for that file. Only the condition has a test.
 
 A fourth tester lost seven or eight backed epochs with `--force --offline`, whose request cannot be moved on once it is signed. The command now stops if the quorum has backed more since:
 `a_recovery_that_is_signed_already_no_longer_holds_…` failed before.
+
+## What is called saved meanwhile
+
+An order has no receipts, so a peer that took one forgot what it had seen be saved beyond the order's floor. Until three of the new voters had signed for that again, `saved` fell to none.
+`export` gave the order's floor, or failed if that was deleted, even beside three holders of the later checkpoint. `export --epoch` said that the later one was not kept.
+For the first seconds it did not even say that a newer checkpoint may exist.
+
+- A peer now keeps the checkpoint whose receipts it has seen, in its vote file, and calls it saved while its own branch has it. It forgets it at a rollback, even one that it hears of
+  only through a later recovery, and at an anchor whose head is on another branch or whose floor has passed it by. This changes no vote, tier or deletion.
+- `export` takes it as saved if two of the voters whom the order names, with two invitations and their vote files, say that they saw it, or if its own `--dir` did. It says that the new voters may yet go on without it.
+  An anchor that does so ends the download. If nobody in reach has it, `export` takes the order's floor, since a recovery may give it up on purpose.
+- One peer's word, or a lock's floor, is a warning that names the seal. No later export is then replaced without `--force`.
+
+The first plan was to keep the overruled anchor with its votes, and show that. But an order does not name the log that it overrules. The founder alone can sign another from the charter on, and overruled voters
+can go on signing, so either could have had weights of their own exported as saved. The new voters are the organiser's choice. Two hostile ones can [replace the weights](../../docs/threat-model.md) anyway.
+
+`what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_rollback` shows it on real processes, where 69f08a4 exported epoch 4 with epoch 10 saved, and `those_who_saw_it_be_saved_go_on_calling_it_so_…` with restarts.
+The visitor's cases are in `crates/protocol/src/visit/tests/late_floor.rs`.
+
+No message or file has a new field, but `saved` in both can now be beyond the floor. Until the floor moves, one member can have `export` warn of a checkpoint that never was.
+The checkpoints between the two floors can be had only with `--seal`, and a rollback to the later one takes that too.
+A peer that has no state when an anchor comes cannot tell whether the head has the checkpoint, and forgets it.
 
 ## Tests
 
@@ -97,9 +119,7 @@ both knows of the checkpoint and is on a branch that has it:
 
 Its holders then set it aside, and warn. The late floor counts only until the first anchor, which names it as the floor if three of the new voters hold it. Backed epochs beyond it have no such protection.
 
-**Until that anchor, `saved` falls to none, and `export` gives the order's floor, or fails if that has been deleted**, even beside three holders of the later checkpoint. `export --epoch` says that the later one is not kept. `export --newest` prefers a state
-that has it, but not with `--offline`. A visitor takes as saved only what an anchor proves, and the late floor is a peer's word. To mend this, peers would have to keep the overruled anchor with its votes and the handovers before it, and show them. That has not been tried.
-The expected failure is `what_was_saved_while_a_recovery_was_on_its_way_is_exported_before_the_next_anchor`.
+If fewer than two of the new voters who saw it be saved are in reach, `export` gives the order's floor, and only warns of the later checkpoint. No more can be had from one member's word.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Anchor, AnchorLog, Arrival, Charter, Delivery, Draft, Epoch, Event, Handover, Message, Note, OwnDisk,
-    Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
+    Action, Anchor, AnchorBody, AnchorLog, Arrival, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover,
+    Message, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal, Repeat, Seal, SealName, StateCopy, Tier,
+    VisitError, Visitor, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -74,6 +75,10 @@ pub struct Fetched {
     pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
+    /// See [`StateCopy::late_floor`].
+    pub late_floor: Option<Rank>,
+    /// See [`StateCopy::is_late`].
+    pub is_late: bool,
     /// See [`StateCopy::has_conflict`].
     pub has_conflict: bool,
     /// See [`StateCopy::has_answer`].
@@ -172,8 +177,9 @@ impl Visit {
         self.total_bytes = Some(values * size_of::<f32>() as u64);
         self.visitor.fetch(wish, wanted);
         loop {
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, era } =
-                self.outcome()?;
+            let copy = self.outcome()?;
+            let StateCopy { late_floor, is_late, has_conflict, has_answer, run_epoch, era, .. } = copy;
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -191,6 +197,8 @@ impl Visit {
                     is_saved,
                     is_newest,
                     is_current,
+                    late_floor,
+                    is_late,
                     has_conflict,
                     has_answer,
                     run_epoch,
@@ -323,10 +331,19 @@ fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
     let newest = file.as_ref().and_then(|file| file.newest());
     // An order is in the log before it is in the vote file, and may have given up what that calls saved.
     let is_overruled = anchors.iter().any(|it| it.body.id.era > newest.map_or(0, |newest| newest.body.id.era));
+    // So may a handover, if that was saved beyond a recovery's floor.
+    let late = |saved: &Checkpoint| newest.filter(|newest| is_beyond_floor(&newest.body, saved));
+    let is_outdated =
+        |saved: &Checkpoint| late(saved).is_some_and(|own| anchors.iter().any(|it| it.body.id > own.body.id));
+    let saved = file.as_ref().and_then(|file| file.saved()).filter(|saved| !is_overruled && !is_outdated(saved));
     anchors.extend(newest.cloned());
     let seals = disk::stored_seals(folder, charter).into_iter();
     let states = seals.filter_map(|seal| seal.map_err(|error| errors.push(error)).ok()).collect();
-    (OwnDisk { anchors, saved: file.and_then(|file| file.saved()).filter(|_| !is_overruled), states }, errors)
+    (OwnDisk { anchors, saved, states }, errors)
+}
+
+fn is_beyond_floor(anchor: &AnchorBody, saved: &Checkpoint) -> bool {
+    anchor.id.era > 0 && saved.rank.epoch > anchor.floor.rank.epoch
 }
 
 async fn undialable_network(
@@ -391,13 +408,27 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         Some(name) => SealName::of(seal.hash()) == name,
         None => anchor.tier(seal) > Tier::BelowFloor || anchor.past.iter().any(|past| past.seal == seal.hash()),
     });
-    states.sort_by_key(|seal| anchor.merit(seal));
+    let late_floor = saved.filter(|saved| is_beyond_floor(anchor, saved)).map(|saved| saved.rank);
+    states.sort_by_key(|seal| (late_floor.is_some_and(|late| seal.has_behind_it(late)), anchor.merit(seal)));
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| Some(seal).zip(state)).transpose();
     let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?.map_err(FetchError::Unreadable)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
     let (is_current, has_conflict, has_answer) = (false, false, false);
-    let era = anchor.id.era;
-    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, era })
+    let (era, is_late) = (anchor.id.era, late_floor == Some(seal.rank()));
+    Ok(Fetched {
+        charter,
+        seal,
+        state,
+        is_saved,
+        is_newest,
+        is_current,
+        late_floor,
+        is_late,
+        has_conflict,
+        has_answer,
+        run_epoch,
+        era,
+    })
 }

@@ -346,6 +346,47 @@ fn a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_i
 }
 
 #[test]
+fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_rollback() {
+    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    name_in_office(&run, &first);
+    let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
+    visit.verify(Wish::Best);
+    let request = Request(visit.draft().unwrap().unwrap().order);
+    let approval = Office::open(&run.path("office")).unwrap().approve(&request).unwrap();
+    let order = request.approved(&visit.charter().run(), approval).unwrap();
+    let id = order.body.id;
+    drop(visit);
+    let later = save_beyond(&run, &trainer, steps + 4, &["first", "ada", "ben"]);
+    let epoch = run.anchor("first").floor.rank.epoch;
+    // The rest are no quorum, so no anchor follows the order.
+    drop(ben);
+    let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
+    drop(trainer);
+    visit.deliver(order, Duration::from_secs(10)).unwrap();
+    drop(visit);
+    ["first", "ada"].into_iter().for_each(|name| eventually("the order", || (run.anchor(name).id == id).then_some(())));
+
+    let cleo = format!("--invitation {}", run.invite("cleo", &first));
+    for options in [cleo.clone(), format!("{cleo} --epoch {epoch}"), "--dir ada --offline".into()] {
+        let said = run.succeed(&format!("export model.safetensors {options}"));
+        assert_eq!(run.exported_steps(), later, "{said}");
+        assert!(said.contains("a saved checkpoint") && said.contains("may go on without this"), "{said}");
+    }
+    let status: serde_json::Value = serde_json::from_str(&run.succeed("status --dir ada --json")).unwrap();
+    assert_eq!(status["saved"], epoch.0, "{status}");
+
+    // One member's word does not do.
+    drop(ada);
+    let said = run.succeed(&format!("export model.safetensors {cleo} --force"));
+    assert!(run.exported_steps() == steps && said.contains(&format!("epoch {epoch} may have been saved")), "{said}");
+    run.attempt(&format!("export model.safetensors {cleo} --epoch {epoch}")).assert_refused("unconfirmed with --seal");
+
+    run.succeed(&format!("rollback --to {} --dir office --yes --force", request.0.floor.rank.epoch));
+    let said = run.succeed("export model.safetensors --dir first");
+    assert!(run.exported_steps() == steps && !said.contains("may have been saved"), "{said}");
+}
+
+#[test]
 fn a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed() {
     let (run, [first, ..], trainer, steps) = &swarm("");
     name_in_office(run, first);

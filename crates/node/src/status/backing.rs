@@ -22,8 +22,10 @@ pub(super) struct Backing {
     backed: Option<(Epoch, Moment)>,
     assurance: Assurance,
     saved: VecDeque<Checkpoint>,
-    /// The newest anchor. All of `saved` is in its history.
+    /// The newest anchor. All of `saved` is in its history, or was saved late.
     anchor: Option<AnchorBody>,
+    /// The era of the last anchor that `saved` was compared with, and whether one was beyond its floor.
+    compared: (u64, bool),
 }
 
 impl Backing {
@@ -49,12 +51,13 @@ impl Backing {
 
     /// Forgets the saved checkpoints that an order may have given up. A peer that was away hears of the order together
     /// with later checkpoints, so it never sees the newest one fall.
-    pub(super) fn follow(&mut self, anchor: &AnchorBody) {
-        let last = self.anchor.as_ref().map(|last| last.id);
-        if last.is_some_and(|last| last.era != anchor.id.era) {
+    /// Those up to one that was saved `late`, beyond a recovery's floor, stay for as long as that does.
+    pub(super) fn follow(&mut self, anchor: &AnchorBody, late: Option<Checkpoint>) {
+        let (now, is_late) = ((anchor.id.era, late.is_some()), late.is_some() && late.as_ref() >= self.saved.back());
+        if std::mem::replace(&mut self.compared, now) != now && !is_late {
             self.saved.retain(|saved| anchor.has_passed(saved.rank) == Some(true));
         }
-        if last != Some(anchor.id) {
+        if self.anchor.as_ref().is_none_or(|last| last.id != anchor.id) {
             self.anchor = Some(anchor.clone());
         }
     }

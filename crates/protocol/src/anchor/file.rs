@@ -56,7 +56,7 @@ impl VoteFile {
         self.newest.as_ref()
     }
 
-    /// The newest checkpoint that its peer knew to be saved.
+    /// The newest checkpoint that its peer knew to be saved. After a recovery it may be beyond the floor.
     pub fn saved(&self) -> Option<Checkpoint> {
         self.saved
     }
@@ -92,9 +92,11 @@ impl VoteFile {
         }
     }
 
-    /// What it calls saved, unless a later order may have given that up.
+    /// What it calls saved, unless an order may have given that up.
     fn still_saved(&self, cx: &Context) -> Option<Checkpoint> {
-        self.saved.filter(|saved| self.anchor_id().era == cx.anchors.id().era || cx.anchors.first().keeps(saved))
+        let (own, log) = (&self.newest.as_ref()?.body, &cx.anchors);
+        let is_final = |saved: &Checkpoint| own.id.era == log.id().era && saved.rank.epoch <= own.floor.rank.epoch;
+        self.saved.filter(|saved| is_final(saved) || log.first().keeps(saved) || log.newest().keeps(saved))
     }
 
     fn anchor_id(&self) -> AnchorId {
@@ -130,6 +132,7 @@ impl FileWriter {
             VoteFile { id, former: listed(cx, Some(copy.id)).or(listed(cx, copy.former)), is_copy: false, ..copy }
         });
         cx.anchors.restore_saved(wanted.still_saved(cx));
+        wanted.newest.iter().for_each(|newest| cx.anchors.carry_over_saved(wanted.saved, &newest.body));
         synced.iter().for_each(|file| cx.note(Note::VoteFile(file.id)));
         let mut writer = Self {
             wanted,
@@ -182,8 +185,10 @@ impl FileWriter {
 
     /// The newest saved checkpoint that the disk knows of, unless a later order may have given it up.
     pub fn saved(&self, cx: &Context) -> Option<Checkpoint> {
-        let file = self.synced.as_ref()?;
-        file.saved.filter(|_| file.saved == cx.anchors.saved()).or(file.still_saved(cx))
+        let (file, log) = (self.synced.as_ref()?, &cx.anchors);
+        // The disk may be a checkpoint behind when a recovery comes.
+        let leads_to_late = |it: &Checkpoint| log.late_saved().and(log.overruled()).is_some_and(|old| old.keeps(it));
+        file.saved.filter(|it| Some(*it) == log.last_saved() || leads_to_late(it)).or(file.still_saved(cx))
     }
 
     pub fn is_failing(&self) -> bool {
@@ -211,7 +216,7 @@ impl FileWriter {
             let moves_floor = |lock: &&Lock| lock.body.floor != before.body.floor;
             self.wanted.votes.lock().filter(moves_floor).into_iter().for_each(|lock| cx.anchors.overrule_lock(lock));
         }
-        let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
+        let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.last_saved());
         let records = std::mem::take(&mut self.wanted.records);
         let former = listed(cx, self.wanted.former);
         let is_alone = matches!(cx.anchors.voters().list(), [only] if only.peer == cx.me.id.key);

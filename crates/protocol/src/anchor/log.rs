@@ -68,6 +68,8 @@ pub struct AnchorLog {
     overruled: Option<Arc<AnchorBody>>,
     /// While the newest anchor is an order, the latest floor from before it that this peer knows of.
     late: Option<LateFloor>,
+    /// The checkpoint beyond a recovery's floor that was `saved` until that came. It is never a peer's word.
+    late_saved: Option<Checkpoint>,
 }
 
 impl AnchorLog {
@@ -90,6 +92,7 @@ impl AnchorLog {
             saved: None,
             overruled: None,
             late: None,
+            late_saved: None,
         }
     }
 
@@ -227,6 +230,7 @@ impl AnchorLog {
     }
 
     fn push(&mut self, anchor: Anchor) {
+        let was_saved = self.late_saved.take().or(self.saved);
         if anchor.body.is_order() {
             self.handovers.clear();
             (self.has_gap, self.shortcut) = (false, None);
@@ -244,6 +248,7 @@ impl AnchorLog {
         self.made_at = None;
         let before = std::mem::replace(&mut self.newest, anchor);
         self.overrule_anchor(&before);
+        self.carry_over_saved(was_saved, &before.body);
     }
 
     /// The handovers that are later than `id`, and than any gap.

@@ -69,7 +69,7 @@ pub struct Holdings {
     pub age: Option<Millis>,
     /// Whether it may have voted for a next anchor that moves the floor or changes the voters. Others may have that anchor.
     pub has_open_vote: bool,
-    /// The newest checkpoint that it knows to be saved.
+    /// The newest checkpoint that it knows to be saved. After a recovery this may be beyond the floor.
     pub saved: Option<Checkpoint>,
     /// A later floor than its anchor's, if that is a recovery and has overruled one. It may have been saved.
     pub late_floor: Option<Rank>,

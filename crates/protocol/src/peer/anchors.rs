@@ -178,8 +178,8 @@ impl Peer {
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
-        let accept =
-            |it: Anchor| self.cx.anchors.accept(it.clone(), &*self.cx.signer).map(drop).map_err(|why| (why, it));
+        let (tip, signer) = (self.replica.tip(), &*self.cx.signer);
+        let accept = |it: Anchor| self.cx.anchors.accept_at(tip, it.clone(), signer).map(drop).map_err(|why| (why, it));
         let outcome = anchors.into_iter().try_for_each(accept);
         if self.cx.anchors.id() > before {
             // The age is only the sender's word, and a stale anchor lets any longer branch in. So a peer that has been

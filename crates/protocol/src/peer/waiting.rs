@@ -147,7 +147,10 @@ impl Peer {
         let waits = self.hold_first_answer(has_quorum || had_quorum || is_named, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
-        let saved = self.anchoring.saved(&self.cx);
+        // What a recovery does not name is kept only by the branches that have it.
+        let is_kept =
+            |it: &Checkpoint| self.cx.anchors.late_saved().is_none() || self.replica.tip().has_behind_it(it.rank);
+        let saved = self.anchoring.saved(&self.cx).filter(is_kept);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
             self.cx.note(Note::ToldSaved { epoch: saved.rank.epoch, state: saved.state });

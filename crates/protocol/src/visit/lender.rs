@@ -216,7 +216,7 @@ impl Host<'_> {
             is_fresh: cx.anchors.age(cx.now).is_some(),
             age: cx.anchors.age(cx.now).map(Into::into),
             has_open_vote: self.has_open_vote,
-            saved: cx.anchors.saved(),
+            saved: cx.anchors.last_saved(),
             late_floor: cx.anchors.late_floor().map(|late| late.floor),
             held: self.replica.position().map(|seal| cx.anchors.merit(seal)),
             is_reading: self.checkpoints.is_reading(),

@@ -16,6 +16,7 @@ use crate::transfer::Uplink;
 use crate::*;
 
 mod in_time;
+mod late_floor;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {
@@ -40,6 +41,8 @@ struct Script {
     is_fresh: bool,
     has_open_vote: bool,
     late_floor: Option<Rank>,
+    /// The checkpoint beyond a recovery's floor that it says it saw be saved.
+    late_saved: Option<Checkpoint>,
     conduct: Conduct,
 }
 
@@ -90,6 +93,7 @@ fn script(tip: usize, stored: &[usize], conduct: Conduct) -> Script {
         is_fresh: false,
         has_open_vote: false,
         late_floor: None,
+        late_saved: None,
         conduct,
     }
 }
@@ -131,7 +135,8 @@ impl Script {
                             .stored
                             .last()
                             .map(|seal| seal.checkpoint())
-                            .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved),
+                            .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved)
+                            .or(self.late_saved),
                         late_floor: self.late_floor,
                         age: None,
                         has_open_vote: self.has_open_vote,

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::anchor::Anchor;
-use crate::branch::Checkpoint;
+use crate::branch::{Checkpoint, Rank};
 use crate::charter::Charter;
 use crate::ids::{Epoch, PeerKey, SealName};
 use crate::keys::{Passes, Verifier};
@@ -42,7 +42,7 @@ pub struct OwnDisk {
 /// Which state a visitor wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wish {
-    /// The newest anchor's floor.
+    /// The newest anchor's floor, or what was saved beyond that while a recovery was on its way.
     Saved,
     /// The floor, or the past floor, of this epoch.
     Epoch(Epoch),
@@ -70,6 +70,10 @@ pub struct StateCopy {
     /// Whether a quorum is at work, and its floor was confirmed during the visit. If not, a newer checkpoint may have been
     /// saved out of reach.
     pub is_current: bool,
+    /// While the floor is a recovery's, the latest checkpoint beyond it that anybody says may have been saved.
+    pub late_floor: Option<Rank>,
+    /// Whether it is beyond that floor and was saved. The new voters may yet go on without it.
+    pub is_late: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
     pub has_conflict: bool,
     /// Whether any peer has answered. If not, all that is known comes from the [`OwnDisk`].
@@ -92,6 +96,12 @@ pub enum VisitError {
     TooFewPeers { epoch: Epoch, peers: u32 },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
     NoneSavedYet { epoch: Epoch, every: u64 },
+    #[error(
+        "epoch {epoch} may have been saved before a recovery that does not name it, but that is not confirmed here"
+    )]
+    LateFloor { epoch: Epoch, seal: SealName },
+    #[error("epoch {epoch} is beyond the floor of a recovery, and its voters have yet to say what is kept of that")]
+    BeforeLateFloor { epoch: Epoch },
     #[error("no checkpoint of epoch {epoch} is kept, and {}", list(in_reach))]
     NotKept { epoch: Epoch, in_reach: Vec<Epoch> },
     #[error("no peer in reach has sent a sound copy of the checkpoint of epoch {epoch}, and {}", list(in_reach))]

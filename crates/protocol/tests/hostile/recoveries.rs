@@ -75,6 +75,22 @@ fn it_is_kept_though_all_who_know_of_it_are_restarted_after_the_recovery() {
 }
 
 #[test]
+fn those_who_saw_it_be_saved_go_on_calling_it_so_even_after_a_restart() {
+    let (mut swarm, saved) = overruled(5);
+    let calls_it_saved = |swarm: &Swarm| {
+        (0..LONER).all(|index| swarm.peer(index).snapshot().assurance.saved >= Some(saved.checkpoint()))
+    };
+    assert!(calls_it_saved(&swarm));
+    restart(&mut swarm, &[]);
+    wait(&mut swarm, Duration::from_secs(5));
+    assert!(calls_it_saved(&swarm));
+    swarm.tamper = Box::new(Some);
+    let is_over = |swarm: &Swarm| swarm.peers().all(|peer| peer.anchors().id().number > 2);
+    assert!(swarm.run(Duration::from_secs(60), |swarm| is_over(swarm) || !calls_it_saved(swarm), |_, _| {}));
+    assert!(calls_it_saved(&swarm));
+}
+
+#[test]
 fn a_recovery_does_not_wait_for_a_later_floor_that_nobody_has() {
     let (mut swarm, saved) = overruled(3);
     restart(&mut swarm, &[0, 1, 2, 3]);

@@ -4,14 +4,17 @@
 //! Until the new voters' first anchor, a branch that has it outranks all others. It rules no branch out, so a recovery
 //! goes on even if nobody has it. That is also why a peer's word for it will do: a liar can only make its branch win
 //! while there is no quorum, as it can by calling that the longest.
+//!
+//! Such a word cannot have a checkpoint called saved. For that each peer keeps the one whose receipts it has seen itself.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::AnchorLog;
+use super::{AnchorError, AnchorLog};
 use crate::anchor::{Anchor, AnchorBody, AnchorId, Lock, Proof, Tier};
-use crate::branch::Rank;
+use crate::branch::{Checkpoint, Rank};
+use crate::keys::Verifier;
 use crate::seal::{Ballot, Seal};
 
 /// The floor of an anchor or a lock that an order has overruled. The latest descends from all that its log has saved.
@@ -58,6 +61,47 @@ impl AnchorLog {
         let order = self.newest();
         let late = self.late.filter(|late| late.anchor.era >= order.rollback);
         late.filter(|late| order.is_order() && late.floor.epoch > order.floor.rank.epoch)
+    }
+
+    /// The checkpoint beyond a recovery's floor that this peer saw be saved, until the new voters move the floor or
+    /// leave its branch.
+    pub fn late_saved(&self) -> Option<Checkpoint> {
+        self.late_saved
+    }
+
+    /// That one, or else what is [saved](Self::saved) in the anchored history.
+    pub(crate) fn last_saved(&self) -> Option<Checkpoint> {
+        self.late_saved.or(self.saved)
+    }
+
+    /// Keeps what was saved when `before` was the newest anchor, if the newest now has it or is a recovery that allows it.
+    pub(in crate::anchor) fn carry_over_saved(&mut self, saved: Option<Checkpoint>, before: &AnchorBody) {
+        let (Some(saved), newest) = (saved, self.newest()) else { return };
+        // A recovery also tells of a rollback that this peer has missed.
+        let allows_it = newest.is_order() && newest.rollback == before.rollback || newest.id == before.id;
+        if newest.keeps(&saved) {
+            self.saved = self.saved.max(Some(saved));
+        } else if allows_it && before.keeps(&newest.floor) && saved.rank.epoch > newest.floor.rank.epoch {
+            self.late_saved = Some(saved);
+        }
+    }
+
+    /// [`accept`](Self::accept) for a peer that is at `tip`. The new voters may make anchors before three of them hold the
+    /// late checkpoint. That is kept while the floor stays where it was, and `tip` shows that the head has not left it.
+    pub(crate) fn accept_at(
+        &mut self,
+        tip: &Seal,
+        anchor: Anchor,
+        verifier: &dyn Verifier,
+    ) -> Result<bool, AnchorError> {
+        let (late, floor) = (self.late_saved, self.newest().floor);
+        let is_news = self.accept(anchor, verifier)?;
+        let newest = self.newest();
+        let is_with_head = || tip.has_behind_it(newest.head) || tip.rank().branch == newest.head.branch;
+        if is_news && !newest.is_order() && newest.floor == floor {
+            self.late_saved = late.filter(|late| tip.has_behind_it(late.rank) && is_with_head());
+        }
+        Ok(is_news)
     }
 
     /// The latest that it knows of, if that is later than `theirs`. It may show that theirs was never saved.

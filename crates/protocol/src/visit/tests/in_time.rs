@@ -10,9 +10,9 @@ const CABLE: Duration = Duration::from_micros(3200);
 const HANDOVERS: u64 = 17_500;
 
 /// A visitor that knows every peer's address, and peers whose answers queue on their uplinks.
-struct Scene {
-    visitor: Visitor,
-    peers: Vec<Script>,
+pub(super) struct Scene {
+    pub visitor: Visitor,
+    pub peers: Vec<Script>,
     now: Time,
     /// When the peers' newest anchor was made.
     anchored_at: Option<Time>,
@@ -22,7 +22,7 @@ struct Scene {
 }
 
 impl Scene {
-    fn new(peers: Vec<Script>) -> Self {
+    pub fn new(peers: Vec<Script>) -> Self {
         let arrival = Arrival {
             charter: CHARTER.clone(),
             organiser: ORGANISER,
@@ -75,11 +75,11 @@ impl Scene {
         }
     }
 
-    fn pass(&mut self, seconds: u64) {
+    pub fn pass(&mut self, seconds: u64) {
         (0..10 * seconds).for_each(|_| self.step());
     }
 
-    fn until<T>(&mut self, mut answer: impl FnMut(&mut Visitor) -> Option<T>) -> T {
+    pub fn until<T>(&mut self, mut answer: impl FnMut(&mut Visitor) -> Option<T>) -> T {
         while self.now.0 < Duration::from_secs(3600) {
             self.step();
             if let Some(answer) = answer(&mut self.visitor) {
@@ -89,7 +89,7 @@ impl Scene {
         panic!("the visit never ended");
     }
 
-    fn export(&mut self) -> StateCopy {
+    pub fn export(&mut self) -> StateCopy {
         self.visitor.fetch(Wish::Saved, (0..CHUNKS).collect());
         self.until(Visitor::outcome).unwrap()
     }
@@ -293,14 +293,14 @@ fn a_recovery_does_not_go_on_from_a_state_that_a_quorum_has_left_behind_during_t
 }
 
 /// A recovery that names epoch 1 as its floor, and this head.
-fn recovery(head: &Seal) -> Anchor {
+pub(super) fn recovery(head: &Seal) -> Anchor {
     let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
     let order = AnchorBody { head: head.rank(), ..order };
     Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash())), body: order.into() }
 }
 
 /// The log of a peer that saw the epoch `saved` be saved before that recovery came.
-fn overruled(saved: usize, head: &Seal) -> AnchorLog {
+pub(super) fn overruled(saved: usize, head: &Seal) -> AnchorLog {
     let mut log = AnchorLog::new(&CHARTER, ORGANISER);
     let all = anchors(&[1, saved]).into_iter().chain([recovery(head)]);
     all.for_each(|anchor| assert_eq!(log.accept(anchor, VERIFIER), Ok(true)));
@@ -356,7 +356,7 @@ fn a_peer_tells_a_visitor_the_late_floor_and_that_its_state_has_it() {
 }
 
 /// A peer that has taken a recovery whose head is epoch 2, and had seen epoch 3 be saved.
-fn knowing_late_floor(peer: Script) -> Script {
+pub(super) fn knowing_late_floor(peer: Script) -> Script {
     Script { anchors: vec![recovery(&history()[2])], late_floor: Some(history()[3].rank()), ..peer }
 }
 
@@ -365,13 +365,6 @@ fn a_second_recovery_says_that_it_gives_up_what_was_saved_while_the_first_was_on
     let given_up = |peer| Scene::new(vec![knowing_late_floor(peer); 3]).draft(Wish::Best).stakes.given_up;
     assert_eq!(given_up(Script { stored: Vec::new(), ..loner() }), Some(Epoch(3)));
     assert_eq!(given_up(honest(4, &[])), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 18")]
-fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_before_the_next_anchor() {
-    let copy = Scene::new(vec![knowing_late_floor(honest(4, &[1, 3])); 3]).export();
-    assert_eq!(copy.seal.epoch, Epoch(3), "known issue LOST 18: the order's floor is exported");
 }
 
 #[test]
