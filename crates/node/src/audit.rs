@@ -9,7 +9,7 @@ use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
 
 use crate::Ed25519Verifier;
-use crate::disk::{FolderError, read_charter, read_seals};
+use crate::disk::{FolderError, read_charter, read_seals, read_votes};
 
 /// What a folder's seals prove.
 #[derive(Debug)]
@@ -93,14 +93,19 @@ impl Audit {
         let genesis = Seal::genesis(&charter);
         let (logged, torn_bytes) = read_seals(folder)?;
         let mut seals = HashMap::from([(genesis.hash(), genesis.clone())]);
-        let mut last = genesis;
+        let mut tip = genesis;
         for (number, record) in (1..).zip(logged) {
             let unchecked = record.map_err(|error| match error {
                 FolderError::Damaged(_) => AuditError::Damaged(number),
                 other => other.into(),
             })?;
-            last = unchecked.check(&charter, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
-            seals.insert(last.hash(), last.clone());
+            let seal =
+                unchecked.check(&charter, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
+            seals.insert(seal.hash(), seal.clone());
+            // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
+            if !tip.descends_from(seal.rank()) {
+                tip = seal;
+            }
         }
         let mut newest_first: Vec<&Seal> = seals.values().collect();
         newest_first.sort_by_key(|seal| Reverse((seal.epoch, seal.rank())));
@@ -109,9 +114,12 @@ impl Audit {
                 return Err(AuditError::Unlinked(seal.epoch));
             }
         }
-        // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
-        let tip = newest_first.iter().filter(|seal| seal.descends_from(last.rank())).max_by_key(|seal| seal.rank());
-        let (entries, gaps) = place(tip.map_or(&last, |tip| tip), &newest_first, &seals)?;
+        // Until a seal follows a rollback, only the order shows what has been undone.
+        let order = read_votes(folder)?.1.into_iter().rfind(|anchor| anchor.body.is_order()).map(|it| it.body);
+        let undone = order.filter(|it| it.rollback > tip.eras.rollback && tip.has_behind_it(it.floor.rank));
+        let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
+        let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);
+        let (entries, gaps) = place(tip, &newest_first, &seals)?;
         Ok(Self { charter, entries, gaps, torn_bytes })
     }
 

@@ -8,6 +8,7 @@ use std::process::{Command, Output};
 use serde_json::{Value, json};
 use swarmstep_lab::record::{Digest, Entry, History, Name};
 use swarmstep_node::Ed25519Verifier;
+use swarmstep_node::audit::{Audit, Entry as AuditEntry, Standing};
 use swarmstep_node::disk::{SEALS_FILE, read_charter, read_seals};
 use swarmstep_protocol::{Ballot, Body, UncheckedProposal, UncheckedSeal};
 use swarmstep_tensor::Hash;
@@ -66,6 +67,25 @@ pub fn assert_folders_agree_with_the_record(run: &Run, phrases: &[&str]) {
         said += &String::from_utf8(audit(&folder, &[]).stdout).unwrap();
     }
     phrases.iter().for_each(|phrase| assert!(said.contains(phrase), "no audit said `{phrase}`:\n{said}"));
+}
+
+/// Has each peer that left a branch of a real run go back to it, shorter though it is, and restart from before the fork.
+pub fn assert_a_restart_brings_back_no_lost_branch(run: &Run) {
+    let Some(folder) = &run.folder else { return };
+    let mut tried = 0;
+    for peer in run.survivors() {
+        let folder = folder.join("peers").join(&**peer);
+        let Audit { entries, .. } = Audit::of(&folder).unwrap();
+        let Some(rival) = entries.iter().rfind(|it| it.standing == Standing::Abandoned) else { continue };
+        let is_shared = |it: &&AuditEntry| it.standing == Standing::Kept && rival.seal.descends_from(it.seal.rank());
+        let Some(shared) = entries.iter().find(is_shared) else { continue };
+        let logged = read_seals(&folder).unwrap().0.map(Result::unwrap);
+        let seals = Vec::from_iter(logged.chain([rival.seal.unchecked(), shared.seal.unchecked()]));
+        fs::write(folder.join(SEALS_FILE), forge(&seals)).unwrap();
+        assert_eq!(Audit::of(&folder).unwrap().kept().last().unwrap().seal.rank(), rival.seal.rank(), "{peer}");
+        tried += 1;
+    }
+    assert!(tried > 0, "no peer has logged both sides of a fork");
 }
 
 /// A log as a forger would write it, with sound lengths and checksums.

@@ -61,6 +61,7 @@ fn assert_parted_and_met(run: &Run, side_count: usize) -> Option<u32> {
 fn two_halves_both_train_and_then_become_one(run: &Run) {
     assert_parted_and_met(run, 2);
     crate::audit::assert_folders_agree_with_the_record(run, &["abandoned"]);
+    crate::audit::assert_a_restart_brings_back_no_lost_branch(run);
 }
 
 fn a_small_side_trains_and_then_yields_to_the_large_one(run: &Run) {

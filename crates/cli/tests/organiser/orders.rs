@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use swarmstep_node::audit::Audit;
 use swarmstep_node::disk::{read_votes, state_files};
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Organiser, Request};
@@ -384,6 +385,22 @@ fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_r
     run.succeed(&format!("rollback --to {} --dir office --yes --force", request.0.floor.rank.epoch));
     let said = run.succeed("export model.safetensors --dir first");
     assert!(run.exported_steps() == steps && !said.contains("may have been saved"), "{said}");
+}
+
+#[test]
+fn an_audit_counts_no_epoch_that_a_rollback_has_undone_though_nothing_was_sealed_since() {
+    let (run, helpers, trainer, steps) = swarm("");
+    let target = run.anchor("first").floor.rank;
+    save_beyond(&run, &trainer, steps, &["first", "ada", "ben"]);
+    name_in_office(&run, &helpers[0]);
+    let seals = fs::read(run.path("ada/seals.log")).unwrap();
+    run.succeed(&format!("rollback --to {} --dir office --yes", target.epoch));
+    eventually("the order", || (run.anchor("ada").rollback > 0).then_some(()));
+    drop((helpers, trainer));
+    // As if Ada's peer had been stopped before it had a state to go on from.
+    fs::write(run.path("ada/seals.log"), seals).unwrap();
+    let audit = Audit::of(&run.path("ada")).unwrap();
+    assert_eq!(audit.kept().last().unwrap().seal.rank(), target);
 }
 
 #[test]
