@@ -51,20 +51,46 @@ break and mend every few seconds. It held with 8% of all packets lost too. The f
 | what was found | now | its test, which failed first |
 | --- | --- | --- |
 | A carrier earned only for more closed epochs than it had ever seen. After a rollback, or a longer branch that lost, it earned nothing, and this bug was back: three peers closed no update for 40 to 50 s. A forged count would have done the same until a restart | It earns whenever its tip's count rises | `a_carrier_goes_on_earning_after_its_longer_branch_has_lost` |
-| A path that drops only large packets passed each knock, which ended the detour, and stuck at the next chunk. The swarm ran at a third to a fifth of its speed | Open: see below | |
+| A path that drops only large packets passed each knock, which ended the detour, and stuck at the next chunk. The swarm ran at a third to a fifth of its speed | [Only a large ping ends a second detour](#paths-that-drop-only-large-packets) | `a_path_that_drops_only_large_packets_stalls_nobody` |
 | An envelope of the greatest length grew by the carrier's running count, so that its receiver would close the connection to an honest carrier | Nobody sends or forwards one of over 8 MB | `a_carrier_forwards_nothing_that_is_too_long_for_its_receiver` |
 | One key could have detours as 128 lives at once | A new life's detour closes that of any other | `one_key_has_a_detour_for_only_one_life_at_a_time` |
 | A revoked peer that kept silent kept its detour | It is closed at the next review, five times a second | `a_revocation_ends_the_detour_of_a_peer_that_says_nothing` |
-| A member can spend others' budgets with the answers that it draws from them | Open: see below | |
+| A member can spend others' budgets with the answers that it draws from them | [Both ends are charged](#one-member-that-floods-a-carrier) | `one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws` |
 
 The first row's cases were run again. After a lost branch, seeds 1 and 2 held, at 18 to 29 updates in 10 s where there had been 2 or none. Two earlier runs were on a build that also left out knocks, as told below.
 After a rollback by 110 epochs the check held, at 10 to 12 throughout. After a lost branch the swarm kept its speed, but the check failed: the carrier had no backed answer for 3.1 s, and 3 are allowed.
 Such gaps come in one of the two later runs too, and in the tester's runs with no lost branch, though not in the seconds that are judged. They were not traced. Only about a third of the answers
 are backed at that speed ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)).
 
+## Paths that drop only large packets
+
+The direct way was always tried with a knock of one byte. Now a pair whose detour has once been ended so tries with a ping of 9 kB, which is returned whole, so large packets must pass both ways. Each repeat takes
+a new connection, since the last ping may be stuck in the old one. `a_detour_lasts_until_large_packets_pass` has the stricter test.
+
+A first version pinged from the first detour on, and had a prober insist on a detour after 2 s, which mends one-way paths too. In `small-packets-only`, five real processes then closed 106 epochs in 90 s,
+where they had closed 30 (seed 1, both ways) and 42 (seed 2, one way). But `collapsing-links` with `--online 40`, in which no pair is broken, made 83 epochs an hour for 91 over 21 seeds, and seeds 3 and 9
+broke a promise. Single seeds range from 25 to 125 either way, so that may be chance. It was not traced, and that version was left out. A prototype of the present one made 104 for 108 on eight of the seeds
+that had fallen most, and broke no promise. The present one has not been run on real processes.
+
+An earlier attempt left out knocks for up to a minute, once a way had broken three times in quick succession. It also kept pairs on a detour whose path was whole, which failed
+`an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_open`, so it was taken out.
+
+## One member that floods a carrier
+
+A carrier charged each envelope to its sender, so the answers that a member drew from others used up their budgets and the carrier's. Charging the receiver would let it do the same with junk.
+Now an envelope is charged to the pair of invitations, to each of the two, and to the whole, whose limits are as 2 to 3 to 4 (`detour/budget.rs`). So one invitation leaves each of the others
+a third of its share, and all of them a quarter of the whole. `one_invitation_that_floods_everybody_leaves_them_a_share_of_a_carrier` tries both answers and junk.
+
+Four keys that read nothing could also fill all the room that a peer has for unread envelopes. Now one invitation has three quarters of it
+(`one_invitation_cannot_stop_a_carrier_with_keys_that_read_nothing`). Both tests failed first. Neither attack was run on real processes.
+
+With this change and the first version of the ping, `lab fuzz --seeds 42000000..42000200 --add broken-pairs` has no failure.
+
 ## Cost
 
-- Two more kinds of message (wire 17).
+- Two more kinds of message (wire 17), and two more for narrow paths (wire 18).
+- A pair's second detour that was not needed ends half a round trip later than with a knock, and for 18 kB from each end. A narrow path is dialled anew every 15 s.
+- Two invitations share one budget for both directions, where each had its own.
 - A peer that is dead, paused or slow is probed too: 200 bytes a second from each who waits for it, and a dial by the carrier. A swarm in which everybody answers within a second sends nothing more.
   Orders for chunks set off no probe, since they often wait that long.
 - The first use of a pair costs a second or so, and again after 90 s without a message. A detour's bytes cross the carrier's link both ways, outside its own window, and it can read them.
@@ -76,15 +102,14 @@ are backed at that speed ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)).
   In all five seeds that still fail (108, 228, 511, 704 and 1171) the broken pairs leave no path at all. That is a partition, which the lab's checker does not see as one.
 - Only members of a roster are probed, and only members carry. So the lobby's greetings take no detour, and a newcomer must reach one of its invitation's peers by itself.
 - A detour on which a chunk takes over 3 s keeps ending. That is read from the code.
-- **One hostile member can keep any peer from carrying**, as [the threat model](../../docs/threat-model.md#what-is-not) says, and so bring this bug back for pairs that are broken. A carrier charges each envelope to its sender,
-  so the answers that a member draws from others use up their budgets and the carrier's. Charging the receiver would let it do the same with junk. The expected failure is
-  `one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws`, in `crates/protocol/tests/hostile/detours.rs`.
+- **Two hostile invitations can keep any peer from carrying**, as [the threat model](../../docs/threat-model.md#what-is-not) says, and so bring this bug back for pairs that are broken. One can take three quarters
+  of each carrier's budget. The expected failure is `two_invitations_cannot_use_up_a_carrier`, in `crates/protocol/tests/hostile/detours.rs`. By reading, receivers that are still being dialled count as one
+  more invitation, so a member with keys in the roster that stall their handshakes has two for as long as those dials last.
 - By reading, an envelope of 8 MB holds up all else from its carrier to its receiver, for 7 s at 10 Mbit/s. And detours are not checked for copies of one key as connections are, so a key can be
   one life on a connection and another on a detour.
-- **A path that drops only large packets** is hardly helped, with no warning. Lower the MTU, or block the path altogether. The expected failure is `a_path_that_drops_only_large_packets_stalls_nobody`, in the same file.
-  Leaving out knocks for up to a minute, once a way had broken three times in quick succession, passed that test, and took five real peers from 2.1 updates in 10 s to 6.4. But it also kept
-  pairs on a detour whose path was whole and that had only lost some messages, which failed `an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_open`, so it was taken out.
-  Counting only the breaks that follow a chunk gave 51 epochs for 66: the end that has sent none still knocks. The two ends would have to agree, or the knock to be a large one.
+- **A path that drops large packets one way only** may get no detour for minutes. The peer whose chunk is stuck still hears the other, and takes its probes for impatience. The expected failure is
+  `a_path_that_drops_large_packets_one_way_gets_a_detour_soon`, in the same file. Insisting, as told above, passed it.
+- Orders for chunks set off no probe. So a pair that has nothing else to say stays on a narrow path, and its chunks come from another donor a second or so late.
 
 Seed 1291, with `--add old-disks,empty-folders,broken-pairs,full-disks`, once left a peer waiting for 2,986 s. It passes now, but did just before this fix too, so that wait was never traced.
 Its four pairs are broken for under half a minute each, so it is unlikely to have been this bug.

@@ -2,6 +2,9 @@
 //!
 //! It may be paying for each byte, or have a monthly cap. So it earns the right to carry as epochs close, and only a
 //! trickle while they do not.
+//!
+//! The carrier cannot tell which end is to blame for an envelope: it may be junk, or an answer that was drawn. So it
+//! charges both, and no invitation can use up the share of another, or all that there is.
 
 use std::collections::BTreeMap;
 
@@ -11,21 +14,47 @@ use crate::anchor::InvitationId;
 use crate::charter::Charter;
 use crate::time::Time;
 
-/// Each closed epoch earns an invitation a contribution, an update, and this much for papers and reports.
+/// Each closed epoch earns two invitations a contribution, an update, and this much for papers and reports.
 const CONTROL_BYTES_PER_EPOCH: u64 = 256 << 10;
 /// Enough for heartbeats, however long an epoch takes.
 const BYTES_PER_SECOND: u64 = 4 << 10;
 /// It can save up what so many epochs earn.
 const SAVED_EPOCHS: u64 = 4;
-/// All invitations together get as much as so many would.
-const INVITATIONS: u64 = 2;
+
+/// The invitations of an envelope's sender and receiver. That of a peer that is not connected is unknown.
+pub(super) type Ends = [Option<InvitationId>; 2];
+
+/// Some of the envelopes that are carried, in both directions.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Account {
+    Between(Ends),
+    ToOrFrom(Option<InvitationId>),
+    All,
+}
+
+impl Account {
+    /// Those that pay for an envelope.
+    fn of(mut ends: Ends) -> impl Iterator<Item = Self> {
+        ends.sort_unstable();
+        let second = (ends[0] != ends[1]).then_some(Self::ToOrFrom(ends[1]));
+        [Self::Between(ends), Self::ToOrFrom(ends[0]), Self::All].into_iter().chain(second)
+    }
+
+    /// What it gets when two invitations get `bytes`. Each kind gets more than the one before it can take.
+    fn share_bytes(self, bytes: u64) -> u64 {
+        match self {
+            Self::Between(_) => bytes,
+            Self::ToOrFrom(_) => bytes + bytes / 2,
+            Self::All => 2 * bytes,
+        }
+    }
+}
 
 /// What has been carried, and has yet to be earned back.
 #[derive(Default)]
 pub(super) struct Budget {
     /// Only the organiser can make more invitations.
-    owed_bytes: BTreeMap<Option<InvitationId>, u64>,
-    all_owed_bytes: u64,
+    owed_bytes: BTreeMap<Account, u64>,
     earned_at: Time,
     /// The tip's count when it last earned. A rollback lowers that, and so does a longer branch that loses.
     closed: u64,
@@ -37,22 +66,20 @@ impl Budget {
         let for_time = (BYTES_PER_SECOND as f64 * (now - self.earned_at).as_secs_f64()) as u64;
         let bytes = for_time + if closed > self.closed { epoch_bytes(charter) } else { 0 };
         (self.earned_at, self.closed) = (now, closed);
-        self.owed_bytes.retain(|_, owed| {
-            *owed = owed.saturating_sub(bytes);
+        self.owed_bytes.retain(|account, owed| {
+            *owed = owed.saturating_sub(account.share_bytes(bytes));
             *owed > 0
         });
-        self.all_owed_bytes = self.all_owed_bytes.saturating_sub(INVITATIONS * bytes);
     }
 
-    /// How much more it would carry for the machines of one invitation.
-    pub fn left_bytes(&self, charter: &Charter, invitation: Option<InvitationId>) -> u64 {
-        let (most, owed) = (SAVED_EPOCHS * epoch_bytes(charter), self.owed_bytes.get(&invitation).unwrap_or(&0));
-        most.saturating_sub(*owed).min((INVITATIONS * most).saturating_sub(self.all_owed_bytes))
+    /// Whether it would carry so much more between the machines of these invitations.
+    pub fn allows(&self, charter: &Charter, ends: Ends, bytes: u64) -> bool {
+        let most = SAVED_EPOCHS * epoch_bytes(charter);
+        Account::of(ends).all(|it| self.owed_bytes.get(&it).unwrap_or(&0) + bytes <= it.share_bytes(most))
     }
 
-    pub fn spend(&mut self, invitation: Option<InvitationId>, bytes: u64) {
-        *self.owed_bytes.entry(invitation).or_default() += bytes;
-        self.all_owed_bytes += bytes;
+    pub fn spend(&mut self, ends: Ends, bytes: u64) {
+        Account::of(ends).for_each(|account| *self.owed_bytes.entry(account).or_default() += bytes);
     }
 }
 

@@ -22,8 +22,10 @@ const MAX_PAIRS: usize = 512;
 #[derive(Default)]
 pub(super) struct Pair {
     pub detour: Option<Detour>,
-    /// Whether it has had a detour since its last direct byte.
+    /// Whether it has had a detour since the direct way last worked.
     is_broken: bool,
+    /// Whether the direct way has ever ended its detour. If it has one again, that way may pass only small packets.
+    pub has_mended: bool,
     invitation: Option<InvitationId>,
     /// The last detours that this peer and the other have opened. None is opened twice.
     ours: u64,
@@ -49,8 +51,8 @@ pub(super) struct Detour {
     id: u64,
     pub carrier: Contact,
     pub invitation: InvitationId,
-    opened_at: Time,
-    pub knock_at: Time,
+    pub opened_at: Time,
+    pub ping_at: Time,
     /// How many messages have gone each way.
     sent: u64,
     received: u64,
@@ -87,11 +89,18 @@ impl Detours {
         }
     }
 
-    /// Bytes have come from `peer` itself, so no detour is needed. It is told so in the same way.
-    pub fn on_direct(cx: &mut Context, peer: PeerId) {
+    /// A message, or a part of one, has come from `peer` itself. If that shows that no detour is needed, it is told so in
+    /// the same way.
+    pub fn on_direct(cx: &mut Context, peer: PeerId, message: Option<&Message>) {
         let Some(pair) = cx.detours.pairs.get_mut(&peer) else { return };
+        // A path may drop only large packets, and only one way. A pong shows that they pass both ways, and any other
+        // message that its sender knocks or has left the detour.
+        if pair.detour.is_some() && message.map_or(pair.has_mended, |it| matches!(it, Message::Ping(_))) {
+            return;
+        }
         pair.is_broken = false;
         if pair.detour.take().is_some() {
+            pair.has_mended = true;
             cx.detours.interrupted.push(peer);
             cx.send(peer.into(), Message::Knock);
         }
@@ -197,7 +206,7 @@ impl Detours {
         let (id, clock) = (body.detour, (body.sent, now));
         let pair = cx.detours.pairs.entry(peer).or_default();
         pair.detour =
-            Some(Detour { id, carrier, invitation, opened_at: now, knock_at: now, sent: 0, received: 0, clock });
+            Some(Detour { id, carrier, invitation, opened_at: now, ping_at: now, sent: 0, received: 0, clock });
         (pair.is_broken, pair.invitation, pair.used_at) = (true, Some(invitation), now);
         Some(pair)
     }

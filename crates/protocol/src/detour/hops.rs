@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use swarmstep_tensor::Format;
 
+use crate::anchor::InvitationId;
 use crate::charter::Charter;
 use crate::ids::PeerId;
 
@@ -17,9 +18,13 @@ const UNREAD_BYTES: u64 = 4 << 20;
 const UNREAD_CHUNKS: u64 = 4 * super::CHUNKS_UNDER_WAY as u64;
 /// All of them together may leave this many times as much.
 const RECEIVERS: u64 = 4;
+/// Those of one invitation may leave this many times as much, and count for no more.
+const RECEIVERS_PER_INVITATION: u64 = RECEIVERS - 1;
 
 #[derive(Clone, Copy, Default)]
 struct Hop {
+    /// The receiver's, once it is connected.
+    invitation: Option<InvitationId>,
     sent_bytes: u64,
     taken_bytes: u64,
 }
@@ -37,13 +42,26 @@ pub(super) struct Hops(BTreeMap<PeerId, Hop>);
 
 impl Hops {
     /// Counts an envelope for `to` if there is room, and gives the running count to send with it.
-    pub fn admit(&mut self, charter: &Charter, to: PeerId, bytes: u64) -> Option<u64> {
+    pub fn admit(
+        &mut self,
+        charter: &Charter,
+        to: PeerId,
+        invitation: Option<InvitationId>,
+        bytes: u64,
+    ) -> Option<u64> {
         let most = UNREAD_BYTES.max(UNREAD_CHUNKS * charter.full_chunk_bytes(Format::F32));
-        let all: u64 = self.0.values().map(Hop::unread_bytes).sum();
-        if all >= RECEIVERS * most || self.0.get(&to).is_some_and(|hop| hop.unread_bytes() >= most) {
+        let (share, mut unread) = (RECEIVERS_PER_INVITATION * most, BTreeMap::<_, u64>::new());
+        for hop in self.0.values().filter(|hop| hop.unread_bytes() > 0) {
+            *unread.entry(hop.invitation).or_default() += hop.unread_bytes();
+        }
+        if unread.values().map(|&bytes| bytes.min(share)).sum::<u64>() >= RECEIVERS * most
+            || unread.get(&invitation).is_some_and(|&bytes| bytes >= share)
+            || self.0.get(&to).is_some_and(|hop| hop.unread_bytes() >= most)
+        {
             return None;
         }
         let hop = self.0.entry(to).or_default();
+        hop.invitation = invitation;
         hop.sent_bytes += bytes;
         Some(hop.sent_bytes)
     }

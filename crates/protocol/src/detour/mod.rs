@@ -20,7 +20,7 @@ use crate::action::Action;
 use crate::anchor::InvitationId;
 use crate::context::{Context, HEARTBEAT, SILENCE};
 use crate::ids::{Contact, PeerId};
-use crate::message::{Enclosure, Envelope, MAX_MESSAGE_BYTES, Message, encoded_len};
+use crate::message::{Enclosure, Envelope, MAX_MESSAGE_BYTES, Message, PING_BYTES, encoded_len};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::plan::Plan;
@@ -37,7 +37,7 @@ const REVIEW_EVERY: Duration = ms(200);
 /// A detour on which nothing has come for this long is closed. Its pair is remembered for at least as long again.
 const IDLE: Duration = ms(90_000);
 /// The direct way is tried at once, and then this often.
-const KNOCK_EVERY: Duration = ms(15_000);
+const PING_EVERY: Duration = ms(15_000);
 
 #[derive(Default)]
 pub(crate) struct Detours {
@@ -100,7 +100,7 @@ impl Detours {
             if is_revoked || now - used_at >= IDLE {
                 Self::close(cx, peer);
             } else if let Some(to) = dialable(plan, peer) {
-                Self::knock(cx, to);
+                Self::ping(cx, to);
             }
         }
         for (peer, mute_for) in cx.awaited() {
@@ -116,12 +116,24 @@ impl Detours {
         }
     }
 
-    fn knock(cx: &mut Context, to: Contact) {
-        let detour = cx.detours.pairs.get_mut(&to.id).and_then(|pair| pair.detour.as_mut());
-        if let Some(detour) = detour.filter(|detour| cx.now >= detour.knock_at) {
-            detour.knock_at = cx.now + KNOCK_EVERY;
-            cx.act(Action::Send { to, message: Message::Knock, payload: None });
+    fn ping(cx: &mut Context, to: Contact) {
+        let Some(pair) = cx.detours.pairs.get_mut(&to.id) else { return };
+        let Some(detour) = pair.detour.as_mut().filter(|detour| cx.now >= detour.ping_at) else { return };
+        let is_repeat = std::mem::replace(&mut detour.ping_at, cx.now + PING_EVERY) > detour.opened_at;
+        // A full link opens detours too, and a knock is the quickest way out of those.
+        if !pair.has_mended {
+            return cx.act(Action::Send { to, message: Message::Knock, payload: None });
         }
+        // The last one may be stuck in its connection, which tries again ever more rarely.
+        if is_repeat {
+            cx.act(Action::Hangup(to.id));
+        }
+        cx.act(Action::Send { to, message: Message::Ping(vec![0; PING_BYTES]), payload: None });
+    }
+
+    /// Answers on the connection, also while a detour is open.
+    pub fn on_ping(cx: &mut Context, from: PeerId, padding: Vec<u8>) {
+        cx.act(Action::Send { to: from.into(), message: Message::Pong(padding), payload: None });
     }
 
     /// Takes an envelope from the connection to `from`. Gives the message in it, if that is for this peer, and its sender.
@@ -158,15 +170,16 @@ impl Detours {
         // The sender has no say in what is dialled, and cannot have a dead address dialled again and again.
         let member = dialable(plan, receiver).filter(|_| !cx.was_lost_since(receiver, cx.now - SILENCE));
         let Some(to) = member.or(cx.has_heard_lately(receiver).then(|| receiver.into())) else { return };
-        let (invitation, bytes) = (cx.passes.admitted_with(&from.key), weight_bytes(&envelope, payload.as_ref()));
+        let ends = [from, receiver].map(|end| cx.passes.admitted_with(&end.key));
+        let bytes = weight_bytes(&envelope, payload.as_ref());
         // A new detour is better off with a carrier that will last an epoch.
         let is_probe = matches!(envelope.body.contents, Enclosure::Probe);
         let needed = bytes + if is_probe { budget::epoch_bytes(&cx.charter) } else { 0 };
         if !cx.detours.lead_to(receiver)
-            && cx.detours.budget.left_bytes(&cx.charter, invitation) >= needed
+            && cx.detours.budget.allows(&cx.charter, ends, needed)
             && Self::post(cx, to, envelope, payload)
         {
-            cx.detours.budget.spend(invitation, bytes);
+            cx.detours.budget.spend(ends, bytes);
         }
     }
 
@@ -176,7 +189,8 @@ impl Detours {
             return false;
         }
         let bytes = weight_bytes(&envelope, payload.as_ref());
-        let Some(running_bytes) = cx.detours.hops.admit(&cx.charter, to.id, bytes) else { return false };
+        let invitation = cx.passes.admitted_with(&to.id.key);
+        let Some(running_bytes) = cx.detours.hops.admit(&cx.charter, to.id, invitation, bytes) else { return false };
         let message = Message::Envelope(Box::new(Envelope { running_bytes, ..envelope }));
         cx.act(Action::Send { to, message, payload });
         true

@@ -27,6 +27,8 @@ use crate::seal::UncheckedSeal;
 
 /// The most bytes in an encoded message, without its payload.
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The padding of a [`Message::Ping`]. It fills the largest packet in common use, a jumbo frame.
+pub(crate) const PING_BYTES: usize = 9000;
 
 /// One message.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +80,10 @@ pub enum Message {
     Envelope(Box<Envelope>),
     /// The sender has read the receiver's envelopes up to this [count](Envelope::running_bytes).
     Taken(u64),
+    /// Tries the direct way beside a detour, with enough padding to fill a packet.
+    Ping(#[serde(deserialize_with = "bounded::list::<PING_BYTES, _, _, _>")] Vec<u8>),
+    /// Returns the padding of a `Ping`.
+    Pong(#[serde(deserialize_with = "bounded::list::<PING_BYTES, _, _, _>")] Vec<u8>),
 }
 
 /// What a message's bytes are spent on.
@@ -125,9 +131,9 @@ impl Message {
         }
     }
 
-    /// Whether it belongs to one hop of a detour, and so never goes inside an envelope.
+    /// Whether it belongs to one connection, and so never goes inside an envelope.
     pub(crate) fn is_of_one_hop(&self) -> bool {
-        matches!(self, Self::Envelope(_) | Self::Taken(_))
+        matches!(self, Self::Envelope(_) | Self::Taken(_) | Self::Ping(_) | Self::Pong(_))
     }
 
     /// Adds the time that it may have spent on its way to any age that it tells.

@@ -26,6 +26,7 @@ impl Peer {
     pub(super) fn on_received(&mut self, from: PeerId, message: Message, payload: Option<Payload>) {
         let (from, message, payload) = match message {
             Message::Taken(running_bytes) => return self.cx.detours.on_taken(from, running_bytes),
+            Message::Ping(padding) => return Detours::on_ping(&mut self.cx, from, padding),
             Message::Envelope(envelope) => {
                 let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
                 let Some(inner) = Detours::on_envelope(&mut self.cx, plan, from, *envelope, payload) else { return };
@@ -57,7 +58,8 @@ impl Peer {
             (Message::Untested(list), None) => {
                 list.into_iter().for_each(|(peer, address)| self.lobby.on_untested(cx, peer, address));
             }
-            (Message::Knock | Message::Envelope(_) | Message::Taken(_), None) => {}
+            (Message::Knock | Message::Envelope(_) | Message::Taken(_) | Message::Ping(_) | Message::Pong(_), None) => {
+            }
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
                 let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);

@@ -150,12 +150,14 @@ impl Peer {
             _ if !self.life.takes_part() => {}
             Event::Received { from, message, payload } if from != self.cx.me.id => {
                 self.cx.heard(from);
-                self.on_heard(from);
+                Detours::on_direct(&mut self.cx, from, Some(&message));
+                self.mend_interruptions();
                 self.on_received(from, message, payload);
             }
             Event::Received { .. } => {}
             Event::Heard(peer) => {
-                self.on_heard(peer);
+                Detours::on_direct(&mut self.cx, peer, None);
+                self.mend_interruptions();
                 self.cx.heard_bytes(peer);
             }
             Event::Met(contact) => self.on_met(contact),
@@ -238,12 +240,6 @@ impl Peer {
         self.lender.on_finished(cx, &mut self.checkpoints, job, output);
         self.round.iter_mut().for_each(|round| round.on_finished(cx, job, output));
         cx.wake_soon();
-    }
-
-    /// Bytes have come from `peer` over a connection.
-    fn on_heard(&mut self, peer: PeerId) {
-        Detours::on_direct(&mut self.cx, peer);
-        self.mend_interruptions();
     }
 
     fn on_lost(&mut self, peer: PeerId) {

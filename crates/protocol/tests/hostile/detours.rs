@@ -433,7 +433,6 @@ fn a_revocation_ends_the_detour_of_a_peer_that_says_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 3")]
 fn one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws() {
     let mut swarm = settled(0);
     // Peer 1 answers each of these, to say that it knows of no such detour.
@@ -442,11 +441,70 @@ fn one_invitation_cannot_use_up_a_carrier_with_the_answers_that_it_draws() {
     wait(&mut swarm, ms(40));
     (0..15).for_each(|_| swarm.post_later(modest.clone()));
     swarm.run(ms(20), |_| false, |_, letter| count += usize::from(letter.to == 2 && is_carried(letter)));
-    assert!(count == 15, "known issue LATE 3: only {count} envelopes of a third invitation were carried");
+    assert!(count == 15, "only {count} envelopes of a third invitation were carried");
+}
+
+#[test]
+fn one_invitation_that_floods_everybody_leaves_them_a_share_of_a_carrier() {
+    let bait = |to| envelope(100, id(100), to, 0, first_message(Vec::new()));
+    for (flood, copies) in [([1, 2, 3].map(bait), 2000), ([1, 2, 3].map(|to| load(100, to)), 40)] {
+        let (mut swarm, mut count) = (settled(0), 0);
+        for _ in 0..2 {
+            (0..copies).flat_map(|_| &flood).for_each(|letter| swarm.post_later(letter.clone()));
+            wait(&mut swarm, ms(40));
+        }
+        (0..9).for_each(|_| swarm.post_later(load(1, 2)));
+        let is_load = |it: &Letter| it.to == 2 && is_carried(it) && it.message.encoded_len() > LOAD_BYTES;
+        swarm.run(ms(20), |_| false, |_, letter| count += usize::from(is_load(letter)));
+        assert_eq!(count, 9);
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue LATE 3")]
+fn two_invitations_cannot_use_up_a_carrier() {
+    let (mut swarm, mut count) = (settled(0), 0);
+    let (flood, modest) = ([load(100, 1), load(101, 1), load(100, 3), load(101, 3)], load(102, 2));
+    (0..40).flat_map(|_| &flood).chain([&modest; 5]).for_each(|letter| swarm.post_later(letter.clone()));
+    swarm.run(ms(20), |_| false, |_, letter| count += usize::from(letter.to == 2 && is_carried(letter)));
+    assert!(count == 5, "known issue LATE 3: only {count} envelopes of a third invitation were carried");
+}
+
+/// Takes the strangers from 100 to 107 for machines of one invitation.
+struct OneHousehold;
+
+impl Passes for OneHousehold {
+    fn own(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn invitation(&self, peer: &PeerKey, _: &[u8]) -> Option<InvitationId> {
+        self.admitted_with(peer)
+    }
+
+    fn admitted_with(&self, peer: &PeerKey) -> Option<InvitationId> {
+        FakePasses.admitted_with(&if (100..108).any(|it| id(it).key == *peer) { id(100).key } else { *peer })
+    }
+}
+
+#[test]
+fn one_invitation_cannot_stop_a_carrier_with_keys_that_read_nothing() {
+    // Only a large model gives a budget for it at once.
+    let large = Charter { model: Model::flat(1 << 20, 1.0).with_chunk_len(1 << 10), ..charter() };
+    let mut swarm = Swarm::of(0, large, 1, |_| Box::new(Steady)).with_passes(Arc::new(OneHousehold));
+    swarm.now = swarm.now + ms(1);
+    let mut carried = |from, to, count| {
+        swarm.inject(Letter { from: to, to: 0, message: Message::Knock, payload: None });
+        let (load, before) = (load(from, to), swarm.sent_to_nobody);
+        (0..count).for_each(|_| swarm.inject(load.clone()));
+        swarm.sent_to_nobody - before
+    };
+    let unread_bytes = (101..108).map(|to| carried(100, to, 100)).sum::<usize>() * LOAD_BYTES;
+    assert!((8 << 20..17 << 20).contains(&unread_bytes), "{unread_bytes} bytes are unread");
+    assert_eq!(carried(200, 201, 10), 10);
+}
+
+#[test]
 fn a_path_that_drops_only_large_packets_stalls_nobody() {
     let (mut whole, mut swarm) = (crowd(0, charter(), 8, ms(500)), crowd(0, charter(), 8, ms(500)));
     // All that follows a chunk is stuck behind it, until a knock opens a new connection.
@@ -460,5 +518,50 @@ fn a_path_that_drops_only_large_packets_stalls_nobody() {
     wait(&mut whole, 2 * MINUTE);
     wait(&mut swarm, 2 * MINUTE);
     let (closed, most) = (swarm.closed(), whole.closed());
-    assert!(10 * closed >= 8 * most, "known issue LATE 3: {closed} epochs for {most}");
+    assert!(10 * closed >= 8 * most, "{closed} epochs for {most}");
+}
+
+/// Has these directions of the pair drop all that does not fit a small packet, and all that follows it on its connection.
+fn narrow(swarm: &mut Swarm, directions: &'static [(usize, usize)]) {
+    let mut stuck = BTreeSet::new();
+    swarm.tamper = Box::new(move |letter| {
+        let direction = (letter.from, letter.to);
+        // Each of these may be the first on a new connection.
+        if is_direct(&letter) && matches!(letter.message, Message::Knock | Message::Ping(_)) {
+            stuck.clear();
+        }
+        if directions.contains(&direction) && (letter.payload.is_some() || letter.message.encoded_len() > 1400) {
+            stuck.insert(direction);
+        }
+        Some(letter).filter(|_| !stuck.contains(&direction))
+    });
+}
+
+/// Whether chunks keep off a narrow path after a minute, and the swarm keeps its speed. The path then mends.
+fn is_avoided(seed: u64, directions: &'static [(usize, usize)]) -> bool {
+    let (mut whole, mut swarm) = (crowd(seed, charter(), 8, ms(500)), crowd(seed, charter(), 8, ms(500)));
+    narrow(&mut swarm, directions);
+    wait(&mut whole, 2 * MINUTE);
+    wait(&mut swarm, MINUTE);
+    let mut is_used = false;
+    swarm.run(MINUTE, |_| false, |_, letter| is_used |= is_direct(letter) && letter.payload.is_some());
+    let is_quick = 10 * swarm.closed() >= 8 * whole.closed();
+    swarm.tamper = Box::new(Some);
+    wait(&mut swarm, ms(16_000));
+    assert_eq!(envelopes_in(&mut swarm, MINUTE / 6), 0);
+    is_quick && !is_used
+}
+
+#[test]
+fn a_detour_lasts_until_large_packets_pass() {
+    for seed in 0..3 {
+        assert!(is_avoided(seed, &[(ONE, OTHER), (OTHER, ONE)]), "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 3")]
+fn a_path_that_drops_large_packets_one_way_gets_a_detour_soon() {
+    let is_soon = |seed| is_avoided(seed, &[(OTHER, ONE)]) && is_avoided(seed, &[(ONE, OTHER)]);
+    assert!((0..3).all(is_soon), "known issue LATE 3: over a minute later chunks still take the narrow path");
 }
