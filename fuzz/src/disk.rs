@@ -48,7 +48,7 @@ pub fn seal_log(bytes: &[u8]) {
     let (folder, seal) = (tempdir().unwrap(), Seal::genesis(&swarm::charter()));
     fs::write(folder.path().join("seals.log"), bytes).unwrap();
     read_seals(folder.path()).unwrap().0.for_each(drop);
-    SealLog::open(folder.path()).unwrap().append(&seal.unchecked()).unwrap();
+    SealLog::open(folder.path()).unwrap().append_all([seal.unchecked()]).unwrap();
     assert_eq!(read_seals(folder.path()).unwrap().0.last().unwrap().unwrap().proposal.hash(), seal.hash());
 }
 
@@ -111,7 +111,7 @@ pub fn charter(bytes: &[u8]) {
 pub fn seeds() -> Seeds {
     let folder = tempdir().unwrap();
     let mut log = SealLog::open(folder.path()).unwrap();
-    real_seals().iter().take(3).for_each(|seal| log.append(seal).unwrap());
+    log.append_all(real_seals().iter().take(3).cloned()).unwrap();
     Votes::open(folder.path()).unwrap().0.write(&VoteFile::founders(), &[first_anchor(), first_anchor()]).unwrap();
     vec![
         ("votes", file::intact(&fs::read(folder.path().join(VOTES_FILE)).unwrap()).unwrap().to_vec()),

@@ -87,11 +87,6 @@ impl SealLog {
         file::sync_name(&self.path)
     }
 
-    #[cfg(test)]
-    pub(crate) fn append(&mut self, seal: &UncheckedSeal) -> Result<(), FolderError> {
-        self.append_all([seal.clone()])
-    }
-
     /// Takes one sync, however many there are.
     pub(crate) fn append_all(&mut self, seals: impl IntoIterator<Item = UncheckedSeal>) -> Result<(), FolderError> {
         if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {

@@ -222,7 +222,7 @@ impl Checkpoints {
                     self.resume.go_on(cx, replica, next, state.into());
                 }
                 // The state is still in its file, so a step reads from the disk too.
-                None if output.is_none() => _ = self.resume.try_later(cx, &next),
+                None if output.is_none() => self.resume.try_later(cx, &next),
                 None => {
                     cx.refuse(None, Refusal::WrongStep);
                     self.resume.try_later(cx, &next);

@@ -133,7 +133,7 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
     let home = tempdir().unwrap();
     let path = home.path().join("seals.log");
     let mut log = open(home.path()).unwrap().seals.unwrap();
-    (1..=2).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    (1..=2).for_each(|ballot| log.append_all([seal_in(ballot)]).unwrap());
     let whole = fs::read(&path).unwrap();
     for kept in whole.len() / 2..whole.len() {
         for filler in [&[][..], &vec![0xAA; whole.len() - kept]] {
@@ -141,7 +141,7 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
             assert_eq!(logged(home.path()), [Some(1)]);
         }
     }
-    open(home.path()).unwrap().seals.unwrap().append(&seal_in(3)).unwrap();
+    open(home.path()).unwrap().seals.unwrap().append_all([seal_in(3)]).unwrap();
     assert_eq!(logged(home.path()), [Some(1), Some(3)]);
     edit(&path, |bytes| bytes[50] ^= 1);
     assert_eq!(logged(home.path()), [None, Some(3)]);
@@ -155,9 +155,9 @@ fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
         if keeps_all {
             keep_all_seals(home.path()).unwrap();
         }
-        log.append(&seal_in(1)).unwrap();
+        log.append_all([seal_in(1)]).unwrap();
         log.full_bytes = 2 * fs::metadata(home.path().join(SEALS_FILE)).unwrap().len();
-        (2..=7).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+        (2..=7).for_each(|ballot| log.append_all([seal_in(ballot)]).unwrap());
         assert_eq!(logged(home.path()), (first..=7).map(Some).collect::<Vec<_>>());
     }
 }
@@ -166,12 +166,12 @@ fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
 fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
     let home = tempdir().unwrap();
     let mut log = open(home.path()).unwrap().seals.unwrap();
-    (1..=3).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    (1..=3).for_each(|ballot| log.append_all([seal_in(ballot)]).unwrap());
     edit(&home.path().join(SEALS_FILE), |bytes| {
         let second = bytes.len() / 3;
         bytes[second] ^= 1;
     });
-    open(home.path()).unwrap().seals.unwrap().append(&seal_in(4)).unwrap();
+    open(home.path()).unwrap().seals.unwrap().append_all([seal_in(4)]).unwrap();
     assert_eq!(logged(home.path()), [Some(1), None, Some(3), Some(4)]);
 }
 
@@ -179,14 +179,14 @@ fn a_damaged_header_is_not_taken_for_the_end_of_the_seal_log() {
 fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cut_off() {
     let home = tempdir().unwrap();
     let mut log = open(home.path()).unwrap().seals.unwrap();
-    (1..=4).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    (1..=4).for_each(|ballot| log.append_all([seal_in(ballot)]).unwrap());
     let (path, older) = (home.path().join(SEALS_FILE), home.path().join("older-seals.log"));
     let whole = fs::read(&path).unwrap();
     let record = whole.len() / 4;
     for kept in [0, 2 * record, 2 * record + 20, 3 * record - 1] {
         fs::write(&path, [&whole[..kept], &vec![0xAA; whole.len() - kept]].concat()).unwrap();
         assert_eq!(logged(home.path()).last(), Some(&None), "{kept}");
-        open(home.path()).unwrap().seals.unwrap().append(&seal_in(5)).unwrap();
+        open(home.path()).unwrap().seals.unwrap().append_all([seal_in(5)]).unwrap();
         assert!(logged(home.path()).ends_with(&[None, Some(5)]), "{kept}");
     }
     // A log is put aside only after a whole record.
@@ -199,7 +199,7 @@ fn damage_that_reaches_beyond_the_last_seal_is_not_taken_for_a_torn_write_nor_cu
 fn restarts_do_not_cut_damaged_seals_off_one_by_one() {
     let home = tempdir().unwrap();
     let mut log = open(home.path()).unwrap().seals.unwrap();
-    (1..=4).for_each(|ballot| log.append(&seal_in(ballot)).unwrap());
+    (1..=4).for_each(|ballot| log.append_all([seal_in(ballot)]).unwrap());
     edit(&home.path().join(SEALS_FILE), |bytes| {
         let record = bytes.len() / 4;
         (1..4).for_each(|at| bytes[at * record + 50] ^= 1);
@@ -282,7 +282,7 @@ proptest::proptest! {
         let home = tempdir().unwrap();
         let mut folder = open(home.path()).unwrap();
         folder.mark.write(Epoch(300)).unwrap();
-        (1..=3).for_each(|ballot| folder.seals.as_mut().unwrap().append(&seal_in(ballot)).unwrap());
+        (1..=3).for_each(|ballot| folder.seals.as_mut().unwrap().append_all([seal_in(ballot)]).unwrap());
         drop(folder);
         let mangle = |name: &str| {
             edit(&home.path().join(name), |bytes| blows.iter().for_each(|(place, byte)| *place.get_mut(bytes) = *byte));
