@@ -63,6 +63,11 @@ A third tester, at 6e6d27b, had thirteen kinds of plain data pass, and be refuse
 - So was a part that is `None` in some rows. It now counts as empty there: `test_a_part_that_some_rows_lack_is_compared`.
 - A path that follows other text was refused under another folder: `test_and_so_may_those_that_follow_other_text`.
 
+A fourth, at c73ec37, had rows with missing values, ragged boxes, chats and dates pass, and be refused in another order. The tests for that tester's two finds failed before.
+
+- The last of those fixes refused sound paths under a folder with the name of one in the data set: `test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set`.
+- An image after eight labels, or tokens after 40 of NumPy's zeros, were left out in silence. The eight parts that differ most are now kept: `test_and_so_is_one_that_comes_late_in_a_row`.
+
 ## What is left
 
 One row can still have different ids at two peers, and count twice in an epoch:
@@ -72,5 +77,6 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
 - If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
+- If rows differ only in parts that the fingerprint lacks. It keeps eight of the first 32, and `save_fingerprint` warns if there may be more than 32.
 - If each row is much like the one in whose place it is, as when numbered files are shifted by one. That is warned of.
 - If the loop gives `sampler` or `draw` only a length, or other data than it trains on.

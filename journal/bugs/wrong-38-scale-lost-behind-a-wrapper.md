@@ -13,12 +13,19 @@ The scaler reads through the wrapper that the optimizer will divide by the scale
 
 ## Fix
 
-`step` looks up the stack for `GradScaler.step`, and reads from the object that this was given whether the gradients are still scaled, and whether they overflowed (`_scaling` in `python/swarmstep/optimizer.py`).
+`step` looks up the stack for `GradScaler.step`, and reads there whether the gradients are still scaled, and whether they overflowed (`_scaling` in `python/swarmstep/optimizer.py`).
 
 ## Tests
 
 `test_so_it_does_if_it_is_given_a_wrapper`, in `python/tests/test_optimizer.py`, failed before in the two forms that leave the division to `step`. The tester's script now gives -0.02 with each wrapper.
 
+## Attacks
+
+A second tester, at c73ec37, got the right weights under real overflows, with each of those wrappers and under `torch.compile`. But a caught Ctrl-C left a scale on the wrapper, and a loop that called `unscale_`
+for the next batch had it divided twice. The scaler's own record now decides: `test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by` failed before.
+
+A wrapper that forwards no attributes never passes on a step that the scaler skips. The next step then raises, as for any batch that is left out without `skip()`. No wrong weight was saved.
+
 ## Cost
 
-A walk up the stack in each step. It rests on the name of that method's argument, which the test holds. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
+A walk up the stack in each step. It rests on two names in that method, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.

@@ -18,6 +18,11 @@ The optimizer keeps a weak reference to itself, which the wrapper forwards, and 
 
 `test_a_wrapper_that_inherits_skip_and_sampler_goes_on_telling_the_models_epoch`, in `python/tests/test_optimizer.py`, failed before. The tester's script now passes.
 
+## Attacks
+
+A second tester, at c73ec37, found Fabric 2.6.6 sound. Version 2.0.9 copies the optimizer's attributes, and told epoch 0 for good with no `skip()`. The turn is now read from the optimizer itself:
+`test_a_wrapper_that_has_copied_the_optimizer_tells_the_models_epoch` failed before.
+
 ## Cost
 
 None.

@@ -8,13 +8,15 @@ process or in a forked one, has broken sound loops. See journal/bugs/wrong-01-da
 import base64
 import bisect
 import dataclasses
+import functools
 import hashlib
 import json
+import operator
 import os
 import re
 import sys
 import warnings
-from collections import UserDict
+from collections import Counter, UserDict
 from collections.abc import Iterator, Sized
 from itertools import islice
 from pathlib import PurePath
@@ -72,7 +74,10 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
         parts = _read(data) if _has_rows(data) else {}
     except _NotPlainError as error:
         raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
-    telling = dict(islice(((name, it) for name, it in parts.items() if _spread(it.sketches) > 0), MOST_PARTS))
+    varied = [name for name, it in parts.items() if _spread(it.sketches) > 0]
+    # A label has one sum, and is the same in many rows.
+    varied.sort(key=lambda name: -len(np.unique(parts[name].sketches)))
+    telling = {name: parts[name] for name in varied[:MOST_PARTS]}
     if not telling:
         raise DataSetError(
             "these rows cannot be told apart, as they hold no numbers or text, or are all alike: give this function "
@@ -81,6 +86,8 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
     if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
         warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
+    if len(parts) == 4 * MOST_PARTS:
+        warnings.warn(f"only the first {len(parts)} parts of a row are read: put those that differ first", stacklevel=2)
     encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
     precisions = {name: it.precision for name, it in telling.items()}
     with open(path, "w", encoding="utf-8") as file:
@@ -213,7 +220,7 @@ def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
         part = part.data
     elif dataclasses.is_dataclass(type(part)):
         part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
-    if isinstance(part, list | tuple) and all(isinstance(it, int | float) for it in part[:MOST_VALUES]):
+    if isinstance(part, list | tuple) and all(isinstance(it, int | float | np.number) for it in part[:MOST_VALUES]):
         part = np.array(part[:MOST_VALUES])
     if isinstance(part, str | PurePath):
         yield name, str(part)[:MOST_VALUES]
@@ -240,14 +247,12 @@ def _is_dense(tensor: Any) -> bool:
 
 def _part(rows: list[Any]) -> _Part:
     # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
-    folders = [set(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str)]
-    shared = set.intersection(*folders) if folders else set()
+    folders = [Counter(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str)]
+    shared = functools.reduce(operator.and_, folders) if folders else Counter()
     sketches, precision = [], 0.0
     for row in rows:
         if isinstance(row, str):
-            *names, last = SEPARATOR.split(row)
-            text = "/".join([*(it for it in names if it not in shared), last])
-            row = np.frombuffer(text.encode(errors="replace"), np.uint8)
+            row = np.frombuffer(_without(shared.copy(), row).encode(errors="replace"), np.uint8)
         if isinstance(row, np.ndarray):
             precision = max(precision, float(np.finfo(row.dtype).eps) if row.dtype.kind == "f" else 0)
             values = row.flat[:MOST_VALUES]
@@ -257,6 +262,17 @@ def _part(rows: list[Any]) -> _Part:
         sketches.append(_sketch(values))
     # A sketch is kept as float32, so a finer type counts as exact.
     return _Part(np.array(sketches, np.float64), precision if precision > FLOAT_ERROR else 0)
+
+
+def _without(shared: Counter[str], path: str) -> str:
+    """Leaves each folder out as often as all rows have it, from the left. A later namesake may tell rows apart."""
+    *folders, last = SEPARATOR.split(path)
+    kept = []
+    for folder in folders:
+        shared[folder] -= 1
+        if shared[folder] < 0:
+            kept.append(folder)
+    return "/".join([*kept, last])
 
 
 def _sketch(values: NDArray[Any]) -> NDArray[np.float32]:

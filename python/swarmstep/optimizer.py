@@ -83,6 +83,15 @@ class Optimizer(Member, torch.optim.Optimizer):
         """Lightning's wrappers are subclasses that forward reads. What we wrote on one would hide the true value."""
         return cast("Optimizer", self._itself())
 
+    @property
+    def _last_turn(self) -> _core.Turn:
+        """Older ones copy what they wrap, and so would keep the first turn."""
+        return self._unwrapped()._own_last_turn
+
+    @_last_turn.setter
+    def _last_turn(self, turn: _core.Turn) -> None:
+        self._own_last_turn = turn
+
     def _check(self, run: Run) -> None:
         named = weights.match(self._model, run)
         self._parameters = self._current_parameters()
@@ -239,13 +248,12 @@ class Optimizer(Member, torch.optim.Optimizer):
         It writes both on what it was given, which may be a wrapper that forwards only reads.
         """
         overflowed = getattr(self, "found_inf", None)
-        scaler, given = _calling_scaler() or (None, self)
-        if scaler is None or given is self:
+        call = _scalers_call()
+        if call is None or call["optimizer"] is self:
             return overflowed, self._grad_scale
-        scales = (getattr(given, "grad_scale", None), getattr(given, "_grad_scale", None), self._grad_scale)
-        # The one on a wrapper may have been multiplied by another that an interrupt left there.
-        scale = scaler.get_scale() if any(it is not None for it in scales) else None
-        return getattr(given, "found_inf", overflowed), scale
+        # The scale on a wrapper cannot be believed, as an interrupt may have left one there.
+        is_scaled = call["optimizer_state"]["stage"].name == "READY"
+        return getattr(call["optimizer"], "found_inf", overflowed), call["self"].get_scale() if is_scaled else None
 
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
         if self._sampler is not None and samples is None:
@@ -293,12 +301,12 @@ class Optimizer(Member, torch.optim.Optimizer):
             group.update(shown)
 
 
-def _calling_scaler() -> tuple[torch.amp.GradScaler, object] | None:
-    """The GradScaler whose `step` is under way on this thread, and the optimizer that it was given."""
+def _scalers_call() -> dict[str, Any] | None:
+    """The local variables of a `GradScaler.step` that is under way on this thread."""
     frame, code = inspect.currentframe(), torch.amp.GradScaler.step.__code__
     while frame is not None and frame.f_code is not code:
         frame = frame.f_back
-    return None if frame is None else (frame.f_locals["self"], frame.f_locals["optimizer"])
+    return None if frame is None else frame.f_locals
 
 
 def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | None:

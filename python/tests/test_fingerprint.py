@@ -167,6 +167,12 @@ def test_and_so_may_those_that_follow_other_text(compare):
     compare(*([f"clip{row} {it}/{row}.wav" for row in range(ROWS)] for it in ("/mnt/ann", "/home/ben/data")))
 
 
+@pytest.mark.filterwarnings("error")
+def test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set(compare):
+    names = [f"{'train' if row % 8 else 'val'}/{row}.png" for row in range(ROWS)]
+    compare(*([f"{folder}/{name}" for name in names] for folder in ("/mnt/ann", "/home/ben/train/data")))
+
+
 @pytest.mark.parametrize("form", ["/mnt/ann/{}/0.png", "train/{}/0.png", "12/{}/2020"])
 def test_what_tells_strings_apart_may_come_before_their_last_slash(compare, form):
     names = [form.format(row) for row in range(ROWS)]
@@ -208,6 +214,22 @@ def test_a_part_that_some_rows_lack_is_compared(compare):
     compare(data, data)
     with pytest.raises(swarmstep.DataSetError, match="image"):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
+
+
+@pytest.mark.parametrize(
+    "make",
+    [lambda row: (*[row // 16] * 8, IMAGES[row]), lambda row: (row // 16, [*np.zeros(40, int), *TOKENS[row].numpy()])],
+    ids=["after eight labels", "after padding"],
+)
+def test_and_so_is_one_that_comes_late_in_a_row(compare, make):
+    data = [make(row) for row in range(ROWS)]
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
+
+
+def test_the_organiser_is_warned_of_rows_with_more_parts_than_are_read(tmp_path):
+    with pytest.warns(UserWarning, match="only the first"):
+        swarmstep.save_fingerprint([(*[row // 16] * 40, IMAGES[row]) for row in range(ROWS)], tmp_path / "rows.json")
 
 
 def test_a_huge_data_set_is_hardly_read(compare):

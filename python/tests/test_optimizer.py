@@ -188,6 +188,28 @@ def test_so_it_does_if_it_is_given_a_wrapper(office, wrap, unscale_first):
     assert_is_sgd(original, model, optimizer)
 
 
+def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
+    original, model, optimizer, batches = begin(office)
+    scaler, wrapper = torch.amp.GradScaler("cpu", init_scale=2.0**12), Forwarding(optimizer)
+    while optimizer.epoch < 3:
+        wrapper.grad_scale = torch.tensor(2.0**12)
+        scaler.scale(model(next(batches))).backward()
+        scaler.unscale_(wrapper)
+        scaler.step(wrapper)
+        scaler.update()
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_wrapper_that_has_copied_the_optimizer_tells_the_models_epoch(office):
+    _, model, optimizer, batches = begin(office)
+    wrapper = Posing(optimizer)
+    vars(wrapper).update(vars(optimizer))
+    while optimizer.epoch < 2:
+        model(next(batches)).backward()
+        wrapper.step()
+    assert (wrapper.epoch, wrapper.state_hash) == (optimizer.epoch, optimizer.state_hash)
+
+
 def test_a_wrapper_that_inherits_skip_and_sampler_goes_on_telling_the_models_epoch(office):
     original, model, optimizer, _ = begin(office)
     wrapper = Posing(optimizer)
