@@ -27,8 +27,11 @@ The tester's case with one voter of three at 2.5 s a sync now saves and backs on
 A second tester, at 69f08a4, slowed only the vote file, to 4.5 and 7 s a write. Checkpoints were saved, and a restarted peer answered within 42 s.
 
 But with every sync of that disk at 2.5 s, the first case still ended the saving after a few minutes: `saved` stayed at 30 up to epoch 108. The status's files and the log of seals are written whether or not the last write is done,
-on the thread that stores states, so its queue grew without end. Such a write is now folded into one of its kind that is waiting (`merge` in `crates/node/src/driver/storage.rs`), and seals that wait together share one sync.
-`what_comes_by_the_clock_does_not_pile_up_before_a_state_on_a_slow_disk` there fails without that. A power cut may now tear more than the last record of such a log, which only `audit` reads.
+on the thread that stores states, so its queue grew without end. Such a write is now folded into one of its kind that is waiting (`merge` in `crates/node/src/driver/storage.rs`), and seals that wait together share one record.
+`what_comes_by_the_clock_does_not_pile_up_before_a_state_on_a_slow_disk` there fails without that.
+
+A third tester, at c73ec37, played that case again: checkpoints 20 to 100 were each saved within 46 s. Those seals then had a record each under one sync, so after an imitated power cut `audit` spoke of tampering.
+Now their record's header is synced first: `so_it_does_after_a_tear_in_seals_that_were_written_together` failed before. An older program calls such a record damaged, and one failed write leaves up to 64 seals out of the log.
 
 ## Cost
 

@@ -1,6 +1,7 @@
 //! The chain of seals, in a file that is only appended to. A full one is put aside, in place of the one before it.
 //!
-//! A record is its length, the length's complement (32 bits each, little endian), and a checksummed seal.
+//! A record is its length, the length's complement (32 bits each, little endian), and a checksummed seal. Seals that have
+//! waited for a slow disk share a record, in which each has its length before it.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
@@ -53,9 +54,10 @@ pub fn read_seals(
 fn read_log(path: PathBuf) -> Result<(impl Iterator<Item = Result<UncheckedSeal, FolderError>>, u64), FolderError> {
     let mut file = File::open(&path).map_err(FolderError::at(&path))?;
     let (records, torn_bytes) = whole_records(&mut file).map_err(FolderError::at(&path))?;
-    let seals = records.into_iter().map(move |record| {
-        let seal = read_record(&mut file, &record).map_err(FolderError::at(&path))?;
-        seal.ok_or_else(|| FolderError::Damaged(path.clone()))
+    let seals = records.into_iter().flat_map(move |record| match read_record(&mut file, &record) {
+        Ok(Some(seals)) => seals.into_iter().map(Ok).collect(),
+        Ok(None) => vec![Err(FolderError::Damaged(path.clone()))],
+        Err(error) => vec![Err(FolderError::at(&path)(error))],
     });
     Ok((seals, torn_bytes))
 }
@@ -87,22 +89,29 @@ impl SealLog {
         file::sync_name(&self.path)
     }
 
-    /// Takes one sync, however many there are.
+    /// Makes one record of them, with two syncs at most.
     pub(crate) fn append_all(&mut self, seals: impl IntoIterator<Item = UncheckedSeal>) -> Result<(), FolderError> {
         if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {
             self.turn_over().map_err(FolderError::at(&self.path))?;
         }
-        let mut records = Vec::new();
-        for body in seals.into_iter().map(|seal| file::checksummed(&seal)) {
-            let len = body.len() as u32;
-            records.extend([&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat());
-        }
+        let seals = Vec::from_iter(seals.into_iter().map(|seal| file::checksummed(&seal)));
+        let body = match seals.as_slice() {
+            [] => return Ok(()),
+            [only] => only.clone(),
+            several => several.iter().flat_map(|it| [&(it.len() as u32).to_le_bytes()[..], it].concat()).collect(),
+        };
+        let len = body.len() as u32;
+        let record = [&len.to_le_bytes()[..], &(!len).to_le_bytes(), &body].concat();
+        // Without its header, so long a torn record would be taken for damage.
+        let (header, rest) = record.split_at(if seals.len() > 1 { HEADER_BYTES as usize } else { 0 });
         let written = self.file.seek(SeekFrom::Start(self.end)).and_then(|_| {
-            self.file.write_all(&records)?;
-            self.file.sync_data()
+            [header, rest].into_iter().filter(|it| !it.is_empty()).try_for_each(|bytes| {
+                self.file.write_all(bytes)?;
+                self.file.sync_data()
+            })
         });
         match written {
-            Ok(()) => self.end += records.len() as u64,
+            Ok(()) => self.end += record.len() as u64,
             Err(_) => _ = self.file.set_len(self.end),
         }
         written.map_err(FolderError::at(&self.path))
@@ -177,9 +186,20 @@ fn next_record(file: &mut File, within: Range<u64>) -> io::Result<Option<Range<u
     Ok(None)
 }
 
-fn read_record(file: &mut (impl Read + Seek), record: &Range<u64>) -> io::Result<Option<UncheckedSeal>> {
+fn read_record(file: &mut (impl Read + Seek), record: &Range<u64>) -> io::Result<Option<Vec<UncheckedSeal>>> {
     let mut body = vec![0; (record.end - record.start) as usize];
     file.seek(SeekFrom::Start(record.start))?;
     file.read_exact(&mut body)?;
-    Ok(file::verified(&body))
+    Ok(file::verified(&body).map(|only| vec![only]).or_else(|| several(&body)))
+}
+
+fn several(mut body: &[u8]) -> Option<Vec<UncheckedSeal>> {
+    let mut seals = Vec::new();
+    while seals.is_empty() || !body.is_empty() {
+        let (len, rest) = body.split_first_chunk()?;
+        let (seal, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+        seals.push(file::verified(seal)?);
+        body = rest;
+    }
+    Some(seals)
 }

@@ -148,6 +148,28 @@ fn the_seal_log_goes_on_after_a_tear_at_any_byte() {
 }
 
 #[test]
+fn so_it_does_after_a_tear_in_seals_that_were_written_together() {
+    let home = tempdir().unwrap();
+    let path = home.path().join(SEALS_FILE);
+    let mut log = open(home.path()).unwrap().seals.unwrap();
+    log.append_all([seal_in(1)]).unwrap();
+    let first = fs::read(&path).unwrap().len();
+    log.append_all((2..=5).map(seal_in)).unwrap();
+    assert_eq!(logged(home.path()), [1, 2, 3, 4, 5].map(Some));
+    let whole = fs::read(&path).unwrap();
+    // Their header is synced before them.
+    for at in (first + 8..whole.len() - 100).step_by(7) {
+        let hole = [&whole[..at], &[0xAA; 50], &whole[at + 50..]].concat();
+        for torn in [whole[..at].to_vec(), [&whole[..at], &vec![0; whole.len() - at]].concat(), hole] {
+            fs::write(&path, torn).unwrap();
+            assert_eq!(logged(home.path()), [Some(1)]);
+        }
+    }
+    open(home.path()).unwrap().seals.unwrap().append_all((6..=7).map(seal_in)).unwrap();
+    assert_eq!(logged(home.path()), [1, 6, 7].map(Some));
+}
+
+#[test]
 fn a_full_seal_log_makes_room_unless_the_folder_is_to_keep_them_all() {
     for (keeps_all, first) in [(false, 5), (true, 1)] {
         let home = tempdir().unwrap();
