@@ -429,8 +429,8 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of WRONG 12 and WRONG 26 become tests that demand more | No | Stricter, checked. The first demands the new state, where either whole one would do. The second also tries without `--offline`, and demands the refusal |
 | Two tests of a backup's lead were replaced in 12ee7ec, and are back since its rule was undone (LOST 16). That rule's own two tests went with it | No | The old two are back word for word. What the removed ones demanded of two folders is now a test and an expected failure. That an order goes by its voters' clocks is no longer promised |
 | `test_fingerprint.py` loses the tests of data sets that are read through their own code: augmented rows, open files, connections, threads, the time limit and the count of readings. The expected failure for a data set that only workers can read becomes one for any class of the user's (WRONG 1) | No. That reading is undone, so such a data set in another order is now only warned of. One test demands that none of its code runs | Checked: as strict for plain data, and **looser** for a class of the user's. The test of blank rows went too. The reviewer missed a part that cannot be read beside a label, and a shuffle in a narrower type. Both are added |
-| LATE 41's expected failure becomes a test whose cut ends as a driver's does: the messages in it arrive late, or their connections close. It plays the six seeds that were late and a hundred more, both ways, where it played up to a thousand until one was late | Yes: its cut dropped messages and raised no `Lost`, which no driver may do | Reviewed: not yet. The swarms, cuts and limit are the same. All thousand seeds passed once, both ways |
-| LOST 10's two reproductions no longer demand an epoch from a peer that has started with no quorum. The newcomer must get in before the recovery, and tell its epoch after it. Both read `backed_epoch` for `backed` | Yes. Since WRONG 6 such a peer tells none, so both ended before their verdicts | not yet |
-| `a_key_that_is_offline_signs_a_request…` demanded the last era plus one. Now it demands the era that the folder lists, within one step above the last (LOST 16) | Yes: plus one is what gave two orders one era | not yet |
-| `test_fingerprint.py` loses the tests of data sets that are read through their own code: augmented rows, open files, connections, threads, the time limit and the count of readings. The expected failure for a data set that only workers can read becomes one for any class of the user's (WRONG 1) | No. That reading is undone, so such a data set in another order is now only warned of. One test demands that none of its code runs | not yet |
-| LOST 18's expected failure for `export` becomes a test in `visit/tests/late_floor.rs` | In part: its peers said only that the checkpoint was a late floor, which may be a lock's. Now they also say that they saw it saved | not yet |
+| LATE 41's expected failure becomes a test whose cut ends as a driver's does: the messages in it arrive late, or their connections close. It plays the six seeds that were late and a hundred more, both ways, where it played up to a thousand until one was late | Yes: its cut dropped messages and raised no `Lost`, which no driver may do | Yes, checked. `Action::Send` has forbidden such a loss since d3249c0. The swarms, cuts and limit are the same, and the 106 seeds include all six that were late. All thousand passed once, both ways |
+| LOST 10's two reproductions no longer demand an epoch from a peer that has started with no quorum. The newcomer must get in before the recovery, and tell its epoch after it. Both read `backed_epoch` for `backed` | Yes. Since WRONG 6 such a peer tells none, so both ended before their verdicts | Checked. The old demands were wrong, and those after the recovery are stricter. The reviewer found a wrong name of a field, which is mended. But **neither now trains across the limit without a quorum**, so only `crates/lab/tests/unanchored.rs` still shows LOST 10 |
+| `a_key_that_is_offline_signs_a_request…` demanded the last era plus one. Now it demands the era that the folder lists, within one step above the last (LOST 16) | Yes: plus one is what gave two orders one era | Yes, checked by reading. The old test demanded the very plus one that split the run. The new one demands the exact era that the folder lists, above the unseen order and within one step |
+| LOST 18's expected failure for `export` becomes a test in `visit/tests/late_floor.rs` | In part: its peers said only that the checkpoint was a late floor, which may be a lock's. Now they also say that they saw it saved | Yes, checked by reading. It still demands epoch 3, and now also that it is called saved and that `--epoch` gives it. A new test demands that a late floor which may be only a lock's is not exported |
+| `test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set` allows a warning (WRONG 1) | No. The rule that passed it in silence refused other sound paths. It still must not be refused | not yet |

@@ -42,6 +42,9 @@ A long round on a branch that lacks the head may begin again once or twice. What
 A tester found that the fix lost backed epochs where the voters' states were damaged: [LOST 17](lost-17-forgotten-holder.md). A sole holder that was 45 s late, or cut off, kept its head.
 The first reproduction held when it was played again. Nobody else has attacked the rule for long epochs, and no real process has played it.
 
+At c73ec37 a tester played five real peers with a sleeper, batches of 8 to 60 s, a late holder, and vote files that were slow or hung. With nobody away they answered 33 s after the last voter's start.
+None stayed stuck, and none lost more than one epoch but by an older bug, LOST 26. The first case held with its own seed.
+
 ## What is left
 
 The wait is as long as before if one of those members is away. The minute still begins anew after a try for the head. With nobody away, two cases are left, at any length of epoch:

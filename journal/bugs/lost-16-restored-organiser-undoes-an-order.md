@@ -39,6 +39,10 @@ show the same second, or are an exact number of steps apart.
 also after an order on a fast clock. `era_at` has unit tests.
 The reproduction is `lost_16_restored_organiser.py`.
 
+## Attacks
+
+At cdce093 a tester signed from two folders after an order on a clock that was an hour fast. The orders got different eras, the later won, and the run became one history by itself.
+
 ## Cost
 
 One more file, synced with each invitation, revocation and order. A folder that is moved to another disk must be claimed, and so must one from before this change.

@@ -31,6 +31,8 @@ They are now counted apart: `so_it_is_after_many_reads_of_it_have_failed` failed
 
 A file that is not even listed at the start, as in a subfolder that is mounted late, gets no such time. The peer cannot tell it from one that is gone, so that is the damaged disk of [LOST 19](lost-19-backed-epochs-given-up.md#what-is-left), which is open.
 
+A fourth, at c73ec37, played the failed reads again, on one peer and on four, and all 18 updates were kept.
+
 ## Cost
 
 A file that is really removed between a start and its replay delays that peer by up to half a minute. A state on a disk that was unplugged is read again after the pauses of an unreadable file, and no longer at the next listing.

@@ -32,7 +32,7 @@ Only plain data is read: an array, a tensor, a list, or a `TensorDataset`, `Subs
 
 A run without `rows` can be trained only by loops with data of their own.
 
-With a fingerprint, each sampler reads 32 rows once. The charter grows by 5.5 kB for each part of a row, up to eight. That is version 18 of the wire.
+With a fingerprint, each sampler reads 32 rows once. The charter grows by 5.5 kB for each part of a row, up to 32, and as much again for a text with slashes. That is version 18 of the wire.
 A charter without one keeps its bytes and its id, so folders stay at format 3. An older program takes a charter that has one for unsigned.
 
 A loop with a `Dataset` of its own must hand over the tensor or list behind it, or it is warned and not compared. `save_fingerprint` raises for such a data set.
@@ -66,7 +66,11 @@ A third tester, at 6e6d27b, had thirteen kinds of plain data pass, and be refuse
 A fourth, at c73ec37, had rows with missing values, ragged boxes, chats and dates pass, and be refused in another order. The tests for that tester's two finds failed before.
 
 - The last of those fixes refused sound paths under a folder with the name of one in the data set: `test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set`.
-- An image after eight labels, or tokens after 40 of NumPy's zeros, were left out in silence. The eight parts that differ most are now kept: `test_and_so_is_one_that_comes_late_in_a_row`.
+- An image after eight labels, or tokens after 40 of NumPy's zeros, were left out in silence. All of the first 32 parts are now kept: `test_and_so_is_one_that_comes_late_in_a_row`.
+
+A fifth, at cdce093, found that each of those changes had brought a fault. Choosing the eight parts that differ most dropped a file's name for eight texts of its class, and NumPy's numbers in a tuple were merged into one part.
+Both are cases of that last test now. And a text with a varying number of paths was refused: `test_and_one_text_may_have_any_number_of_paths`. No rule told a machine's folders from the data set's every time,
+so what follows the last slash now decides, and a difference before it is only warned of, unless nothing else tells those texts apart.
 
 ## What is left
 
@@ -77,6 +81,6 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
 - If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
-- If rows differ only in parts that the fingerprint lacks. It keeps eight of the first 32, and `save_fingerprint` warns if there may be more than 32.
-- If each row is much like the one in whose place it is, as when numbered files are shifted by one. That is warned of.
+- If rows differ only in parts that the fingerprint lacks. It keeps the first 32, and `save_fingerprint` warns if there may be more.
+- If each row is much like the one in whose place it is, as when numbered files are shifted by one, or files of the same names are in other folders. That is warned of.
 - If the loop gives `sampler` or `draw` only a length, or other data than it trains on.

@@ -24,6 +24,10 @@ Now that holds only if the seal is of the newest anchor's era, or that anchor ha
 `test_a_peer_that_slept_through_a_rollback_calls_nothing_saved_that_was_undone`, in `python/tests/test_branches.py`, failed before on both counts.
 `test_weights_that_a_recovery_gave_up_are_not_called_saved_…`, beside it, failed before the second change.
 
+## Attacks
+
+At cdce093 another had the new history idle, train, or be rolled back. Once the peer had heard of the order, given-up weights were told only the last common checkpoint as `saved`, or none.
+
 ## Cost
 
 An anchor remembers the floors of 48 branches. A checkpoint from before those leaves the status's table, and after an order is no longer told as `saved`, though it may still be in the run's history.

@@ -24,6 +24,11 @@ Each logged seal becomes the tip, unless the tip descends from it. If the folder
 
 `an_audit_counts_no_epoch_that_a_rollback_has_undone_though_nothing_was_sealed_since`, and the last step of `two_halves_both_train_and_then_become_one::real`. Both failed before.
 
+## Attacks
+
+At cdce093 a tester found `audit` right after a missed rollback, after restarts in good order, and with `votes` missing or damaged. A peer that is killed and restarts alone can go back to the lost branch itself.
+Its `audit` then shows that branch, which is the one that the peer is on, until the swarm returns.
+
 ## Cost
 
 `audit` now reads `votes` and `handovers.log` too, and exits with 2 if it cannot. It still shows the history that this peer was last on, which the swarm may have left since.

@@ -26,6 +26,9 @@ for the next batch had it divided twice. The scaler's own record now decides: `t
 
 A wrapper that forwards no attributes never passes on a step that the scaler skips. The next step then raises, as for any batch that is left out without `skip()`. No wrong weight was saved.
 
+A third, at cdce093, found that this raised for a scaler that is disabled: `test_a_scaler_that_is_disabled_may_be_given_one_too`. And after a caught Ctrl-C behind a wrapper that forwards nothing, the scaler took the next gradient
+to be unscaled already. A `step` that raises now tells it otherwise: `test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_gradient_is_unscaled`. Both failed before. Only torch 2.16 was tried.
+
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.

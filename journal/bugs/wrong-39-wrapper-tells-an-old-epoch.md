@@ -23,6 +23,8 @@ The optimizer keeps a weak reference to itself, which the wrapper forwards, and 
 A second tester, at c73ec37, found Fabric 2.6.6 sound. Version 2.0.9 copies the optimizer's attributes, and told epoch 0 for good with no `skip()`. The turn is now read from the optimizer itself:
 `test_a_wrapper_that_has_copied_the_optimizer_tells_the_models_epoch` failed before.
 
+A third, at cdce093, found versions 2.0.9 of Fabric and Lightning sound, with and without `skip()`.
+
 ## Cost
 
 None.

@@ -19,6 +19,10 @@ A peer notes the floor that an order overrules, as its [late floor](lost-18-reco
 
 `what_a_rollback_has_undone_is_not_the_late_floor_of_a_recovery_that_follows_it`, in `crates/protocol/src/visit/tests/in_time.rs`, failed before.
 
+## Attacks
+
+At cdce093 a tester gave a rollback and two recoveries with no anchor between. There was no false alarm, and the undone epochs stayed undone.
+
 ## Cost
 
 None.

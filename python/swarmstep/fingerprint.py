@@ -8,15 +8,13 @@ process or in a forked one, has broken sound loops. See journal/bugs/wrong-01-da
 import base64
 import bisect
 import dataclasses
-import functools
 import hashlib
 import json
-import operator
 import os
 import re
 import sys
 import warnings
-from collections import Counter, UserDict
+from collections import UserDict
 from collections.abc import Iterator, Sized
 from itertools import islice
 from pathlib import PurePath
@@ -30,7 +28,7 @@ from .errors import DataSetError
 FORMAT = "swarmstep fingerprint 1"
 ROWS_READ = 32
 SKETCH_VALUES = 32
-MOST_PARTS = 8
+MOST_PARTS = 32
 """Of a row, such as its image and its label."""
 MOST_VALUES = 1 << 18
 """Of a part."""
@@ -45,6 +43,8 @@ FLOAT_ERROR = 1e-6
 NARROW_FLOAT_ERROR = 2**-8
 """The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
 SEPARATOR = re.compile(r"[/\\]")
+FOLDERS = " before its last slash"
+"""Ends the name of the part that has the rest of a text."""
 ADVICE = "the array, tensor or list that its rows are made from, such as the list of its files"
 
 
@@ -74,10 +74,7 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
         parts = _read(data) if _has_rows(data) else {}
     except _NotPlainError as error:
         raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
-    varied = [name for name, it in parts.items() if _spread(it.sketches) > 0]
-    # A label has one sum, and is the same in many rows.
-    varied.sort(key=lambda name: -len(np.unique(parts[name].sketches)))
-    telling = {name: parts[name] for name in varied[:MOST_PARTS]}
+    telling = {name: it for name, it in parts.items() if _spread(it.sketches) > 0}
     if not telling:
         raise DataSetError(
             "these rows cannot be told apart, as they hold no numbers or text, or are all alike: give this function "
@@ -86,8 +83,8 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
     if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
         warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
-    if len(parts) == 4 * MOST_PARTS:
-        warnings.warn(f"only the first {len(parts)} parts of a row are read: put those that differ first", stacklevel=2)
+    if sum(not name.endswith(FOLDERS) for name in parts) == MOST_PARTS:
+        warnings.warn(f"only the first {MOST_PARTS} parts of a row are read: put those that differ first", stacklevel=2)
     encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
     precisions = {name: it.precision for name, it in telling.items()}
     with open(path, "w", encoding="utf-8") as file:
@@ -122,7 +119,9 @@ def check(fingerprint: str | None, data: Sized) -> None:
         # Two sides with one type have rounded alike.
         precisions = {noted["precisions"][name], ours[name].precision}
         differs, is_foreign = _compare(ours[name].sketches, runs, max(precisions) if len(precisions) > 1 else 0)
-        if is_foreign.sum() > MOST_FOREIGN_ROWS:
+        # No rule tells a machine's own folders from the data set's every time, so they decide only if names cannot.
+        is_sure = not (name.endswith(FOLDERS) and name.removesuffix(FOLDERS) in theirs)
+        if is_sure and is_foreign.sum() > MOST_FOREIGN_ROWS:
             raise DataSetError(
                 f"{is_foreign.sum()} of the {ROWS_READ} rows that were compared are not the run's, such as "
                 f"data[{rows[is_foreign.argmax()]}]{name}: every peer needs the organiser's data in the same order. If "
@@ -189,12 +188,21 @@ def _rows(count: int) -> list[int]:
 
 def _read(data: Sized) -> dict[str, _Part]:
     """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
-    rows = [dict(islice(_values(_row(data, at), "", depth=4), 4 * MOST_PARTS)) for at in _rows(len(data))]
+    rows = [dict(islice(_values(_row(data, at), "", depth=4), MOST_PARTS)) for at in _rows(len(data))]
     unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
     for name, kind in islice(unread.items(), 1):
         warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
     names = {name: None for it in rows for name in it if name not in unread}
-    return {name: _part([it.get(name, np.empty(0)) for it in rows]) for name in islice(names, 4 * MOST_PARTS)}
+    parts = {}
+    for name in islice(names, MOST_PARTS):
+        values = [it.get(name, "") for it in rows]
+        paths = [SEPARATOR.split(it) if isinstance(it, str) else [it] for it in values]
+        parts[name] = _part([it[-1] for it in paths])
+        if any(len(it) > 1 for it in paths):
+            # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
+            shared = set.intersection(*(set(it[:-1]) for it in paths))
+            parts[name + FOLDERS] = _part(["/".join(it for it in path[:-1] if it not in shared) for path in paths])
+    return parts
 
 
 def _row(data: Any, at: int) -> object:
@@ -220,17 +228,19 @@ def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
         part = part.data
     elif dataclasses.is_dataclass(type(part)):
         part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
-    if isinstance(part, list | tuple) and all(isinstance(it, int | float | np.number) for it in part[:MOST_VALUES]):
+    # A tuple of NumPy's numbers is what zip() makes of columns, each of which has a scale of its own.
+    number = (int, float, np.number) if isinstance(part, list) else (int, float)
+    if isinstance(part, list | tuple) and all(isinstance(it, number) for it in part[:MOST_VALUES]):
         part = np.array(part[:MOST_VALUES])
     if isinstance(part, str | PurePath):
         yield name, str(part)[:MOST_VALUES]
     elif isinstance(part, bytes):
         yield name, np.frombuffer(part, np.uint8)
     elif isinstance(part, dict) and depth:
-        for key, value in islice(dict.items(part), 4 * MOST_PARTS):
+        for key, value in islice(dict.items(part), MOST_PARTS):
             yield from _values(value, f"{name}[{key!r}]", depth - 1)
     elif isinstance(part, list | tuple) and depth:
-        for at, value in enumerate(part[: 4 * MOST_PARTS]):
+        for at, value in enumerate(part[:MOST_PARTS]):
             yield from _values(value, f"{name}[{at}]", depth - 1)
     elif isinstance(part, int | float | np.ndarray | np.generic) and np.asarray(part).dtype.kind in "biuf":
         yield name, np.asarray(part)
@@ -246,13 +256,10 @@ def _is_dense(tensor: Any) -> bool:
 
 
 def _part(rows: list[Any]) -> _Part:
-    # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
-    folders = [Counter(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str)]
-    shared = functools.reduce(operator.and_, folders) if folders else Counter()
     sketches, precision = [], 0.0
     for row in rows:
         if isinstance(row, str):
-            row = np.frombuffer(_without(shared.copy(), row).encode(errors="replace"), np.uint8)
+            row = np.frombuffer(row.encode(errors="replace"), np.uint8)
         if isinstance(row, np.ndarray):
             precision = max(precision, float(np.finfo(row.dtype).eps) if row.dtype.kind == "f" else 0)
             values = row.flat[:MOST_VALUES]
@@ -262,17 +269,6 @@ def _part(rows: list[Any]) -> _Part:
         sketches.append(_sketch(values))
     # A sketch is kept as float32, so a finer type counts as exact.
     return _Part(np.array(sketches, np.float64), precision if precision > FLOAT_ERROR else 0)
-
-
-def _without(shared: Counter[str], path: str) -> str:
-    """Leaves each folder out as often as all rows have it, from the left. A later namesake may tell rows apart."""
-    *folders, last = SEPARATOR.split(path)
-    kept = []
-    for folder in folders:
-        shared[folder] -= 1
-        if shared[folder] < 0:
-            kept.append(folder)
-    return "/".join([*kept, last])
 
 
 def _sketch(values: NDArray[Any]) -> NDArray[np.float32]:

@@ -40,6 +40,9 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
             # GradScaler removes these only after a step that returns.
             del self.grad_scale
             vars(self).pop("found_inf", None)
+            if call := _scalers_call():
+                # Or it would take the next batch's gradients to be unscaled already.
+                call["optimizer_state"]["stage"] = type(call["optimizer_state"]["stage"]).READY
             self.zero_grad()
             if self._sampler is not None:
                 self._sampler.spoil()
@@ -306,7 +309,8 @@ def _scalers_call() -> dict[str, Any] | None:
     frame, code = inspect.currentframe(), torch.amp.GradScaler.step.__code__
     while frame is not None and frame.f_code is not code:
         frame = frame.f_back
-    return None if frame is None else frame.f_locals
+    # One that is disabled only passes the call on.
+    return frame.f_locals if frame is not None and "optimizer_state" in frame.f_locals else None
 
 
 def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | None:

@@ -167,10 +167,24 @@ def test_and_so_may_those_that_follow_other_text(compare):
     compare(*([f"clip{row} {it}/{row}.wav" for row in range(ROWS)] for it in ("/mnt/ann", "/home/ben/data")))
 
 
-@pytest.mark.filterwarnings("error")
+@pytest.mark.filterwarnings("ignore:some rows differ")
 def test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set(compare):
     names = [f"{'train' if row % 8 else 'val'}/{row}.png" for row in range(ROWS)]
     compare(*([f"{folder}/{name}" for name in names] for folder in ("/mnt/ann", "/home/ben/train/data")))
+
+
+@pytest.mark.filterwarnings("error")
+def test_and_one_text_may_have_any_number_of_paths(compare):
+    def lines(folder):
+        return [" ".join(f"{folder}/{row}-{at}.png" for at in range(row % 3 + 1)) for row in range(ROWS)]
+
+    compare(lines("/mnt/ann"), lines("/home/ben/data"))
+
+
+def test_files_of_the_same_names_in_other_folders_are_warned_of(compare):
+    names = [f"train/{row // 64 * 7919}/{row % 64}.png" for row in range(ROWS)]
+    with pytest.warns(UserWarning, match="same order"):
+        compare(names, names[64:] + names[:64])
 
 
 @pytest.mark.parametrize("form", ["/mnt/ann/{}/0.png", "train/{}/0.png", "12/{}/2020"])
@@ -218,8 +232,13 @@ def test_a_part_that_some_rows_lack_is_compared(compare):
 
 @pytest.mark.parametrize(
     "make",
-    [lambda row: (*[row // 16] * 8, IMAGES[row]), lambda row: (row // 16, [*np.zeros(40, int), *TOKENS[row].numpy()])],
-    ids=["after eight labels", "after padding"],
+    [
+        lambda row: (*[row // 16] * 8, IMAGES[row]),
+        lambda row: (*[f"a long name for the class number {row // 16 * 7919**9}"] * 8, str(SHUFFLED[row])),
+        lambda row: (row // 16, [*np.zeros(40, int), *TOKENS[row].numpy()]),
+        lambda row: (np.int64(row // 16), np.int64(row)),
+    ],
+    ids=["after eight labels", "after eight texts", "after padding", "after a NumPy label"],
 )
 def test_and_so_is_one_that_comes_late_in_a_row(compare, make):
     data = [make(row) for row in range(ROWS)]

@@ -2,6 +2,8 @@
 
 import copy
 from collections import Counter
+from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 import swarmstep
@@ -185,6 +187,33 @@ def test_so_it_does_if_it_is_given_a_wrapper(office, wrap, unscale_first):
             scaler.unscale_(wrapper)
         scaler.step(wrapper)
         scaler.update()
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_scaler_that_is_disabled_may_be_given_one_too(office):
+    original, model, optimizer, batches = begin(office)
+    scaler = torch.amp.GradScaler("cpu", enabled=False)
+    while optimizer.epoch < 2:
+        scaler.scale(model(next(batches))).backward()
+        scaler.step(Forwarding(optimizer))
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_gradient_is_unscaled(office):
+    original, model, optimizer, batches = begin(office)
+    scaler = torch.amp.GradScaler("cpu", init_scale=2.0**4)
+    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step)
+
+    def interrupt(*_):
+        hook.remove()
+        raise KeyboardInterrupt
+
+    hook = optimizer.register_step_post_hook(interrupt)
+    while optimizer.epoch < 3:
+        with suppress(KeyboardInterrupt):
+            scaler.scale(model(next(batches))).backward()
+            scaler.step(wrapper)
+            scaler.update()
     assert_is_sgd(original, model, optimizer)
 
 
