@@ -156,6 +156,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 35](late-35-absent-voters-kept-on-slow-links.md) | where updates spread slowly, voters who had gone were never replaced | fixed |
 | [LATE 40](late-40-slow-name-never-found.md) | a name whose lookup took over 4 s was never found | fixed |
 | [LATE 41](late-41-donor-declines-after-a-cut.md) | after a short cut, a scripted donor declined every request for most of a minute: the fault was in the test | fixed |
+| [LATE 45](late-45-moved-peer-keeps-its-address.md) | a dialable peer that moved kept its old address, and was shut out if another peer got it | **narrowed** |
 
 ## The checks themselves
 

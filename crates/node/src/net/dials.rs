@@ -17,6 +17,8 @@ pub(super) struct Dial {
     /// The address, or a shortcut to it.
     way: SocketAddr,
     pub greets: bool,
+    /// Whether this peer has answered it itself.
+    led_here: bool,
     /// The link over which a call back to this address was asked for.
     pub caller: Option<ConnectionId>,
 }
@@ -24,18 +26,33 @@ pub(super) struct Dial {
 impl Network {
     /// The one dial of `address`, begun now if need be. `None` if it has failed already.
     pub(super) fn dial(&mut self, address: SocketAddr) -> Option<&mut Dial> {
+        if Some(address) == self.announced {
+            self.sessions.dial_ended(address);
+            return None;
+        }
+        self.dial_even_own(address)
+    }
+
+    /// The same, also for the address that this peer has found for itself, which may have become another's.
+    pub(super) fn dial_even_own(&mut self, address: SocketAddr) -> Option<&mut Dial> {
         if !self.dials.contains_key(&address) {
-            let way = self.shortcuts.way_to(address);
+            let is_found = Some(address) == self.reach.found();
+            let way = if is_found { address } else { self.shortcuts.way_to(address) };
             let options = DialOpts::unknown_peer_id().address(multiaddr(way)).allocate_new_port().build();
             let connection = options.connection_id();
-            let is_own = address == self.listen_address || Some(address) == self.announced;
+            let is_own = address == self.listen_address || (Some(address) == self.announced && !is_found);
             if is_own || self.swarm.dial(options).inspect_err(|error| debug!(%address, %error, "no dial")).is_err() {
                 self.sessions.dial_ended(address);
                 return None;
             }
-            self.dials.insert(address, Dial { connection, way, greets: false, caller: None });
+            self.dials.insert(address, Dial { connection, way, greets: false, led_here: false, caller: None });
         }
         self.dials.get_mut(&address)
+    }
+
+    /// The dial that `connection` came from has reached this peer itself.
+    pub(super) fn dial_led_here(&mut self, connection: ConnectionId) {
+        self.dials.values_mut().filter(|dial| dial.connection == connection).for_each(|dial| dial.led_here = true);
     }
 
     /// Ends the dial that `connection` came from, if any: `answered` by a peer of this run, or not.
@@ -54,6 +71,9 @@ impl Network {
             && self.sessions.links.get(&caller).is_some_and(|link| link.peer() != answered)
         {
             self.tell(caller, Whereabouts::CallBackFailed);
+        }
+        if dial.way == address {
+            self.on_dialled(address, dial.led_here);
         }
     }
 }

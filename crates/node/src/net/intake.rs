@@ -26,6 +26,9 @@ impl Network {
             }
             SwarmEvent::OutgoingConnectionError { connection_id, peer_id, error } => {
                 debug!(link = %connection_id, %error, "a dial failed");
+                if matches!(error, DialError::LocalPeerId { .. }) {
+                    self.dial_led_here(connection_id);
+                }
                 if let (Some(peer), DialError::Transport(_) | DialError::WrongPeerId { .. }) = (peer_id, error) {
                     self.swarm.behaviour_mut().kademlia.remove_peer(&peer);
                 }

@@ -11,6 +11,7 @@ mod intake;
 mod link;
 mod members;
 mod muxer;
+mod own_address;
 mod reach;
 mod reachability;
 mod route;
@@ -47,6 +48,7 @@ pub(crate) use self::frame::VERSION;
 use self::housemates::Shortcuts;
 use self::link::Report;
 use self::members::Members;
+use self::own_address::OwnAddress;
 use self::reach::Reach;
 use self::routing::Porch;
 use self::sessions::Sessions;
@@ -94,6 +96,7 @@ pub(crate) struct Network {
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
     reach: Reach,
+    own_address: OwnAddress,
     porch: Porch,
     upnp: Option<Upnp>,
     shortcuts: Shortcuts,
@@ -125,6 +128,7 @@ impl Network {
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
             reach: Reach::default(),
+            own_address: OwnAddress::default(),
             porch: Porch::new(settings.routing_wait_seconds),
             upnp: None,
             shortcuts: Shortcuts::default(),
@@ -234,6 +238,7 @@ impl Network {
                     self.reach.pass_second();
                     self.porch.pass_second(&mut self.swarm.behaviour_mut().kademlia);
                     self.review_reach();
+                    self.review_own_address();
                 }
             }
         }

@@ -10,7 +10,7 @@ use swarmstep_protocol::Scope;
 const FIRST_WAIT_SECONDS: u32 = 2;
 const LONGEST_WAIT_SECONDS: u32 = 300;
 /// An address that nobody has dialled for this long is tested again: routers restart, and forget what they forwarded.
-const PROOF_LASTS_SECONDS: u32 = 20;
+pub(super) const PROOF_LASTS_SECONDS: u32 = 20;
 /// An address that once worked is given up only after so many call backs have failed, since the fault may be a helper's.
 const FAILURES_TO_GIVE_UP: u32 = 2;
 
@@ -43,6 +43,11 @@ impl Reach {
         self.address
     }
 
+    /// The address, unless it was configured.
+    pub(super) fn found(&self) -> Option<SocketAddr> {
+        self.address.filter(|_| !self.given)
+    }
+
     /// Whether it has yet to find out for the first time if it can be dialled where it is now.
     pub(super) fn is_untested(&self) -> bool {
         !self.given && self.address.is_none() && self.failures == 0
@@ -68,6 +73,12 @@ impl Reach {
         if answers_doubt || self.address.is_none_or(is_no_worse) {
             *self = Self { address: Some(address), seen_as: self.seen_as, ..Self::default() };
         }
+    }
+
+    /// This peer has seen for itself that its address leads here no more, and that `address` does.
+    pub(super) fn moved_to(&mut self, address: SocketAddr) {
+        let seen_as = self.seen_as.filter(|ip| *ip == address.ip());
+        *self = Self { address: Some(address), seen_as, ..Self::default() };
     }
 
     pub(super) fn call_back_failed(&mut self) {

@@ -62,7 +62,7 @@ impl Network {
             Whereabouts::CallBack { port } => {
                 // Only ever the caller's own IP address, so that nobody can aim this peer at a third party.
                 let address = SocketAddr::new(remote.ip(), port);
-                match self.dial(address) {
+                match self.dial_even_own(address) {
                     Some(dial) => dial.caller = Some(id),
                     None => self.tell(id, Whereabouts::CallBackFailed),
                 }

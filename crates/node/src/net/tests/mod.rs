@@ -5,6 +5,7 @@ mod allowance;
 mod copies;
 mod costs;
 mod crowding;
+mod moves;
 mod rig;
 mod scouting;
 

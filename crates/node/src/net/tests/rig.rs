@@ -210,6 +210,7 @@ pub struct Relay {
     pub address: SocketAddr,
     /// Towards the target, and back.
     cuts: [watch::Sender<()>; 2],
+    target: watch::Sender<SocketAddr>,
 }
 
 impl Relay {
@@ -217,8 +218,10 @@ impl Relay {
         let listener = TcpListener::bind(any_port()).await.unwrap();
         let (address, cuts) = (listener.local_addr().unwrap(), [(); 2].map(watch::Sender::new));
         let [there, back] = cuts.clone();
+        let (target, current) = watch::channel(target);
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {
+                let target = *current.borrow();
                 let Ok(far) = TcpSocket::new_v4().unwrap().connect(target).await else { continue };
                 near.set_nodelay(true).and(far.set_nodelay(true)).unwrap();
                 let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
@@ -226,7 +229,12 @@ impl Relay {
                 tokio::spawn(carry(far_in, near_out, path, back.subscribe()));
             }
         });
-        Self { address, cuts }
+        Self { address, cuts, target }
+    }
+
+    /// New connections go there.
+    pub fn lead_to(&self, target: SocketAddr) {
+        self.target.send_replace(target);
     }
 
     /// The connections that are open now fall silent for good, and neither end is told.
