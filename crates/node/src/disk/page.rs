@@ -100,6 +100,13 @@ impl Page {
         WeakPage(Arc::downgrade(&self.0))
     }
 
+    /// Has a chunk that is on the disk read from `file`, and gives the file that it had.
+    #[cfg(test)]
+    pub(crate) fn replace_file(&self, file: File) -> File {
+        let Whereabouts::Disk(spot) = self.whereabouts() else { panic!("it is in memory") };
+        std::mem::replace(&mut lock(&spot.file), file)
+    }
+
     fn whereabouts(&self) -> Whereabouts {
         lock(&self.0).clone()
     }
