@@ -19,7 +19,7 @@ A job that failed could not say why, so the protocol gave the state up. A file w
 - An unreadable state does not count as held, is not deleted, and is read again after pauses that double (`checkpoints/checks.rs`). A
   holder also fetches it anew. An unreadable update is tried again too.
 - A file whose header cannot be read is tried again every 2 s (`disk/unreadable.rs` in the node).
-- After a start the peer waits for such a file (`waits_for.kind` is `disk`), until it reads, a peer in reach has got as far, or a quorum goes on without it.
+- After a start the peer waits for such a file (`waits_for.kind` is `disk`), until it reads, a peer in reach has got as far [on the anchored branch](lost-26-unopened-update-beside-a-sleeper.md), or a quorum goes on without it.
 - A peer that goes on from more than one update below the head of its own last anchor warns `went_back`.
 
 The vote file and the handovers were already sound: a failed read of either refuses the start, and changes nothing. Unreadable first

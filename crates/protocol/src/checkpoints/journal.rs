@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Stage;
 
+use super::resume::has_fresh_head;
 use super::{Checkpoints, Condition};
 use crate::action::{Action, JobId, Work};
 use crate::branch::Rank;
@@ -63,6 +64,10 @@ impl Journal {
 
     pub fn base(&self) -> Option<Rank> {
         self.base
+    }
+
+    pub fn has(&self, update: Rank) -> bool {
+        self.updates.contains_key(&update)
     }
 
     /// The synced updates that follow from `base` without a gap, on every branch, each after its parent.
@@ -195,12 +200,17 @@ impl Checkpoints {
             return;
         }
         let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
-        let guarded: Vec<Rank> = self.stored.keys().copied().filter(|&it| self.may_have_been_saved(it)).collect();
+        // A file that cannot be opened may join the older ones up to a head that this peer has yet to hear of.
+        let unlisted = self.checks.unlisted.filter(|_| !has_fresh_head(cx, &seal));
+        let is_guarded = |it: &Rank| self.may_have_been_saved(*it) || Some(it.epoch) < unlisted;
+        let guarded: Vec<Rank> = self.stored.keys().copied().filter(is_guarded).collect();
+        let found = self.journal.updates.iter().filter(|(_, it)| it.was_found && unlisted.is_some());
+        let kept: Vec<Rank> = found.map(|(&rank, _)| rank).collect();
         self.delete(cx, |cx, old| {
             let is_replaced = !old.checkpoint || checkpoint && !old.is_savable();
             is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, &seal)
         });
-        self.journal.delete(cx, |cx, update| merit(cx, update) <= merit(cx, &seal));
+        self.journal.delete(cx, |cx, update| !kept.contains(&update.rank()) && merit(cx, update) <= merit(cx, &seal));
         self.note_journaled(cx, &seal);
     }
 

@@ -119,6 +119,11 @@ fn is_worth_it(cx: &Context, replica: &Replica, end: &Seal) -> bool {
     cx.anchors.merit(end) >= cx.anchors.merit(replica.tip())
 }
 
+/// Whether a quorum is going on, and this branch has all that it has anchored.
+pub(super) fn has_fresh_head(cx: &Context, seal: &Seal) -> bool {
+    cx.anchors.age(cx.now).is_some() && cx.anchors.has_head_and_late_floor(seal)
+}
+
 impl Checkpoints {
     /// Whether the disk may yet turn out to hold a better state than the peer has.
     pub fn is_reading(&self) -> bool {
@@ -146,6 +151,14 @@ impl Checkpoints {
         self.resume.awaited
     }
 
+    /// Whether files of which only the highest epoch is known may lead to a better state than `ours`. A branch that has got
+    /// as far may still lack what was anchored.
+    fn may_lead_beyond(&self, cx: &Context, unlisted: Epoch, ours: &Seal) -> bool {
+        let anchor = cx.anchors.newest();
+        let may_have_head = unlisted >= anchor.head.epoch || self.journal.has(anchor.head);
+        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || anchor.lacks_lasting(ours))
+    }
+
     /// Begins on the best state that the disk can give, if the peer needs one and has none as good.
     pub(super) fn plan_resuming(&mut self, cx: &mut Context, replica: &Replica) {
         let is_gone = self.resume.wants().is_some_and(|rank| !self.stored.contains_key(&rank));
@@ -169,12 +182,11 @@ impl Checkpoints {
         let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
         // A peer waits for a file that cannot be read, unless a quorum is going on without it, as if this peer were away.
         let trained = replica.position().filter(|ours| ours.closed > 0);
-        let can_do_without =
-            cx.anchors.age(cx.now).is_some() && trained.is_some_and(|ours| cx.anchors.has_head_and_late_floor(ours));
+        let can_do_without = trained.is_some_and(|ours| has_fresh_head(cx, ours));
         let best = better
             .filter(|&(base, end)| !(can_do_without && has_failed(base, end)))
             .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end), base.rank()));
-        let is_further = |epoch: &Epoch| trained.is_none_or(|ours| ours.epoch < *epoch);
+        let is_further = |&epoch: &Epoch| trained.is_none_or(|ours| self.may_lead_beyond(cx, epoch, ours));
         let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !can_do_without);
         let awaited = best.filter(|&(base, end)| has_failed(base, end)).map(|(_, end)| end.epoch).max(unlisted);
         let stage = match best.filter(|&(base, end)| retries(base, end).iter().all(|retry| retry.is_due(cx))) {

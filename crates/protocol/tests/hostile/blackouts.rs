@@ -24,7 +24,7 @@ fn settled(seed: u64) -> Swarm {
     settled_with(seed, PEERS)
 }
 
-fn settled_with(seed: u64, peers: usize) -> Swarm {
+pub fn settled_with(seed: u64, peers: usize) -> Swarm {
     let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, peers, |_| Box::new(Steady));
     let is_settled =
         |peer: &Peer| peer.anchors().voters().list().len() == peers && peer.snapshot().assurance.has_quorum;
@@ -48,7 +48,7 @@ fn lost_in_a_blackout(mut swarm: Swarm, told: &Seal) -> usize {
 }
 
 /// How many of the updates that lead to `told` the swarm has gone on without.
-fn lost_of(swarm: &Swarm, told: &Seal) -> usize {
+pub fn lost_of(swarm: &Swarm, told: &Seal) -> usize {
     let tip = swarm.peer(0).snapshot().tip;
     let before = std::iter::successors(Some(told), |seal| swarm.history.get(&seal.parent));
     before.take_while(|seal| !descends(swarm, &tip, seal)).filter(|seal| seal.update.is_some()).count()
@@ -529,7 +529,7 @@ fn backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_
 }
 
 /// Lets the others reach an anchored head, and takes its update off these disks.
-fn lose_the_heads_update(swarm: &mut Swarm, disks: &[usize]) -> Seal {
+pub fn lose_the_heads_update(swarm: &mut Swarm, disks: &[usize]) -> Seal {
     let is_anchored = |peer: &Peer| peer.snapshot().held.is_some_and(|it| it.rank() == peer.anchors().newest().head);
     assert!(swarm.run(RECOVERY, |swarm| swarm.peers().take(SLEEPER).all(is_anchored), |_, _| {}));
     swarm.run(Duration::from_millis(50), |_| false, |_, _| {});

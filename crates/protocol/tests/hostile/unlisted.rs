@@ -1,0 +1,108 @@
+//! After a blackout a holder cannot open one of its updates, and so does not know where its journal leads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Seal, Wait};
+
+use crate::RECOVERY;
+use crate::blackouts::{lose_the_heads_update, lost_of, settled_with};
+use crate::sieges::NoVote;
+use crate::swarm::{PEERS, Steady, Swarm, charter};
+
+const HOLDER: usize = 2;
+const SLEEPER: usize = 3;
+const OTHERS: [usize; 3] = [0, 1, 4];
+const NAP: Duration = Duration::from_secs(20);
+
+fn pass(swarm: &mut Swarm, seconds: u64) {
+    swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
+}
+
+fn go_on(swarm: &mut Swarm) -> bool {
+    let has_quorum = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    swarm.run(RECOVERY, has_quorum, |_, _| {}) && swarm.closes(2, RECOVERY)
+}
+
+/// All but the sleeper restart, and only the holder has what came after it fell asleep. The holder cannot open the update
+/// so many before the head's. Nobody meets until the sleeper's branch has got beyond the head. Gives the head.
+fn blackout_beside_a_sleeper(swarm: &mut Swarm, before_head: u64) -> Seal {
+    let (states, updates) = (swarm.disk(0).states.clone(), swarm.disk(0).updates.clone());
+    swarm.freeze(SLEEPER, NAP);
+    pass(swarm, 14);
+    let head = lose_the_heads_update(swarm, &[]);
+    assert!(head.closed > swarm.peer(SLEEPER).snapshot().tip.closed + 3);
+    for index in OTHERS {
+        (swarm.disk(index).states, swarm.disk(index).updates) = (states.clone(), updates.clone());
+        swarm.reboot(index);
+    }
+    swarm.unlist(HOLDER, head.closed - before_head);
+    swarm.reboot(HOLDER);
+    swarm.tamper = Box::new(|it| (it.from == it.to).then_some(it));
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.closed >= head.closed, |_, _| {}));
+    head
+}
+
+#[test]
+fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has_got_as_far() {
+    for (seed, before_head, unreadable_s) in [(0, 2, 20), (1, 3, 200), (2, 0, 20)] {
+        let mut swarm = settled_with(seed, 5);
+        let head = blackout_beside_a_sleeper(&mut swarm, before_head);
+        swarm.tamper = Box::new(Some);
+        pass(&mut swarm, unreadable_s);
+        let waits = swarm.peer(HOLDER).snapshot().assurance.waits;
+        swarm.relist(HOLDER);
+        assert!(go_on(&mut swarm), "seed {seed}");
+        assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}: backed epochs are lost");
+        assert!(matches!(waits, Some(Wait::Disk { .. })), "seed {seed}: {waits:?}");
+    }
+}
+
+/// It has no vote, and the anchors on its disk are so old that the sleeper's branch has their head.
+#[test]
+fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter() {
+    for (seed, unreadable_s) in [(0, 20), (1, 200), (2, 200)] {
+        let passes = Arc::new(NoVote(&[HOLDER, SLEEPER]));
+        let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
+            .with_passes(passes.clone());
+        (0..5).for_each(|index| swarm.disk(index).passes = Some(passes.clone()));
+        assert!(swarm.closes(3 + seed, RECOVERY));
+        let old = (swarm.disk(HOLDER).votes.clone(), swarm.disk(HOLDER).handovers.clone());
+        let head = blackout_beside_a_sleeper(&mut swarm, 3);
+        (swarm.disk(HOLDER).votes, swarm.disk(HOLDER).handovers) = old;
+        swarm.reboot(HOLDER);
+        swarm.tamper = Box::new(|it| (OTHERS.contains(&it.from) == OTHERS.contains(&it.to)).then_some(it));
+        pass(&mut swarm, 30);
+        swarm.tamper = Box::new(Some);
+        pass(&mut swarm, unreadable_s);
+        swarm.relist(HOLDER);
+        assert!(go_on(&mut swarm), "seed {seed}");
+        assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_update_that_never_opens_keeps_nobody_out_if_another_peer_has_the_head() {
+    for (seed, damaged) in [(0, 0..1), (1, 0..3), (2, 1..4)] {
+        let mut swarm = settled_with(seed, PEERS);
+        assert!(swarm.closes(5, RECOVERY));
+        let head = lose_the_heads_update(&mut swarm, &[]);
+        damaged.for_each(|index| swarm.unlist(index, head.closed - 2));
+        (0..PEERS).for_each(|index| swarm.reboot(index));
+        assert!(go_on(&mut swarm), "seed {seed}");
+        assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}");
+        assert!(swarm.closes(60, RECOVERY));
+        assert!((0..PEERS).all(|index| swarm.disk(index).updates.len() < 20), "seed {seed}: the journals grow");
+    }
+}
+
+#[test]
+fn nor_does_it_if_the_blackout_has_cost_every_disk_the_heads_update() {
+    let mut swarm = settled_with(0, PEERS);
+    assert!(swarm.closes(5, RECOVERY));
+    let head = lose_the_heads_update(&mut swarm, &[0, 1, 2, 3]);
+    (1..PEERS).for_each(|index| swarm.unlist(index, head.closed - 2));
+    (0..PEERS).for_each(|index| swarm.reboot(index));
+    assert!(go_on(&mut swarm));
+    assert_eq!(lost_of(&swarm, &head), 1);
+}

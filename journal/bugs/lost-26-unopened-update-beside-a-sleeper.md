@@ -1,0 +1,30 @@
+# LOST 26: a holder that could not open one update took a sleeper's branch and deleted its journal
+
+**Fixed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to.
+
+## How it showed
+
+A tester of the core found it on five real processes. One peer sleeps from epoch 13 through a blackout at 18, which is backed, and wakes first. A restarted holder gets EIO when it opens
+the update of epoch 15. One failed call is enough. Five or six backed epochs were lost in eight runs of eight, also at 69f08a4. Nothing saved was lost.
+
+## Cause
+
+Of a file that cannot be opened at the start, a peer knows only the epoch in its name. It waited for the file until its own epoch was as high, on whatever branch, and the sleeper's branch had got that far.
+So the holder took a seat, and the voters saw nobody away who might have the backed epochs. It also stored the sleeper's state, and deleted the updates on both sides of the file as replaced.
+
+## Fix
+
+- A peer whose branch lacks the anchored head goes on waiting if its disk may have that head, or if the branch lacks more than one backed update (`may_lead_beyond` in `checkpoints/resume.rs`).
+  It fetches the head meanwhile if another peer has it, and then stops waiting.
+- Its anchors may be old. So while a file cannot be opened, a newly stored state replaces neither the updates that were found at the start nor the states before that file, unless it has the head of a fresh anchor (`on_state_stored` in `checkpoints/journal.rs`).
+
+## Tests
+
+In `crates/protocol/tests/hostile/unlisted.rs`, `a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has_got_as_far` failed before.
+`such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter` fails without the second rule.
+The controls have files that never open: `an_update_that_never_opens_keeps_nobody_out_if_another_peer_has_the_head` and `nor_does_it_if_the_blackout_has_cost_every_disk_the_heads_update`.
+
+## Cost
+
+If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file is an old one and would not help. The voters wait with it. It shows `disk` meanwhile.
+Until a quorum is back, such a peer also keeps its old journal beside the new one.
