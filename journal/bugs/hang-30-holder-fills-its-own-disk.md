@@ -31,9 +31,26 @@ has a holder with a full disk and no seat, with checkpoints and with states at w
 The tester's first two cases now hold. In the third the small disks keep up to the end, at epochs 124 and 114, and nothing piles up. But such a peer still pauses from the moment that it has two states until
 the next checkpoint is saved, for 8 to 12 s of every ten epochs there. So the check from outside, which wants all peers in step and backed, still fails those runs.
 
+## Attacks
+
+A second tester, at 69f08a4, saw three full holders of five go on after two voters slept, also with a blackout or their own restart. It found two cases that were left. Both are fixed.
+
+**The absent voters restart, and not all at once.** Of seven voters three had filled up. One of the other four started, and the rest 35 s later. By then the full three were guests, so the roster listed only peers
+that had just started. Those vote only once it has a quorum, and guests do not count. So all seven were online, and nothing was ever saved or deleted.
+A voter whose mark fails now takes a seat while it has no fresh anchor and its roster lists a peer that has just started (`sits_to_vote` in `peer/mod.rs`). The rules for voting are as they were.
+`holders_that_filled_their_disks_while_the_quorum_was_down…` in `room.rs` failed before. The tester's case failed three times of three on real processes, and now passes three times, in 15 to 16 s.
+
+**Older checkpoints fill the disk.** Four trainers with the default `--history` and room for 8.5 states stopped at epoch 34, with no fault. A holder went by `--history` alone, however small its disk.
+The node now tells the protocol how much the disk has for states (`Event::Capacity`), and a holder keeps only as many older checkpoints as leave room for two more states (`worth_keeping`).
+It gives up first those that a smaller `--history` would, so the rest [stay spread](lost-14-rollback-targets-all-recent.md). It does not go by the mark, which also fails on a disk that has room.
+`a_holder_keeps_only_as_many_older_checkpoints…` in `room.rs` failed before, and `a_holder_gives_up_its_older_checkpoints_when_its_disk_is_full` (`crates/cli/tests/volunteer/disks.rs`) has a disk that is really full.
+The tester's four trainers now run to the end, at epoch 233, and so do its three.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.
+If another program fills a holder's disk, even briefly, the holder gives up its older checkpoints, and the organiser cannot roll back to those unless another holder has them.
+A quota that does not show in the free space is not allowed for, so set `--history` below it.
 
 ## What is left
 

@@ -53,6 +53,9 @@ pub enum Event {
         /// The highest epoch among those that still cannot be read.
         unreadable: Option<Epoch>,
     },
+    /// How many bytes the disk has for states: those that are free, and those that its states take. `None` if it does not
+    /// say. A driver raises this at each [`List`](crate::Work::List).
+    Capacity(Option<u64>),
     /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
     /// answers with [`Stop`](crate::Action::Stop).
     Leave,

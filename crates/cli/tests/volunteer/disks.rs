@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use nix::sys::signal::Signal;
+use swarmstep_node::disk::state_files;
 use swarmstep_node::status::Warning;
 use swarmstep_node::{Config, Node, StartError, StopError};
 use tempfile::TempDir;
@@ -75,6 +76,20 @@ fn a_peer_tells_no_epoch_that_its_disk_has_no_room_for() {
         disk.make_room();
         eventually("it to go on", || (ben.status().epoch > stopped_at && !stopped()).then_some(()));
     }
+}
+
+#[test]
+fn a_holder_gives_up_its_older_checkpoints_when_its_disk_is_full() {
+    let (Some(disk), mut swarm) = (SmallDisk::new(), Swarm::found("bowl")) else { return };
+    let folder = disk.path.join("ben");
+    let ben = swarm.train(Config { folder: folder.clone(), ..swarm.config("ben") });
+    swarm.train(swarm.config("cat"));
+    let states = || state_files(&folder).unwrap();
+    eventually("some older checkpoints", || ben.status().saved.filter(|&saved| saved >= 32 && states().len() >= 4));
+    eventually("no more than it needs", || {
+        disk.fill(STATE_BYTES / 2);
+        (states().len() <= 2).then_some(())
+    });
 }
 
 #[test]

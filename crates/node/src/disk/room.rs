@@ -11,7 +11,7 @@ use fs4::FileExt;
 
 use super::error::FolderError;
 use super::file;
-use super::states::STATES_FOLDER;
+use super::states::{STATES_FOLDER, state_files};
 use super::updates::UPDATES_FOLDER;
 
 pub(crate) struct Room {
@@ -29,6 +29,14 @@ impl Room {
     /// Takes the news that a state or an update could not be written.
     pub(crate) fn doubt(&self) {
         self.is_doubted.store(true, Relaxed);
+    }
+
+    /// See [`Event::Capacity`](swarmstep_protocol::Event::Capacity). No state may be written or deleted meanwhile.
+    pub(crate) fn capacity(&self) -> Option<u64> {
+        let sizes = state_files(&self.folder).ok()?.into_iter().map(|path| Some(path.metadata().ok()?.len()));
+        let taken: u64 = sizes.sum::<Option<u64>>()?;
+        let stats = fs4::statvfs(self.folder.join(STATES_FOLDER)).ok().filter(|stats| stats.total_space() > 0)?;
+        Some(stats.available_space().saturating_add(taken))
     }
 
     /// Fails if a state would not fit, or if writes still fail. A file system that does not say is taken to have room.

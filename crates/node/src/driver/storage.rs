@@ -88,6 +88,7 @@ impl Storage {
                 if let Some((stored, updates)) = unreadable.reread() {
                     reports.send(Ok(Event::Reread { stored, updates, unreadable: unreadable.highest_epoch() }));
                 }
+                reports.send(Ok(Event::Capacity(room.capacity())));
                 // If this fails so do the reads, and those say why.
                 let output = states.list().ok().map(|seals| seals.into_iter().map(Payload::hollow).collect());
                 reports.send(Ok(Event::Finished { job, output }));

@@ -93,6 +93,8 @@ pub(crate) struct Checkpoints {
     disk_failed_at: Option<Time>,
     /// See [`Start::history_bytes`](crate::Start::history_bytes).
     history_bytes: u64,
+    /// See [`Event::Capacity`](crate::Event::Capacity).
+    pub capacity_bytes: Option<u64>,
     /// The states on loan to visitors. They are kept, since the organiser may be about to order a rollback to one.
     pub lent: Vec<Rank>,
     /// Whether the peer has caught up in a lively round on the branch of a fresh anchor, with a seat or without.

@@ -11,6 +11,8 @@ use crate::seal::Seal;
 /// Checkpoints pile up while no quorum backs a peer, since it may then delete none. It stores no more than so many beyond
 /// the floor on its branch, and three times as many on all.
 const MAX_UNSAVED: usize = 8;
+/// Older checkpoints leave room for so many states: the next checkpoint, and the one that must fit for a mark to be written.
+const SPARE_STATES: usize = 2;
 
 impl Checkpoints {
     fn record(&self, rank: Rank) -> Option<Record> {
@@ -83,13 +85,13 @@ impl Checkpoints {
         if !anchor.saves() || anchor.body.floor.rank.rollback != anchor.body.rollback {
             return;
         }
-        let room = (self.history_bytes / cx.charter.state_bytes().max(1)) as usize;
-        let mut kept = self.worth_keeping(&anchor.body, tip, room);
+        let mut kept = self.needed(&anchor.body, tip);
         kept.extend(pinned.map(|pinned| pinned.rank).into_iter().chain(self.journal.base().filter(|_| holds)));
         kept.extend(&self.lent);
         // Epochs may have been backed on this disk's word, even if it is no longer a holder's or is writing a newer base.
         let bases = self.bases_beyond(anchor.body.floor.rank, tip);
         kept.extend(&bases);
+        kept.extend(self.worth_keeping(cx, &kept));
         self.delete(cx, |_, stored| stored.checkpoint && !kept.contains(&stored.seal.rank()));
         if !holds {
             let spent = bases.into_iter().fold(anchor.body.floor.rank, Rank::min);
@@ -118,19 +120,31 @@ impl Checkpoints {
         self.delete(cx, |_, stored| spent.contains(&stored.seal.rank()));
     }
 
-    /// The floor, those that may be the next or may have been saved, and as many older ones as there is `room` for.
-    fn worth_keeping(&self, anchor: &AnchorBody, tip: &Seal, room: usize) -> Vec<Rank> {
+    fn checkpoints(&self) -> impl DoubleEndedIterator<Item = Rank> {
+        self.stored.iter().filter(|(_, it)| it.checkpoint).map(|(&rank, _)| rank)
+    }
+
+    /// The floor, and those that may be the next or may have been saved.
+    fn needed(&self, anchor: &AnchorBody, tip: &Seal) -> Vec<Rank> {
         let floor = anchor.floor.rank;
-        let checkpoints = || self.stored.iter().filter(|(_, it)| it.checkpoint).map(|(&rank, _)| rank);
         // Whatever branch this peer is on, the voters may be on another by now, and have saved a checkpoint of that.
         let is_next = |rank: Rank| {
             let is_allowed = anchor.tier(&self.stored[&rank].seal) > Tier::BelowFloor;
             rank > floor && (is_allowed || tip.descends_from(rank) || !tip.lineage.reaches_back_to(rank.epoch))
         };
-        let needed = checkpoints()
-            .filter(|&it| it == floor || is_next(it) || self.may_have_been_saved(it) || self.is_in_doubt(it));
-        let past = anchor.past_by_lifetime().filter_map(|past| checkpoints().find(|rank| rank.seal == past.seal));
-        let undone = checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
-        needed.chain(past.chain(undone).take(room)).collect()
+        let is_needed = |&it: &Rank| it == floor || is_next(it) || self.may_have_been_saved(it) || self.is_in_doubt(it);
+        self.checkpoints().filter(is_needed).collect()
+    }
+
+    /// As many older checkpoints as its user allows, and as the disk has room for beside the states that are `needed`.
+    fn worth_keeping(&self, cx: &Context, needed: &[Rank]) -> Vec<Rank> {
+        let states = |bytes: u64| usize::try_from(bytes / cx.charter.state_bytes().max(1)).unwrap_or(usize::MAX);
+        let staying = self.stored.iter().filter(|(rank, it)| !it.checkpoint || needed.contains(rank)).count();
+        let room = self.capacity_bytes.map_or(usize::MAX, states).saturating_sub(staying + SPARE_STATES);
+        let past = cx.anchors.newest().past_by_lifetime();
+        let past = past.filter_map(|past| self.checkpoints().find(|rank| rank.seal == past.seal));
+        let undone = self.checkpoints().rfind(|&rank| self.record(rank) == Some(Record::Undone));
+        let allowed = past.chain(undone).take(states(self.history_bytes));
+        allowed.filter(|rank| !needed.contains(rank)).take(room).collect()
     }
 }

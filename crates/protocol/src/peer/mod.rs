@@ -179,6 +179,7 @@ impl Peer {
             Event::Reread { stored, updates, unreadable } => {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
+            Event::Capacity(bytes) => self.checkpoints.capacity_bytes = bytes,
             Event::Leave if self.life == Life::Running => {
                 self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
                 self.replica.is_leaving = true;
@@ -297,6 +298,16 @@ impl Peer {
             && self.round.as_ref().is_none_or(is_sole)
     }
 
+    /// Whether it takes a seat though its mark fails. Voters that have just started vote only once their roster has a
+    /// quorum or a running member, and a full disk gets room only by an anchor.
+    fn sits_to_vote(&self) -> bool {
+        let may_be_awaited = |round: &Round| round.plan.elders().any(|card| card.started.is_some());
+        self.cx.anchors.age(self.cx.now).is_none()
+            && self.is_voter()
+            && self.anchoring.working_file(&self.cx).is_some()
+            && self.round.as_ref().is_some_and(may_be_awaited)
+    }
+
     /// Brings every state machine up to date with the others, and with the time.
     fn advance(&mut self) {
         self.leave_outdated_round();
@@ -367,11 +378,12 @@ impl Peer {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let (card, upload) = (self.card(), self.upload_time(self.round.as_ref()?));
         let ready = self.is_ready() || self.replica.is_ready() && self.hosts_unread();
-        let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
-        let ready = ready && !self.replica.mark.is_failing(&self.cx);
+        let can_mark = !self.replica.mark.is_failing(&self.cx);
+        let ready = ready && (can_mark || self.sits_to_vote());
+        let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
         let may_train = mark <= round.parent.epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
-        let pace = self.training.pace(&self.cx, upload).filter(|_| ready && may_train);
+        let pace = self.training.pace(&self.cx, upload).filter(|_| ready && can_mark && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
         let syncing_for = self.checkpoints.syncing_for(&self.cx);
         // To hold a seal back does not mend a disk, or end a step that hangs.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Message, Peer};
+use swarmstep_protocol::{Message, Peer, Work};
 
 use crate::RECOVERY;
-use crate::swarm::{Letter, Steady, Swarm, charter};
+use crate::swarm::{Letter, Mishap, Steady, Swarm, charter};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -67,6 +67,52 @@ fn sound_holders_delete_what_is_superseded_though_two_of_five_voters_vote_only_a
     assert!(swarm.run(RECOVERY, |swarm| saved(swarm.peer(0)) > goal, |_, _| {}));
     assert!(!swarm.peer(0).snapshot().assurance.has_quorum);
     assert!(swarm.disk(0).states.len() < 6, "{} states", swarm.disk(0).states.len());
+}
+
+/// The first to come back is no quorum with the full three, and has soon taken the last of their seats.
+#[test]
+fn holders_that_filled_their_disks_while_the_quorum_was_down_go_on_once_it_has_restarted_by_degrees() {
+    for seed in 0..3 {
+        let mut swarm = settled(seed, 7);
+        (0..3).for_each(|index| swarm.disk(index).room = Some(7));
+        (3..7).for_each(|index| swarm.freeze(index, 60 * MINUTE));
+        pass(&mut swarm, MINUTE);
+        for back in [3..4, 4..7] {
+            assert!((0..3).all(|index| swarm.disk(index).states.len() == 7));
+            for index in back.clone() {
+                swarm.freeze(index, Duration::ZERO);
+                swarm.reboot(index);
+            }
+            if back.end < 7 {
+                pass(&mut swarm, MINUTE);
+            }
+        }
+        assert!(goes_on(&mut swarm), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_holder_keeps_only_as_many_older_checkpoints_as_leave_its_disk_room_to_go_on() {
+    let mut swarm = Swarm::of(0, charter(), 4, |_| Box::new(Steady)).with_history(u64::MAX);
+    [5, 6, 6, 100].into_iter().enumerate().for_each(|(index, room)| swarm.disk(index).room = Some(room));
+    assert!(swarm.run(10 * MINUTE, |swarm| swarm.peers().all(|peer| saved(peer) > 260), |_, _| {}));
+    let kept = [0, 1, 2, 3].map(|index| swarm.disk(index).states.len());
+    assert!(kept[0] >= 2 && kept[1] >= 3 && kept[3] >= 8, "{kept:?}");
+
+    // Another program takes the room that was left.
+    swarm.disk(1).room = Some(kept[1]);
+    assert!(goes_on(&mut swarm));
+}
+
+#[test]
+fn a_holder_whose_mark_fails_on_a_disk_that_has_room_keeps_its_older_checkpoints() {
+    let mut swarm = Swarm::of(0, charter(), 4, |_| Box::new(Steady)).with_history(u64::MAX);
+    swarm.disk(1).room = Some(100);
+    assert!(swarm.run(10 * MINUTE, |swarm| saved(swarm.peer(1)) > 130, |_, _| {}));
+    swarm.meddle = Box::new(|peer, work| (peer == 1 && matches!(work, Work::Mark(_))).then_some(Mishap::Gives(None)));
+    pass(&mut swarm, MINUTE / 2);
+    let kept = swarm.disk(1).states.values().filter(|(stored, _)| stored.checkpoint).count();
+    assert!(kept >= 3 && !swarm.is_seated(1), "{kept} checkpoints");
 }
 
 /// No anchor is made for a minute, while training goes on.
