@@ -57,6 +57,8 @@ pub(super) struct Follower {
     passed_over: Vec<(PeerId, Time)>,
     /// What it has been asked to prevote, and has not yet been able to.
     pending: Option<AnchorProposal>,
+    /// The floor of the last proposal of the next anchor.
+    pub proposed_floor: Option<Rank>,
     /// Its ballot when it began on this anchor, and when that was.
     began: (Ballot, Time),
 }
@@ -64,11 +66,11 @@ pub(super) struct Follower {
 impl Follower {
     pub fn new(cx: &Context, file: &FileWriter) -> Self {
         let began = (file.votes().ballot(), cx.now);
-        Self { duties: None, following: None, passed_over: Vec::new(), pending: None, began }
+        Self { duties: None, following: None, passed_over: Vec::new(), pending: None, proposed_floor: None, began }
     }
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
-        (self.pending, self.began) = (None, (Ballot::default(), cx.now));
+        (self.pending, self.proposed_floor, self.began) = (None, None, (Ballot::default(), cx.now));
         self.following
             .iter_mut()
             .for_each(|it| (it.has_lock, it.may_leave, it.is_slow, it.slow_since) = Default::default());
@@ -101,6 +103,7 @@ impl Follower {
             if !proposal.consents.iter().all(|consent| consent.is_genuine(cx)) {
                 return cx.refuse(Some(from), Refusal::Malformed);
             }
+            self.proposed_floor = Some(proposal.body.floor.rank);
             self.pending = Some(proposal);
             cx.wake_soon();
         }

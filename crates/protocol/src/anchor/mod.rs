@@ -48,7 +48,7 @@ pub use self::votes::{Cast, Certificate, Lock, Phase, Vote};
 pub use self::witnesses::Guard;
 pub(crate) use self::witnesses::Witnesses;
 use crate::action::JobId;
-use crate::branch::Checkpoint;
+use crate::branch::{Checkpoint, Rank};
 use crate::checkpoints::{Checkpoints, Records};
 use crate::context::Context;
 use crate::ids::PeerId;
@@ -124,6 +124,11 @@ impl Anchoring {
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.
     pub fn pinned(&self) -> Option<Checkpoint> {
         self.file.votes().lock().map(|lock| lock.body.floor)
+    }
+
+    /// The checkpoint that a ballot is about, though this peer may have no lock on it yet.
+    pub fn proposed_floor(&self) -> Option<Rank> {
+        self.follower.proposed_floor
     }
 
     /// What the vote file says of the checkpoints on the disk.

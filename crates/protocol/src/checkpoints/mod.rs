@@ -97,6 +97,8 @@ pub(crate) struct Checkpoints {
     pub capacity_bytes: Option<u64>,
     /// The states on loan to visitors. They are kept, since the organiser may be about to order a rollback to one.
     pub lent: Vec<Rank>,
+    /// The floor that is being voted on. It is not deleted for room, since a slow ballot outlasts many checkpoints.
+    pub proposed_floor: Option<Rank>,
     /// Whether the peer has caught up in a lively round on the branch of a fresh anchor, with a seat or without.
     pub is_in_touch: bool,
 }

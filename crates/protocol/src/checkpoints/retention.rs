@@ -67,6 +67,7 @@ impl Checkpoints {
     pub(super) fn make_room(&mut self, cx: &mut Context, tip: &Seal, pinned: Option<Checkpoint>) {
         let reported = self.newest_and_floor(cx, tip, Report::MAX_HOLDS - 1);
         let named = reported.into_iter().chain([cx.anchors.newest().floor]).chain(pinned).map(|it| it.rank);
+        let named = named.chain(self.proposed_floor);
         let kept: Vec<Rank> = named.chain(self.journal.base()).chain(self.lent.iter().copied()).collect();
         for oldest in
             self.unsaved(cx, tip).filter(|rank| *rank < tip.rank() && !kept.contains(rank)).collect::<Vec<_>>()

@@ -40,7 +40,7 @@ impl Peer {
             self.note_made(&anchor);
             // An old lock must be finished, but that does not show where its voters are now. Called fresh, it would hold
             // each of them on the branch that it has begun since, and no next anchor could be made.
-            let age = self.anchoring.rounds.is_recent(self.cx.now, anchor.body.round).then(Millis::default);
+            let age = self.anchoring.rounds.is_recent(&self.cx, anchor.body.round).then(Millis::default);
             let news = News { anchors: vec![anchor], after: self.cx.anchors.id(), age };
             self.on_news(self.cx.me.id, news);
         }

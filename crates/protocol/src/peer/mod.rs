@@ -337,6 +337,7 @@ impl Peer {
         let cx = &mut self.cx;
         self.lender.advance(cx);
         self.checkpoints.lent = self.lender.lent().collect();
+        self.checkpoints.proposed_floor = self.anchoring.proposed_floor();
         let tip = self.replica.tip();
         let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
         Detours::advance(cx, plan, tip.closed);

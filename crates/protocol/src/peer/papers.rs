@@ -190,7 +190,7 @@ impl Peer {
             }
             (self.desk.anchor_on_entry, self.desk.shunned) = (self.cx.anchors.id(), None);
             self.lobby.share(&mut self.cx, &plan);
-            self.anchoring.rounds.enter(self.cx.now, tip.clone(), plan.clone());
+            self.anchoring.rounds.enter(&self.cx, tip.clone(), plan.clone());
             let mut round =
                 Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
             left.iter().for_each(|left| round.succeed(&self.cx, left));

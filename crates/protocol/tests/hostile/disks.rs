@@ -249,3 +249,24 @@ fn checkpoints_are_saved_though_every_quorum_has_a_voter_whose_votes_take_second
         }
     }
 }
+
+/// An anchor then takes three writes, and names a round that has long been left.
+#[test]
+fn peers_are_backed_and_answer_and_delete_though_every_anchor_takes_over_half_a_minute() {
+    for (peers, slow, seconds) in [(3, 1, 11), (3, 1, 14), (5, 2, 14)] {
+        let mut swarm = Swarm::of(seconds, charter(), peers, |_| Box::new(Steady));
+        let is_settled = |swarm: &Swarm| swarm.peer(0).anchors().voters().list().len() == peers;
+        assert!(swarm.run(RECOVERY, is_settled, |_, _| {}));
+        swarm.meddle = Box::new(move |peer, work| {
+            let is_slow = peer >= peers - slow && matches!(work, Work::Votes { .. });
+            is_slow.then_some(Mishap::Takes(Duration::from_secs(seconds)))
+        });
+        swarm.run(2 * MINUTE, |_| false, |_, _| {});
+        let (then, case) = (swarm.peer(0).snapshot().tip.rank(), format!("{slow} of {peers} voters take {seconds} s"));
+        let is_backed = |swarm: &Swarm| swarm.peer(0).snapshot().assurance.backed.is_some_and(|it| it > then);
+        assert!(swarm.run(3 * MINUTE, is_backed, |_, _| {}), "nothing is backed: {case}");
+        swarm.reboot(1);
+        assert!(swarm.run(3 * MINUTE, |swarm| swarm.closed() > 0, |_, _| {}), "no answer: {case}");
+        assert!(swarm.disk(0).states.len() <= 12, "{} states: {case}", swarm.disk(0).states.len());
+    }
+}
