@@ -62,6 +62,9 @@ After a rollback by 110 epochs the check held, at 10 to 12 throughout. After a l
 Such gaps come in one of the two later runs too, and in the tester's runs with no lost branch, though not in the seconds that are judged. They were not traced. Only about a third of the answers
 are backed at that speed ([WRONG 5](wrong-05-backed-epoch-discarded.md#cost)).
 
+Another tester, at cdce093, ran real processes with broken, narrow and flapping paths. Every check held, also in two cases that fail at c73ec37. With collapsing links and no broken pair, real peers sealed 61 times against 58 before,
+and 60 simulated seeds made 87.4 epochs an hour against 89.7, which may be chance. One run of `bad-pairs` stalled for 58 s. That did not come again in some 80 tries, and was not traced.
+
 ## Paths that drop only large packets
 
 The direct way was always tried with a knock of one byte. Now a pair whose detour has once been ended so tries with a ping of 9 kB, which is returned whole, so large packets must pass both ways. Each repeat takes
