@@ -159,6 +159,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 40](late-40-slow-name-never-found.md) | a name whose lookup took over 4 s was never found | fixed |
 | [LATE 41](late-41-donor-declines-after-a-cut.md) | after a short cut, a scripted donor declined every request for most of a minute: the fault was in the test | fixed |
 | [LATE 45](late-45-moved-peer-keeps-its-address.md) | a dialable peer that moved kept its old address, and was shut out if another peer got it | **narrowed** |
+| [LATE 46](late-46-members-left-in-a-replaced-round.md) | members whose host changed as a round was begun again stayed in the old round | fixed |
 
 ## The checks themselves
 

@@ -1,7 +1,7 @@
 //! Rounds that must end otherwise than by their draft, and rounds that must not.
 
 use swarmstep_lab::record::Entry;
-use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::scenario::{Activity, Scenario};
 use swarmstep_lab::sim::{self, Intervention, Options, Played};
 use swarmstep_protocol::Failing;
 
@@ -193,5 +193,26 @@ fn two_fast_peers_with_three_slow_ones_save_each_checkpoint_within_a_minute() {
         let has_no_other_fault = report.violations.iter().all(|it| is_late_save(&it.evidence));
         assert!(played.halt.is_none() && report.first_epoch_s.is_some() && has_no_other_fault, "seed {seed}: {report}");
         assert!(report.violations.is_empty(), "known issue LATE 16: seed {seed}: {report}");
+    }
+}
+
+/// The kill has the round begun again at once. If it was the group's host that died, the next in line has left the old
+/// round before the far members check in with it.
+#[test]
+fn members_follow_a_new_host_that_has_gone_on_to_the_next_round_before_they_reach_it() {
+    let text = "duration_s = 60
+        run = { target_samples = 2000, padding_mb = 0.1, checkpoint_every = 1 }
+        class = [{ name = 'near', count = 5, samples_per_s = 3, up_mbit = 50, latency_ms = 5 },
+                 { name = 'far', count = 9, samples_per_s = 3, up_mbit = 50, latency_ms = 150, reachable = false }]
+        event = [{ at_s = 20, do = 'kill', class = 'near' }]";
+    for seed in 1..=24 {
+        let lines = play(seed, text, &Options::default()).lines;
+        let killed_s = lines.iter().find(|line| matches!(line.entry, Entry::Offline { .. })).unwrap().t;
+        let later = lines.iter().filter(|line| line.t > killed_s);
+        let answers = later
+            .take_while(|line| !matches!(line.entry, Entry::Sealed(_)))
+            .filter(|line| matches!(line.entry, Entry::Doing { activity: Activity::Matching, on: false }));
+        let took_s = answers.last().map_or(0.0, |line| line.t - killed_s);
+        assert!(took_s < 3.0, "seed {seed}: a member had no host for {took_s:.1} s");
     }
 }

@@ -32,6 +32,11 @@ impl Peer {
         }
     }
 
+    /// Whether `peer` is a host of its round, and has gone on to another. It told only those who had checked in by then.
+    fn is_left_by(&self, peer: PeerId, theirs: Turnout) -> bool {
+        self.round.as_ref().is_some_and(|round| round.is_led_by(peer) && theirs.lively && theirs.id != round.plan.id)
+    }
+
     fn standing(&self) -> Standing {
         let round = self.turnout();
         let tier = self.tier(round.is_some_and(|round| round.lively));
@@ -74,6 +79,7 @@ impl Peer {
         self.send_late_floor(from);
         let ahead = self.may_be_better(&hail.standing) && !self.replica.has_given_up(now, *tip, *held == Some(*tip));
         let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
+        let is_left = *tip == ours && round.is_some_and(|theirs| self.is_left_by(from, theirs));
         if (ahead || greater) && !self.has_refused(from, *anchor) {
             self.replica.forgive(*tip);
             if self.desk.shunned != Some(tip.branch) {
@@ -86,6 +92,9 @@ impl Peer {
                 self.desk.asked = Some((now, from));
                 self.cx.send(card.contact, Message::AskPapers(self.cx.anchors.id(), ours));
             }
+        } else if is_left && !hail.busy && !self.has_refused(from, *anchor) {
+            // This is not noted as asked, so the answer counts as the host's own word would: only for a higher term.
+            self.cx.send(card.contact, Message::AskPapers(self.cx.anchors.id(), ours));
         }
         if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
             self.lobby.greet(&mut self.cx, &hail.hints);
