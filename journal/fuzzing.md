@@ -277,6 +277,13 @@ At b22b046, 2 failed of the 2,000 plain seeds of 80000000..80002000, and 3 of th
 
 At aa6381d, which has those fixes, none failed of the 1,800 new seeds of 81000000..81001800. They were played in runs of 60, two with all five and then one plain. At the rates above about five would have.
 
+Two later seeds broke promise 4. Both pass at 0c8a5b6, but by chance: a scenario aimed at each cause shows it there too.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 100002400, at 6e6d27b | none | waits for seat, at 63.2 s | A sole server had to catch up first, and then served five peers over one thin uplink: [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) | open |
+| 100003375, at c73ec37 | all five | is at epoch 4 while another is at 20, at 60.0 s | A new host left the round before its members had reached it: [LATE 46](bugs/late-46-members-left-in-a-replaced-round.md) | mended |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -160,6 +160,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 41](late-41-donor-declines-after-a-cut.md) | after a short cut, a scripted donor declined every request for most of a minute: the fault was in the test | fixed |
 | [LATE 45](late-45-moved-peer-keeps-its-address.md) | a dialable peer that moved kept its old address, and was shut out if another peer got it | **narrowed** |
 | [LATE 46](late-46-members-left-in-a-replaced-round.md) | members whose host changed as a round was begun again stayed in the old round | fixed |
+| [LATE 47](late-47-first-answer-after-a-sole-servers-return.md) | after a sole server's return, a restarted peer can miss the minute | **open** |
 
 ## The checks themselves
 

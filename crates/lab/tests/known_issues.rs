@@ -164,6 +164,27 @@ fn peers_meet_though_the_only_one_that_could_introduce_them_dies_during_a_handsh
     assert!(meet, "known issue LATE 9: after two minutes the newcomer has told no epoch");
 }
 
+/// The server sleeps while the other five each go on alone or, having just restarted, wait. An update takes 3.5 s of its uplink.
+#[test]
+#[should_panic(expected = "known issue LATE 47")]
+fn restarted_peers_answer_within_a_minute_of_their_only_servers_return() {
+    let run = "target_samples = 237, padding_mb = 5.2, padding_optimizer = 'sgd', checkpoint_every = 4, codec = 'f32'";
+    let classes = [
+        "name = 'server', count = 1, samples_per_s = 7, batch = 1, up_mbit = 12, latency_ms = 120",
+        "name = 'far', count = 3, samples_per_s = 7, batch = 1, up_mbit = 23, latency_ms = 120, reachable = false",
+        "name = 'slow', count = 2, samples_per_s = 0.5, up_mbit = 35, latency_ms = 25, reachable = false",
+    ];
+    let events = "{ at_s = 52, do = 'kill', class = 'slow', share = 1.0, for_s = 3 },
+                  { at_s = 57, do = 'sleep', class = 'server', for_s = 107 }";
+    let is_late = plays(run, &classes.map(|class| format!("{{ {class} }}")), events, 260).any(|played| {
+        let back = played.lines.iter().rfind(|line| is_of(line, "server") && matches!(line.entry, Entry::Online));
+        let back_s = back.expect("it wakes").t;
+        let (answered_s, ..) = told(&played, "slow").find(|told| told.0 > back_s).expect("it answers in the end");
+        answered_s > back_s + 60.0
+    });
+    assert!(!is_late, "known issue LATE 47: after a minute neither has told an epoch");
+}
+
 #[test]
 #[should_panic(expected = "known issue LATE 10")]
 fn a_trainer_on_a_thin_link_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other() {

@@ -1,0 +1,35 @@
+# LATE 47: after a sole server's return, a restarted peer can miss the minute
+
+**Open.** It answers some ten seconds late, by itself. Nothing is lost, and no answer is wrong.
+
+## How it showed
+
+The fuzzer found it, with seed 100002400 at 6e6d27b: "waits for seat without cause". The only dialable peer of six, on 12 Mbit/s, slept for 107 s. Three of the others each went on alone, and one had just restarted and so told no epoch.
+It told one 68 s after the server woke.
+
+The bug is older. Over 150 seeds the test's scenario breaks promise 4 in 68 at 0c8a5b6, and in 72 at cdce093.
+
+## Cause
+
+Several waits come one after another, and each is sound by itself.
+
+| seconds after the server woke | the restarted peer |
+| --- | --- |
+| 2 to 13 | follows the best branch, whose updates the server is itself still fetching, and gives that tip up |
+| 13 to 25 | does not try it again. It had used its one [immediate retry](late-09-other-late-seeds.md#fix) while the server slept. The server has the state from 15 s on |
+| 25 to 42 | catches up over the server's uplink, as three others do |
+| 42 to 46 | waits for an anchor, which the voters make only once they have caught up too. The next seal comes first |
+| 46 to 68 | must have that seal's update before it answers, as in [LATE 14](late-14-first-answer-waits-for-a-seat.md#what-is-left), and is among the last to be served |
+
+## Fix
+
+None was tried. The pause before a tip is tried again bounds what a member gains by claiming a state that it lacks. Answering from before the newest update would bring back [WRONG 6](wrong-06-answers-before-catching-up.md).
+The server could serve first those who have yet to answer, but that would hold up the members whom the next seal needs.
+
+## Tests
+
+`restarted_peers_answer_within_a_minute_of_their_only_servers_return`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+
+## What is left
+
+All of it. A second dialable peer, a faster uplink or a smaller codec should shorten the waits.
