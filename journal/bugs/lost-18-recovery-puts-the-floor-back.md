@@ -94,7 +94,17 @@ The visitor's cases are in `crates/protocol/src/visit/tests/late_floor.rs`.
 
 No message or file has a new field, but `saved` in both can now be beyond the floor. Until the floor moves, one member can have `export` warn of a checkpoint that never was.
 The checkpoints between the two floors can be had only with `--seal`, and a rollback to the later one takes that too.
-A peer that has no state when an anchor comes cannot tell whether the head has the checkpoint, and forgets it.
+
+### Attacks
+
+A tester tried this at cdce093. Under blackouts, a longer rival branch, a second recovery, and rollbacks that peers took or missed, neither `saved` nor `export` named anything unsaved, or undone by an order that the peer had heard.
+
+But two voters can never move the floor, and after 16 restarts of one of them their lineages no longer reached back to the checkpoint. They forgot it, and `export` replaced its file with the order's floor, without `--force` or a warning, in 2 runs of 2.
+
+- A peer keeps the checkpoint past an anchor only on the branch of that anchor's head. So at the next anchor it is now enough that its branch has that head.
+- While the floor is a recovery's, `export` replaces no later export without `--force`, whatever the peers remember. That costs a `--force` also where the later epochs were given up on purpose.
+
+`it_outlasts_more_musters_than_a_lineage_remembers` and `a_recoverys_floor_replaces_a_later_export_only_by_force_…` failed before.
 
 ## Tests
 
@@ -120,6 +130,9 @@ both knows of the checkpoint and is on a branch that has it:
 Its holders then set it aside, and warn. The late floor counts only until the first anchor, which names it as the floor if three of the new voters hold it. Backed epochs beyond it have no such protection.
 
 If fewer than two of the new voters who saw it be saved are in reach, `export` gives the order's floor, and only warns of the later checkpoint. No more can be had from one member's word.
+
+A peer that has no state when an anchor comes cannot tell whether the head has the checkpoint, and forgets it. If all have, `export` gives the order's floor with no word of it, though it keeps a later file.
+The expected failure is `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state`. A training loop's `saved` goes by its own seal's lineage, so it stops naming the checkpoint after 16 musters.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

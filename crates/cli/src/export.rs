@@ -121,7 +121,8 @@ impl Command {
         if is_guarded && destination.era().is_some_and(|theirs| theirs > fetched.era) {
             return Err(Problem::MissedOrder(self.file).into());
         }
-        let may_be_stale = is_guarded && !fetched.is_current;
+        // A recovery's voters say nothing of what was saved before it, until they have moved the floor.
+        let may_be_stale = is_guarded && (!fetched.is_current || fetched.is_at_recovery);
         let ours = fetched.seal.epoch;
         if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
             return Err(Problem::Later { file: self.file, theirs, ours }.into());

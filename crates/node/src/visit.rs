@@ -75,6 +75,8 @@ pub struct Fetched {
     pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
+    /// See [`StateCopy::is_at_recovery`].
+    pub is_at_recovery: bool,
     /// See [`StateCopy::late_floor`].
     pub late_floor: Option<Rank>,
     /// See [`StateCopy::is_late`].
@@ -179,7 +181,7 @@ impl Visit {
         loop {
             let copy = self.outcome()?;
             let StateCopy { late_floor, is_late, has_conflict, has_answer, run_epoch, era, .. } = copy;
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, .. } = copy;
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -197,6 +199,7 @@ impl Visit {
                     is_saved,
                     is_newest,
                     is_current,
+                    is_at_recovery,
                     late_floor,
                     is_late,
                     has_conflict,
@@ -424,6 +427,7 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         is_saved,
         is_newest,
         is_current,
+        is_at_recovery: false,
         late_floor,
         is_late,
         has_conflict,

@@ -404,6 +404,24 @@ fn an_audit_counts_no_epoch_that_a_rollback_has_undone_though_nothing_was_sealed
 }
 
 #[test]
+fn a_recoverys_floor_replaces_a_later_export_only_by_force_though_nobody_remembers_that() {
+    let (run, [first, ada, ben], trainer, steps) = swarm("");
+    drop(ada);
+    let later = save_beyond(&run, &trainer, steps + 2, &["first", "ben"]);
+    run.succeed("export model.safetensors --dir first");
+    drop((first, ben, trainer));
+    let ada = run.start("ada", "");
+    let _cleo = run.join("cleo", &ada, "");
+    name_in_office(&run, &ada);
+    run.succeed("recover --dir office --yes");
+
+    run.attempt("export model.safetensors --dir ada").assert_refused("which is later than");
+    assert_eq!(run.exported_steps(), later);
+    run.succeed("export model.safetensors --dir ada --force");
+    assert_eq!(run.exported_steps(), steps);
+}
+
+#[test]
 fn a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed() {
     let (run, [first, ..], trainer, steps) = &swarm("");
     name_in_office(run, first);

@@ -148,8 +148,11 @@ impl Peer {
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         // What a recovery does not name is kept only by the branches that have it.
-        let is_kept =
-            |it: &Checkpoint| self.cx.anchors.late_saved().is_none() || self.replica.tip().has_behind_it(it.rank);
+        let (log, tip) = (&self.cx.anchors, self.replica.tip());
+        let is_kept = |it: &Checkpoint| match log.late_saved() {
+            Some(late) if late == *it => log.has_late_saved(tip),
+            late => late.is_none() || tip.has_behind_it(it.rank),
+        };
         let saved = self.anchoring.saved(&self.cx).filter(is_kept);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {

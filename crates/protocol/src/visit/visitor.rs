@@ -191,6 +191,7 @@ impl Visitor {
             is_newest,
             is_saved: was_late || is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
+            is_at_recovery: self.is_at_recovery(),
             late_floor,
             is_late: was_late && self.is_beyond_recovery(&seal.rank()),
             has_conflict: self.survey.has_conflict,

@@ -70,6 +70,9 @@ pub struct StateCopy {
     /// Whether a quorum is at work, and its floor was confirmed during the visit. If not, a newer checkpoint may have been
     /// saved out of reach.
     pub is_current: bool,
+    /// Whether the floor is still the one that a recovery has named. A later checkpoint may have been saved before that,
+    /// though nobody in reach remembers it.
+    pub is_at_recovery: bool,
     /// While the floor is a recovery's, the latest checkpoint beyond it that anybody says may have been saved.
     pub late_floor: Option<Rank>,
     /// Whether it is beyond that floor and was saved. The new voters may yet go on without it.

@@ -69,6 +69,15 @@ impl AnchorLog {
         self.late_saved
     }
 
+    /// Whether the branch that ends in `tip` has that one. Its lineage may have forgotten, but the checkpoint outlasts an
+    /// anchor only on the branch of that anchor's head, so it is enough to have the head.
+    pub(crate) fn has_late_saved(&self, tip: &Seal) -> bool {
+        let newest = self.newest();
+        let leads_to_head = |late: Rank| !newest.is_order() && late.epoch <= newest.head.epoch;
+        let has = |late: Rank| tip.has_behind_it(late) || leads_to_head(late) && tip.has_behind_it(newest.head);
+        self.late_saved.is_some_and(|late| has(late.rank))
+    }
+
     /// That one, or else what is [saved](Self::saved) in the anchored history.
     pub(crate) fn last_saved(&self) -> Option<Checkpoint> {
         self.late_saved.or(self.saved)
@@ -94,12 +103,12 @@ impl AnchorLog {
         anchor: Anchor,
         verifier: &dyn Verifier,
     ) -> Result<bool, AnchorError> {
-        let (late, floor) = (self.late_saved, self.newest().floor);
+        let (late, floor) = (self.late_saved.filter(|_| self.has_late_saved(tip)), self.newest().floor);
         let is_news = self.accept(anchor, verifier)?;
         let newest = self.newest();
         let is_with_head = || tip.has_behind_it(newest.head) || tip.rank().branch == newest.head.branch;
         if is_news && !newest.is_order() && newest.floor == floor {
-            self.late_saved = late.filter(|late| tip.has_behind_it(late.rank) && is_with_head());
+            self.late_saved = late.filter(|_| is_with_head());
         }
         Ok(is_news)
     }

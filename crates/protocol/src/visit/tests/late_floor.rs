@@ -137,6 +137,33 @@ fn a_first_anchor_that_leaves_the_floor_ends_it_only_if_its_head_is_on_another_b
 }
 
 #[test]
+fn it_outlasts_more_musters_than_a_lineage_remembers() {
+    let mut seals = history();
+    let mut log = overruled(3, &seals[2]);
+    for epoch in 5..=200 {
+        let mut next = closing(&seals[epoch - 1], 1, &chunks(epoch as f32));
+        next.lineage = next.lineage.trimmed_to(seals[epoch - 1].rank());
+        seals.push(sealed(next));
+        let mut body = AnchorBody::clone(&unmoved(&seals[epoch]).body);
+        body.id.number = epoch as u64 - 4;
+        let anchor = certified(body, &Voters::new((0..3).map(voter)));
+        assert_eq!(log.accept_at(&seals[epoch], anchor, VERIFIER), Ok(true));
+    }
+    assert!(!seals[200].has_behind_it(seals[3].rank()));
+    assert_eq!(log.late_saved(), Some(seals[3].checkpoint()));
+    assert_eq!([&seals[200], &loner().seals[9]].map(|tip| log.has_late_saved(tip)), [true, false]);
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state() {
+    let seals = history();
+    let mut log = overruled(3, &seals[2]);
+    assert_eq!(log.accept_at(&seals[0], unmoved(&seals[4]), VERIFIER), Ok(true));
+    assert!(log.late_saved().is_some(), "known issue LOST 18: it cannot tell whether the head has it, and forgets");
+}
+
+#[test]
 fn after_that_anchor_it_takes_the_word_of_voters_who_have_seen_the_anchor() {
     let knowing = |mut peer: Script| {
         peer.anchors.push(unmoved(&history()[4]));

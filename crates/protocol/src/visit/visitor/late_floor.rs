@@ -15,7 +15,7 @@ const WITNESSES: usize = 2;
 
 impl Visitor {
     /// Whether the floor is still the one that a recovery has named.
-    fn is_at_recovery(&self) -> bool {
+    pub(super) fn is_at_recovery(&self) -> bool {
         let (order, newest) = (self.survey.anchors.first(), self.survey.anchors.newest());
         order.is_order() && !order.is_rollback() && newest.floor == order.floor
     }
