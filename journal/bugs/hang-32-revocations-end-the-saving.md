@@ -21,19 +21,30 @@ A later tester showed at 69f08a4 that `revoke` believed any list of voters. It r
 Now it speaks of the voters only once their list is known to be the last: an anchor was made during the visit, or every quorum has a member who has answered and has no open vote.
 Otherwise it says to revoke no other until epochs are backed.
 
+## Attacks
+
+A tester tried that at cdce093. With one stale peer `revoke` only warns, and with the voters in reach it counts them rightly.
+
+But those checks rule out a later handover, not a later order. Two old voters who had missed a recovery passed them, `revoke` said "No voter is revoked now" of three of the new voters, and the saving ended, in 2 runs of 2.
+Now it only warns if its folder lists an order that no peer in reach has. A folder that was copied or restored since its last order may lack one, so it never says that no voter is revoked.
+
 ## Tests
 
 `two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.
 So did `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind`, before the second change.
+`revoke_says_nothing_of_the_voters_on_the_word_of_peers_that_have_missed_a_recovery` and `nor_from_a_copy_of_the_folder_…` failed before the third.
 
 ## Cost
 
 `revoke` returns up to about 3 s later, or 30 s if no handover comes or the list is not known to be the last, and so does a script's next one. It can be interrupted once it has said "Revoked". Its exit status still speaks of the revocation alone.
+After an order that was signed and never delivered, `revoke` only warns until the next order.
 
 ## What is left
 
 **A revocation that leaves the other voters short of a quorum ends the saving** until `recover`. So it is with one of three voters or fewer, with a volunteer whose machines are two fifths of the voters, and with
 revocations that overlap. `revoke --deliver` has no invitation to visit with, so it only warns, as `revoke` does if too few voters answer. The expected failure is `the_others_go_on_when_one_of_three_voters_is_revoked`.
+
+A folder cannot know of an order that a copy of it has signed. If the peers in reach have missed that too, `revoke` believes their old list: `nor_from_the_original_if_a_copy_has_signed_the_recovery` is the expected failure.
 
 The others cannot simply lower their quorum: voters who have not heard of the revocation still count the revoked, so two quorums might share no honest voter. Only an order is safe, and that can give up
 saved work, so `revoke` does not sign one unasked.

@@ -126,9 +126,14 @@ impl Command {
     /// A vote ends at once, but dropping the voter takes a quorum of the old list. So the next revocation must not come
     /// before that. `None` if the swarm cannot say who its voters are, which does not undo this one.
     fn await_handover(&self, notice: &Notice) -> Option<Handover> {
-        let invitation = Office::open(&self.dir).ok()?.passing_invitation(&notice.peers).ok()?;
+        let office = Office::open(&self.dir).ok()?;
+        let invitation = office.passing_invitation(&notice.peers).ok()?;
         let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop).ok()?;
         visit.exclude(notice.revocations().collect());
-        visit.handover(HANDOVER_PATIENCE).ok()?
+        let handover = visit.handover(HANDOVER_PATIENCE).ok()??;
+        // Voters who have missed an order take their own list for the last. A copied folder may not list that order.
+        let has_missed_order = office.last_era().ok()? > visit.era();
+        let is_sure = !matches!(handover, Handover::Done { .. }) || office.knows_all_orders().ok()?;
+        (!has_missed_order && is_sure).then_some(handover)
     }
 }

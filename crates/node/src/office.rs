@@ -311,7 +311,8 @@ impl Office {
         Ok(self.certainty()?.last_era.is_some_and(|era| era <= listed))
     }
 
-    fn last_era(&self) -> Result<u64, OfficeError> {
+    /// The era of the last order that this folder lists, or 0.
+    pub fn last_era(&self) -> Result<u64, OfficeError> {
         Ok(self.lines(ORDERS_FILE, |line| line.parse().ok())?.into_iter().max().unwrap_or(0))
     }
 

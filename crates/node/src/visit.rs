@@ -229,6 +229,11 @@ impl Visit {
         self.until(|visitor| Some(visitor.handover()).filter(is_over))
     }
 
+    /// See [`Visitor::era`].
+    pub fn era(&self) -> u64 {
+        self.visitor.era()
+    }
+
     /// Waits until that state has been verified, and drafts the order. See [`Visitor::draft`].
     pub fn draft(&mut self) -> Result<Option<Draft>, FetchError> {
         self.outcome()?;

@@ -58,3 +58,42 @@ fn revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind() {
     let said = run.succeed(&format!("revoke dan --dir office --peer {}", first.place));
     assert!(said.contains("Revoked.") && said.contains("If this volunteer was a voter"), "{said}");
 }
+
+/// What `revoke` says of a recovery's voter, if it reaches only the two old voters who have missed that recovery.
+fn revoke_after_missed_recovery(recovering: &str, revoking: &str) -> String {
+    let (run, mut helpers) = swarm(&["ada", "ben", "cleo"]);
+    let is_known = |name: &str| run.anchor(name).handover == run.anchor("first").handover;
+    eventually("all to know the voters", || ["ada", "ben", "cleo"].into_iter().all(is_known).then_some(()));
+    helpers.truncate(2);
+    helpers.push(run.join("dan", &helpers[0], ""));
+    std::fs::create_dir(run.path("copy")).unwrap();
+    for file in std::fs::read_dir(run.path("office")).unwrap().flatten().filter(|it| it.path().is_file()) {
+        std::fs::copy(file.path(), run.path("copy").join(file.file_name())).unwrap();
+    }
+    run.succeed(&format!("recover --dir {recovering} --yes --force --peer {}", helpers[0].place));
+    drop(helpers);
+
+    let (first, cleo) = (run.start("first", ""), run.start("cleo", ""));
+    let said = run.succeed(&format!("revoke dan --dir {revoking} --peer {} --peer {}", first.place, cleo.place));
+    assert!(said.contains("Revoked."), "{said}");
+    said
+}
+
+#[test]
+fn revoke_says_nothing_of_the_voters_on_the_word_of_peers_that_have_missed_a_recovery() {
+    let said = revoke_after_missed_recovery("office", "office");
+    assert!(said.contains("If this volunteer was a voter"), "{said}");
+}
+
+#[test]
+fn nor_from_a_copy_of_the_folder_that_is_older_than_the_recovery() {
+    let said = revoke_after_missed_recovery("office", "copy");
+    assert!(said.contains("If this volunteer was a voter"), "{said}");
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 32")]
+fn nor_from_the_original_if_a_copy_has_signed_the_recovery() {
+    let said = revoke_after_missed_recovery("copy", "office");
+    assert!(!said.contains("No voter is revoked"), "known issue HANG 32: {said}");
+}

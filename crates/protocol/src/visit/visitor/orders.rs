@@ -133,6 +133,11 @@ impl Visitor {
         })
     }
 
+    /// The era of the last order that it has heard of. What it says of the voters holds only if no later one was given.
+    pub fn era(&self) -> u64 {
+        self.survey.anchors.id().era
+    }
+
     /// Whether the voters can make anchors, once that is known.
     pub fn quorum(&self) -> Option<Quorum> {
         let survey = &self.survey;
