@@ -284,6 +284,12 @@ Two later seeds broke promise 4. Both pass at 0c8a5b6, but by chance: a scenario
 | 100002400, at 6e6d27b | none | waits for seat, at 63.2 s | A sole server had to catch up first, and then served five peers over one thin uplink: [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) | open |
 | 100003375, at c73ec37 | all five | is at epoch 4 while another is at 20, at 60.0 s | A new host left the round before its members had reached it: [LATE 46](bugs/late-46-members-left-in-a-replaced-round.md) | mended |
 
+One more broke promise 4, and fails in the same way at 0c8a5b6.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 100005630, at 88a4a66 | all five | is at epoch 1 while another is at 10, at 155.7 s | A peer that was behind did not find out that its disk had room again, so no seal waited for it: [LATE 48](bugs/late-48-failed-mark-not-tried-again.md) | open |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and
