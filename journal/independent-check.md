@@ -403,3 +403,22 @@ through 560 kills, 594 pauses, 50 blackouts and 31 old or empty disks.
   `lost_10_past_the_epoch_limit.py` fails in the same way with a lead of 60,000, which was its control. Its `recover` works, and the swarm is backed again.
 
 The rows that were "not checked" after the fixes were checked only as far as those cases and scripts reach.
+
+## At 4fb538e
+
+On 2027-01-06, on a release build, by another who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 7401: each once, six at a time, at a load average of 35 to 56.
+**Of 33 runs 29 held and 4 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 84,411 answers and 496 saved checkpoints, and recomputed all 4,395 updates,
+through 613 kills, 657 pauses, 56 blackouts and 29 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `storm` | LIMIT 11 | One of ten voters was wiped between blackouts, and no epoch closed from then until the calm. All waited for its old key, said so, and answered 64.2 s into the calm |
+| `blinks` | WRONG 9 | After pauses of 0.95 to 1.27 s, five backed answers are one or two epochs below what is saved. All are in the final history |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+- **What the rules excused.** The second checker of 69f08a4 read all 33 records, and recomputed the same 4,395 updates. The blackout of `sleeper-and-last-update` lost one backed epoch, `rollback` undid 22 backed updates, 20 of them saved,
+  and the order in `recovered-too-soon` gave up 38 saved ones, with a warning (L9). Two exports behind a cut were older than what was saved, and said that they might be.
+- **Backed is not newest, as before.** The runs with those two orders aside, 331 backed answers in the middle of a batch lacked a checkpoint that another peer had been told was saved, 1.7 s before at most.
+  In 321 the peer had not been paused in the last 5 s.
+
+No other case was played, not even the new `small-packets-only`, and no script of `make bugs` was run. The rows that were "not checked" after the fixes were not checked here.
