@@ -69,8 +69,10 @@ A fourth, at c73ec37, had rows with missing values, ragged boxes, chats and date
 - An image after eight labels, or tokens after 40 of NumPy's zeros, were left out in silence. All of the first 32 parts are now kept: `test_and_so_is_one_that_comes_late_in_a_row`.
 
 A fifth, at cdce093, found that each of those changes had brought a fault. Choosing the eight parts that differ most dropped a file's name for eight texts of its class, and NumPy's numbers in a tuple were merged into one part.
-Both are cases of that last test now. And a text with a varying number of paths was refused: `test_and_one_text_may_have_any_number_of_paths`. No rule told a machine's folders from the data set's every time,
-so what follows the last slash now decides, and a difference before it is only warned of, unless nothing else tells those texts apart.
+Both are cases of that last test now. And a text with a varying number of paths was refused: `test_and_one_text_may_have_any_number_of_paths`.
+
+Letting what follows the last slash decide was worse. A sixth tester, at 4fb538e, had it pass shuffled web pages with a warning, pass other files in silence, and refuse sound paths. So a text is whole again, and is sketched
+under both of the earlier rules for shared folders. It is foreign only if it is so under both. The tests from `test_and_these_sound_rows_pass_too` to `test_other_files_never_pass_in_silence` have that tester's cases.
 
 ## What is left
 
@@ -82,5 +84,5 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
 - If rows differ only in parts that the fingerprint lacks. It keeps the first 32, and `save_fingerprint` warns if there may be more.
-- If each row is much like the one in whose place it is, as when numbered files are shifted by one, or files of the same names are in other folders. That is warned of.
+- If each row is much like the one in whose place it is, as when numbered files are shifted by one. That is warned of.
 - If the loop gives `sampler` or `draw` only a length, or other data than it trains on.

@@ -1,6 +1,6 @@
 # WRONG 38: behind a wrapper, `GradScaler`'s scale stayed in the gradients
 
-**Fixed.** `step` finds the scale wherever the scaler has put it.
+**Narrowed.** `step` finds the scale wherever the scaler has put it. A caught Ctrl-C in a wrapper's own code can still leave one gradient scaled.
 
 ## How it showed
 
@@ -32,3 +32,11 @@ to be unscaled already. A `step` that raises now tells it otherwise: `test_after
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
+
+## What is left
+
+A fourth tester, at 4fb538e, sent about 450 interrupts at random to each of several loops. Only a loop that gave its own scaler a wrapper that forwards nothing, such as Accelerate's, took wrong steps: 18 in 914 interrupts.
+One that comes inside `GradScaler.step` and outside ours leaves the scaler believing that it has unscaled the next gradient. By reading, PyTorch's optimizers fare the same.
+The expected failure is `test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code`.
+
+In a trial, `zero_grad` corrected the scaler's private record, and no step of 685 was wrong. That leaves the first step open, and has not been tested with a wrapper of two optimizers, so it is not in the code yet.

@@ -8,13 +8,15 @@ process or in a forked one, has broken sound loops. See journal/bugs/wrong-01-da
 import base64
 import bisect
 import dataclasses
+import functools
 import hashlib
 import json
+import operator
 import os
 import re
 import sys
 import warnings
-from collections import UserDict
+from collections import Counter, UserDict
 from collections.abc import Iterator, Sized
 from itertools import islice
 from pathlib import PurePath
@@ -43,8 +45,8 @@ FLOAT_ERROR = 1e-6
 NARROW_FLOAT_ERROR = 2**-8
 """The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
 SEPARATOR = re.compile(r"[/\\]")
-FOLDERS = " before its last slash"
-"""Ends the name of the part that has the rest of a text."""
+OTHER_WAY = " again"
+"""Ends the name of the second sketch that a text with slashes has. See `_without_shared_folders`."""
 ADVICE = "the array, tensor or list that its rows are made from, such as the list of its files"
 
 
@@ -83,7 +85,7 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
     if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
         warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
-    if sum(not name.endswith(FOLDERS) for name in parts) == MOST_PARTS:
+    if sum(not name.endswith(OTHER_WAY) for name in parts) == MOST_PARTS:
         warnings.warn(f"only the first {MOST_PARTS} parts of a row are read: put those that differ first", stacklevel=2)
     encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
     precisions = {name: it.precision for name, it in telling.items()}
@@ -112,16 +114,18 @@ def check(fingerprint: str | None, data: Sized) -> None:
     if not theirs:
         return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
     rows, doubt = _rows(len(data)), None
-    if lacking := [name for name in noted["parts"] if name not in ours]:
-        doubt = f"the run's rows have a part {lacking[0]}, which was not compared"
+    ways: dict[str, list[tuple[NDArray[np.bool_], NDArray[np.bool_]]]] = {}
     for name, text in theirs.items():
         runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ROWS_READ, -1).astype(np.float64)
         # Two sides with one type have rounded alike.
         precisions = {noted["precisions"][name], ours[name].precision}
-        differs, is_foreign = _compare(ours[name].sketches, runs, max(precisions) if len(precisions) > 1 else 0)
-        # No rule tells a machine's own folders from the data set's every time, so they decide only if names cannot.
-        is_sure = not (name.endswith(FOLDERS) and name.removesuffix(FOLDERS) in theirs)
-        if is_sure and is_foreign.sum() > MOST_FOREIGN_ROWS:
+        compared = _compare(ours[name].sketches, runs, max(precisions) if len(precisions) > 1 else 0)
+        ways.setdefault(name.removesuffix(OTHER_WAY), []).append(compared)
+    if lacking := [name for name in noted["parts"] if name.removesuffix(OTHER_WAY) not in ways]:
+        doubt = f"the run's rows have a part {lacking[0]}, which was not compared"
+    for name, results in ways.items():
+        differs, is_foreign = min(results, key=lambda it: (it[1].sum(), it[0].sum()))
+        if is_foreign.sum() > MOST_FOREIGN_ROWS:
             raise DataSetError(
                 f"{is_foreign.sum()} of the {ROWS_READ} rows that were compared are not the run's, such as "
                 f"data[{rows[is_foreign.argmax()]}]{name}: every peer needs the organiser's data in the same order. If "
@@ -193,16 +197,36 @@ def _read(data: Sized) -> dict[str, _Part]:
     for name, kind in islice(unread.items(), 1):
         warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
     names = {name: None for it in rows for name in it if name not in unread}
-    parts = {}
+    parts: dict[str, _Part] = {}
     for name in islice(names, MOST_PARTS):
         values = [it.get(name, "") for it in rows]
-        paths = [SEPARATOR.split(it) if isinstance(it, str) else [it] for it in values]
-        parts[name] = _part([it[-1] for it in paths])
-        if any(len(it) > 1 for it in paths):
-            # Each machine has its files in a folder of its own. What tells them apart may be a folder below that.
-            shared = set.intersection(*(set(it[:-1]) for it in paths))
-            parts[name + FOLDERS] = _part(["/".join(it for it in path[:-1] if it not in shared) for path in paths])
+        ways = _without_shared_folders(values)
+        parts.update(zip([name, name + OTHER_WAY], map(_part, ways), strict=False))
     return parts
+
+
+def _without_shared_folders(rows: list[Any]) -> list[list[Any]]:
+    """Each machine has its files in a folder of its own, so the folders that all texts have are left out, in two ways.
+
+    The first leaves out every one of such a name, for texts with any number of paths. The second leaves each out only
+    as often as all have it, for a data set that has a folder of the same name. Rows that match either way are the same.
+    """
+    folders = [Counter(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str) and it]
+    if not any(folders):
+        return [rows]
+    shared = functools.reduce(operator.and_, folders)
+    ways = [Counter(dict.fromkeys(shared, MOST_VALUES)), shared]
+    return [[_without(way.copy(), it) if isinstance(it, str) else it for it in rows] for way in ways]
+
+
+def _without(shared: Counter[str], text: str) -> str:
+    *folders, last = SEPARATOR.split(text)
+    kept = []
+    for folder in folders:
+        shared[folder] -= 1
+        if shared[folder] < 0:
+            kept.append(folder)
+    return "/".join([*kept, last])
 
 
 def _row(data: Any, at: int) -> object:
@@ -222,14 +246,15 @@ def _row(data: Any, at: int) -> object:
 
 
 def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
-    """The texts, arrays and tensors in a row. For anything else but None it gives the type."""
+    """The texts, arrays and tensors in a row. None counts as an empty text. For anything else it gives the type."""
     torch = sys.modules.get("torch")
     if isinstance(part, UserDict):
         part = part.data
     elif dataclasses.is_dataclass(type(part)):
         part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
-    # A tuple of NumPy's numbers is what zip() makes of columns, each of which has a scale of its own.
-    number = (int, float, np.number) if isinstance(part, list) else (int, float)
+    # A short tuple of NumPy's numbers is what zip() makes of columns, each of which has a scale of its own.
+    is_columns = isinstance(part, tuple) and len(part) < MOST_PARTS
+    number = (int, float) if is_columns else (int, float, np.number)
     if isinstance(part, list | tuple) and all(isinstance(it, number) for it in part[:MOST_VALUES]):
         part = np.array(part[:MOST_VALUES])
     if isinstance(part, str | PurePath):
@@ -246,8 +271,8 @@ def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
         yield name, np.asarray(part)
     elif torch and type(part) is torch.Tensor and _is_dense(part):
         yield name, part
-    elif part is not None:
-        yield name, type(part)
+    else:
+        yield name, "" if part is None else type(part)
 
 
 def _is_dense(tensor: Any) -> bool:

@@ -167,7 +167,7 @@ def test_and_so_may_those_that_follow_other_text(compare):
     compare(*([f"clip{row} {it}/{row}.wav" for row in range(ROWS)] for it in ("/mnt/ann", "/home/ben/data")))
 
 
-@pytest.mark.filterwarnings("ignore:some rows differ")
+@pytest.mark.filterwarnings("error")
 def test_and_a_machines_own_folder_may_have_the_name_of_one_in_the_data_set(compare):
     names = [f"{'train' if row % 8 else 'val'}/{row}.png" for row in range(ROWS)]
     compare(*([f"{folder}/{name}" for name in names] for folder in ("/mnt/ann", "/home/ben/train/data")))
@@ -181,10 +181,39 @@ def test_and_one_text_may_have_any_number_of_paths(compare):
     compare(lines("/mnt/ann"), lines("/home/ben/data"))
 
 
-def test_files_of_the_same_names_in_other_folders_are_warned_of(compare):
-    names = [f"train/{row // 64 * 7919}/{row % 64}.png" for row in range(ROWS)]
-    with pytest.warns(UserWarning, match="same order"):
-        compare(names, names[64:] + names[:64])
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda folder, row: f"{folder}/{'train' if row % 8 else 'val'}/{row * 7919}/image.png",
+        lambda folder, row: (row, f"{folder}/{row}.png" if row % 3 else None),
+        lambda folder, row: (*np.zeros(40, int), *TOKENS[row].numpy()),
+    ],
+    ids=["one name", "optional", "padded tuple"],
+)
+def test_and_these_sound_rows_pass_too(compare, make):
+    compare(*([make(folder, row) for row in range(ROWS)] for folder in ("/mnt/ann", "/home/ben/train/data")))
+
+
+def test_text_that_varies_a_little_after_its_last_slash_is_refused_in_another_order(compare):
+    pages = [f"<p>{TOKENS[row, :30].tolist()}</p>" + "\n" * (row % 3 == 0) for row in range(ROWS)]
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(pages, Subset(pages, SHUFFLED))
+
+
+@pytest.mark.parametrize(
+    ("ours", "theirs"),
+    [
+        (lambda row: f"{row // 64 * 7919}/{row % 64}.png", lambda row: f"{(row // 64 + 1) * 7919}/{row % 64}.png"),
+        (lambda row: f"{row}/t1.nii", lambda row: f"{row}/segmentation_mask.nii"),
+        (lambda row: f"train/{row}.png", lambda row: f"{'test' if row % 4 else 'train'}/{row}.png"),
+    ],
+    ids=["other classes", "another name", "another folder"],
+)
+def test_other_files_never_pass_in_silence(compare, ours, theirs):
+    with pytest.raises((swarmstep.DataSetError, UserWarning), match="same order"), warnings.catch_warnings():
+        warnings.filterwarnings("error", "some rows differ")
+        compare(*([make(row) for row in range(ROWS)] for make in (ours, theirs)))
 
 
 @pytest.mark.parametrize("form", ["/mnt/ann/{}/0.png", "train/{}/0.png", "12/{}/2020"])
@@ -246,9 +275,12 @@ def test_and_so_is_one_that_comes_late_in_a_row(compare, make):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
-def test_the_organiser_is_warned_of_rows_with_more_parts_than_are_read(tmp_path):
+@pytest.mark.parametrize("first", [0, None])
+def test_the_organiser_is_warned_of_rows_with_more_parts_than_are_read(tmp_path, first):
     with pytest.warns(UserWarning, match="only the first"):
-        swarmstep.save_fingerprint([(*[row // 16] * 40, IMAGES[row]) for row in range(ROWS)], tmp_path / "rows.json")
+        swarmstep.save_fingerprint(
+            [(first, *[row // 16] * 40, IMAGES[row]) for row in range(ROWS)], tmp_path / "rows.json"
+        )
 
 
 def test_a_huge_data_set_is_hardly_read(compare):

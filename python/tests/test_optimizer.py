@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 import swarmstep
 import torch
-from runs import command, wait_until
+from runs import KnownIssue, command, wait_until
 from safetensors.torch import load_file
 from torch import nn
 from torch.utils.data import DataLoader
@@ -215,6 +215,30 @@ def test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_grad
             scaler.step(wrapper)
             scaler.update()
     assert_is_sgd(original, model, optimizer)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 38: an interrupt outside our step is not seen")
+def test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code(office):
+    original, model, optimizer, batches = begin(office)
+    scaler, interrupts = torch.amp.GradScaler("cpu", init_scale=2.0**4), [KeyboardInterrupt]
+
+    def step():
+        optimizer.step()
+        if interrupts:
+            raise interrupts.pop()
+
+    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=step)
+    while optimizer.epoch < 3:
+        try:
+            scaler.scale(model(next(batches))).backward()
+            scaler.step(wrapper)
+            scaler.update()
+        except KeyboardInterrupt:
+            optimizer.zero_grad()
+    try:
+        assert_is_sgd(original, model, optimizer)
+    except AssertionError as error:
+        raise KnownIssue("the next gradient was sealed with its scale") from error
 
 
 def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
