@@ -290,6 +290,14 @@ One more broke promise 4, and fails in the same way at 0c8a5b6.
 | --- | --- | --- | --- | --- |
 | 100005630, at 88a4a66 | all five | is at epoch 1 while another is at 10, at 155.7 s | A peer that was behind did not find out that its disk had room again, so no seal waited for it: [LATE 48](bugs/late-48-failed-mark-not-tried-again.md) | open |
 
+One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 100004321, at cdce093 | none | an anchor's head goes back, though no voter has stopped, at 32.1 s | All four had restarted. The checker dated that from when they were told to quit, and they made two more anchors as they left: [CHECK 7](bugs/check-07-votes-of-a-quitting-peer.md) | mended |
+
+Nothing saved was lost in it. Eight backed updates were, four at each of two blackouts, since the storm took them from every disk. That is what is left of [LOST 19](bugs/lost-19-backed-epochs-given-up.md#what-is-left).
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -44,6 +44,9 @@ impl Forks {
 #[derive(Default)]
 struct Voter {
     stopped_at_s: Option<f64>,
+    has_quit: bool,
+    /// When it was last started after it had quit. Its old process may have voted until then.
+    back_from_quit_at_s: Option<f64>,
     was_wiped: bool,
     /// When its disk was put back, and to what time.
     restores_s: Vec<(f64, f64)>,
@@ -102,7 +105,13 @@ impl<'a> Log<'a> {
             Entry::Offline { how } if how != Exit::Sleep => {
                 let voter = self.voters.entry(peer).or_default();
                 voter.stopped_at_s = Some(line.t);
+                voter.has_quit = how == Exit::Quit;
                 voter.was_wiped |= how == Exit::Wipe;
+            }
+            Entry::Online => {
+                if let Some(voter) = self.voters.get_mut(peer).filter(|voter| voter.has_quit) {
+                    (voter.has_quit, voter.back_from_quit_at_s) = (false, Some(line.t));
+                }
             }
             Entry::Restored { age_s } => self.voters.entry(peer).or_default().restores_s.push((line.t, line.t - age_s)),
             // It knows that it has forgotten, and so excuses a fork no more than a wiped one does.
@@ -126,7 +135,7 @@ impl<'a> Log<'a> {
         if !history.descends(anchor.head, anchor.floor) {
             faults.push("has a head that does not descend from its floor".into());
         }
-        let Some((_, last)) = self.before(anchor, 1) else { return faults };
+        let Some((last_s, last)) = self.before(anchor, 1) else { return faults };
         let voters = last.voters.len();
         // A peer whose folder was emptied can be listed under both of its keys, and votes with one.
         let listed: BTreeSet<&Name> = last.voters.iter().map(|(name, _)| name).collect();
@@ -145,7 +154,11 @@ impl<'a> Log<'a> {
         // A quorum had the last head. Some of them are in this quorum, and go back on that branch only if they stopped.
         let (voted_from_s, its_voters) = self.before(anchor, 2).unwrap_or((f64::MIN, last));
         let has_stopped = |(name, _): &(Name, u64)| {
-            self.voters.get(name).and_then(|voter| voter.stopped_at_s).is_some_and(|at_s| at_s >= voted_from_s)
+            let Some(voter) = self.voters.get(name) else { return false };
+            // The record says when a peer was told to quit, and it goes on voting while it leaves.
+            let signed_as_it_quit =
+                last.signers.contains(name) && voter.back_from_quit_at_s.is_some_and(|at_s| at_s >= last_s);
+            signed_as_it_quit || voter.stopped_at_s.is_some_and(|at_s| at_s >= voted_from_s)
         };
         if history.descends(last.head, anchor.head)
             && !history.descends(anchor.head, last.head)

@@ -296,6 +296,26 @@ fn an_anchor_without_a_quorum_or_that_goes_back_is_caught() {
 }
 
 #[test]
+fn a_head_may_go_back_after_the_restart_of_a_voter_that_signed_the_last_anchor_as_it_quit() {
+    let is_blamed = |how, signers: &[&str], back_at_s: Option<f64>| {
+        let mut script = five();
+        script.add(51.0, "u", Entry::Offline { how });
+        add_anchor(&mut script, 51.2, anchor(4, "a6", "a2", FIVE));
+        add_anchor(&mut script, 51.4, signed_by(signers, anchor(5, "a6", "a2", FIVE)));
+        if let Some(t) = back_at_s {
+            script.add(t, "u", Entry::Online);
+        }
+        add_anchor(&mut script, 53.0, anchor(6, "a5", "a2", FIVE));
+        check(&script.record()).iter().any(|it| it.evidence.contains("no voter has stopped"))
+    };
+    assert!(!is_blamed(Exit::Quit, FIVE, Some(52.0)));
+    assert!(is_blamed(Exit::Quit, FIVE, Some(51.3)), "its new process signed");
+    assert!(is_blamed(Exit::Quit, FIVE, None), "it is still leaving");
+    assert!(is_blamed(Exit::Quit, &FIVE[..4], Some(52.0)), "it did not sign");
+    assert!(is_blamed(Exit::Sleep, FIVE, Some(52.0)), "it has forgotten nothing");
+}
+
+#[test]
 fn a_fork_is_excused_only_by_more_old_disks_than_the_voters_bear() {
     let forked = |victims: &[&str], how, age_s| {
         let mut script = five();
