@@ -46,6 +46,9 @@ It gives up first those that a smaller `--history` would, so the rest [stay spre
 `a_holder_keeps_only_as_many_older_checkpoints…` in `room.rs` failed before, and `a_holder_gives_up_its_older_checkpoints_when_its_disk_is_full` (`crates/cli/tests/volunteer/disks.rs`) has a disk that is really full.
 The tester's four trainers now run to the end, at epoch 233, and so do its three.
 
+A third, at 4fb538e, restarted seven voters by degrees, ran small disks with the default history, and five storms on tight disks. All held. With every disk filled while `rollback` waited at its prompt, the holders kept its target.
+They deleted it in one run in which that command's terminal was blocked, which was not repeated.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.

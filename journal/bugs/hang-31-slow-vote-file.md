@@ -33,6 +33,9 @@ on the thread that stores states, so its queue grew without end. Such a write is
 A third tester, at c73ec37, played that case again: checkpoints 20 to 100 were each saved within 46 s. Those seals then had a record each under one sync, so after an imitated power cut `audit` spoke of tampering.
 Now their record's header is synced first: `so_it_does_after_a_tear_in_seals_that_were_written_together` failed before. An older program calls such a record damaged, and one failed write leaves up to 64 seals out of the log.
 
+At 4fb538e two more testers tried it. With one voter of three at 11 s a vote, saving went on and a restarted peer answered in 56 s, and five storms with two such voters held.
+`audit` passed after imitated power cuts at six points of a shared record. By reading, one flipped bit in the last such record passes for a tear, and drops all its seals from the log.
+
 ## Cost
 
 One more byte in a report and in a call (wire version 18). A voter whose disk hangs can prolong one ballot to 15 s. A leader that lies keeps its turn for up to 64 s, and a voter that lies can prolong a failing ballot to 32 s.

@@ -25,6 +25,12 @@ So a host can do nothing that it could not before.
 `members_follow_a_new_host_that_has_gone_on_to_the_next_round_before_they_reach_it`, in `crates/lab/tests/round_endings.rs`, failed before: a member had no host for 13.6 s.
 The seed plays the same until the muster, and its next seal now lists all 48.
 
+## Attacks
+
+A tester at af60f9c killed, paused and cut off the busiest server of 7 to 10 real peers, about 107 times before the fix and as often after. Every complete record held, and the median wait for a full seal was 3.7 s against 3.9.
+The fix has a cost: where two servers came back from a round of their own just as the host died, members followed them into it in 7 of 47 trials, and in none before. The next seal then took up to 11 s, which is less than the bug cost.
+The first stall was not reproduced on real processes, and one split of 18 s after the fix was not traced.
+
 ## Cost
 
 A request and its answer for each such hail. A member that misses a muster in some other way still [waits for proof](late-09-other-late-seeds.md) before it takes its seals.

@@ -24,7 +24,13 @@ In `crates/protocol/tests/hostile/unlisted.rs`, `a_holder_waits_for_an_update_th
 `such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter` fails without the second rule.
 The controls have files that never open: `an_update_that_never_opens_keeps_nobody_out_if_another_peer_has_the_head` and `nor_does_it_if_the_blackout_has_cost_every_disk_the_heads_update`.
 
+## Attacks
+
+A second tester, at 4fb538e, kept all 18 backed updates in the first case, and with an unreadable base or head, a sleeper far ahead, a restart during the wait, and failing marks.
+But the fix had brought a hang. Where backed epochs were gone for good, survivors waited for an old checkpoint that would not open, and so lent no state to `recover`. A peer on the floor's branch no longer waits for a file from before the floor:
+`nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone` failed before.
+
 ## Cost
 
-If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file is an old one and would not help. The voters wait with it. It shows `disk` meanwhile.
+If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file would not help, unless it is from before the floor. The voters wait with it, and `recover` gets no state from it. It shows `disk` meanwhile.
 Until a quorum is back, such a peer also keeps its old journal beside the new one.

@@ -106,3 +106,25 @@ fn nor_does_it_if_the_blackout_has_cost_every_disk_the_heads_update() {
     assert!(go_on(&mut swarm));
     assert_eq!(lost_of(&swarm, &head), 1);
 }
+
+/// A peer that waits for its disk lends no state to `recover`.
+#[test]
+fn nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone() {
+    let mut swarm = Swarm::of(0, Charter { checkpoint_every: 20, ..charter() }, PEERS, |_| Box::new(Steady));
+    assert!(swarm.closes(12, RECOVERY));
+    let old = swarm.disk(0).updates.values().next().cloned().expect("it is a holder");
+    let is_past_floor =
+        |swarm: &Swarm| swarm.peer(0).anchors().newest().floor.rank.closed >= 20 && swarm.closed() >= 28;
+    assert!(swarm.run(RECOVERY, is_past_floor, |_, _| {}));
+    let head = lose_the_heads_update(&mut swarm, &[]);
+    for index in 0..PEERS {
+        swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed + 4 < head.closed);
+        swarm.disk(index).updates.insert(old.0.hash(), old.clone());
+        swarm.unlist(index, old.0.closed);
+        swarm.reboot(index);
+    }
+    pass(&mut swarm, 40);
+    for peer in swarm.peers() {
+        assert!(!matches!(peer.snapshot().assurance.waits, Some(Wait::Disk { .. })));
+    }
+}
