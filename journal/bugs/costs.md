@@ -20,6 +20,8 @@ The fall in the second was not traced. With HANG 8's fix alone, open-lexicon mad
 With the fixes of LOST 15 to 19, LATE 3 and LATE 14 too, village makes 181.9 and death-mid-round 261.8, in one run each. Those fixes add a wait: a swarm whose holders all stay away after a blackout
 [stops until one is back, or `recover`](lost-19-backed-epochs-given-up.md).
 
+At 929f8dd, with the fixes up to LOST 26 and LATE 46, village makes 182.5 and death-mid-round 255.8, in one run each.
+
 The wire version is 18. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
 refused untouched. Export its model with the old version, and begin a new run from that.
 
@@ -29,5 +31,6 @@ refused untouched. Export its model with the old version, and begin a new run fr
 | --- | --- | --- | --- |
 | 20000000..20005000 | `--add empty-folders,old-disks` | 1,000 at ec55e38, 2,500 at 089e2c2, 1,500 at 9f2ad9a | 1, by [WRONG 6](wrong-06-answers-before-catching-up.md). In 33,629 saves no sound disk deleted a saved checkpoint too soon |
 | 50000000..50002000 | | 986dcec | 0 |
+| 100000000..100007600 | in runs of 400, every third with all five kinds of disk fault | from 6e6d27b to af60f9c | 6: five were late, and one was a false alarm of the checker ([the seeds](../fuzzing.md)) |
 
 Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.

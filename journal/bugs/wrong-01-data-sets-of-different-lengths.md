@@ -74,6 +74,9 @@ Both are cases of that last test now. And a text with a varying number of paths 
 Letting what follows the last slash decide was worse. A sixth tester, at 4fb538e, had it pass shuffled web pages with a warning, pass other files in silence, and refuse sound paths. So a text is whole again, and is sketched
 under both of the earlier rules for shared folders. It is foreign only if it is so under both. The tests from `test_and_these_sound_rows_pass_too` to `test_other_files_never_pass_in_silence` have that tester's cases.
 
+A seventh, at 1c8011a, compared 43 data sets. Many `None`s used up the 32 parts, and now come last: `test_parts_that_are_none_leave_room_for_a_later_one` failed before. That last change has not been attacked.
+Sound paths that do not all begin in one folder are refused, with the expected failure `test_files_may_be_spread_over_two_disks`. That is kept, since the rule that let them pass also let wrong rows pass in silence.
+
 ## What is left
 
 One row can still have different ids at two peers, and count twice in an epoch:
@@ -84,5 +87,5 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
 - If rows differ only in parts that the fingerprint lacks. It keeps the first 32, and `save_fingerprint` warns if there may be more.
-- If each row is much like the one in whose place it is, as when numbered files are shifted by one. That is warned of.
+- If each row is much like the one in whose place it is, as when numbered files are shifted by one, or texts are a few words between slashes. That is warned of.
 - If the loop gives `sampler` or `draw` only a length, or other data than it trains on.

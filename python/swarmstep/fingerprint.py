@@ -192,7 +192,7 @@ def _rows(count: int) -> list[int]:
 
 def _read(data: Sized) -> dict[str, _Part]:
     """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
-    rows = [dict(islice(_values(_row(data, at), "", depth=4), MOST_PARTS)) for at in _rows(len(data))]
+    rows = [_first_parts(_values(_row(data, at), "", depth=4)) for at in _rows(len(data))]
     unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
     for name, kind in islice(unread.items(), 1):
         warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
@@ -203,6 +203,12 @@ def _read(data: Sized) -> dict[str, _Part]:
         ways = _without_shared_folders(values)
         parts.update(zip([name, name + OTHER_WAY], map(_part, ways), strict=False))
     return parts
+
+
+def _first_parts(values: Iterator[tuple[str, Any]]) -> dict[str, Any]:
+    """Empty parts take only the room that is left, and so still count towards the warning of a row that was cut."""
+    found = sorted(islice(values, MOST_PARTS**2), key=lambda it: isinstance(it[1], str) and not it[1])
+    return dict(found[:MOST_PARTS])
 
 
 def _without_shared_folders(rows: list[Any]) -> list[list[Any]]:

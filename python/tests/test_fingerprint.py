@@ -275,6 +275,22 @@ def test_and_so_is_one_that_comes_late_in_a_row(compare, make):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
+@pytest.mark.filterwarnings("ignore:only the first")
+def test_parts_that_are_none_leave_room_for_a_later_one(compare):
+    data = [(row // 16, [None] * 20, [None] * 20, IMAGES[row]) for row in range(ROWS)]
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: only folders that all rows share are left out")
+def test_files_may_be_spread_over_two_disks(compare):
+    ours = [f"/mnt/ann/{row * 7919}.png" for row in range(ROWS)]
+    try:
+        compare(ours, [f"/disk{row % 2}/{row * 7919}.png" for row in range(ROWS)])
+    except swarmstep.DataSetError as error:
+        raise KnownIssue("the right rows are refused") from error
+
+
 @pytest.mark.parametrize("first", [0, None])
 def test_the_organiser_is_warned_of_rows_with_more_parts_than_are_read(tmp_path, first):
     with pytest.warns(UserWarning, match="only the first"):
