@@ -20,6 +20,11 @@ The peer still stops at once if the file has changed or been cut short, and afte
 
 `a_recall_whose_read_fails_can_be_tried_again_unless_the_file_is_damaged`, in that file, failed before. The tester's case now holds.
 
+## Attacks
+
+A tester at 4fb538e had the reads fail for 10 s, for 40 s, slowly and for good, and sent SIGTERM meanwhile. The 10 s case, which ended the peer at c73ec37, now holds.
+Under lasting failures, one voter of four caught up or stopped after 65 to 95 s. With three voters the tester found [HANG 36](hang-36-unreadable-state-still-offered.md).
+
 ## Cost
 
 A peer whose reads fail for good stops a minute later than it did.

@@ -27,6 +27,11 @@ The callers' word alone would not do: in a quiet swarm any member could then rep
 They are in `crates/node/src/net/tests/moves.rs`. Three failed before: `a_peer_meets_the_one_who_has_been_given_its_address`, `a_peer_calls_back_the_one_who_has_been_given_its_address` and
 `a_peer_with_nobody_to_dial_announces_the_address_that_it_has_moved_to`. Four more have a caller lie. In the tester's cases the swarm is now together 15 to 19 s after the move, and the only dialable peer announces its new address.
 
+## Attacks
+
+A tester at 4fb538e moved the only dialable peer again and again: twice within 14 s, while it was paused, and behind a router that can be dialled from inside.
+It announced the right address within about 25 s each time, except with [a second peer in its house](#what-is-left).
+
 ## Cost
 
 One more handshake every 20 s for each dialable peer, with itself.
@@ -36,6 +41,10 @@ One more handshake every 20 s for each dialable peer, with itself.
 Behind a router that cannot be dialled from inside, a peer cannot tell a move from a member's lie. If it has nobody to dial, it keeps its old address until it is restarted. So does one whose callers disagree, for as long as they do.
 The others find it by its host name and train, but the rosters give a dead address.
 `a_peer_with_nobody_to_dial_announces_its_new_address_without_hairpinning` is expected to fail.
+
+A second peer in the same house, which has joined by the public name, is such a caller. Its connection to the old address never leaves the router, so it outlasts the move and goes on naming that address.
+The tester saw the old one still announced after 84 s and 144 s, as long as the two runs were watched, though everybody trained again within 30 s. Restarting the housemate mended it within a second.
+`a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted` is expected to fail. No fix has been tried. `successor_of` could leave out links that name the lost address, or count only each caller's newest link.
 
 From reading, a member that can be dialled can still have a false address announced, as it could before: it asks for a call back, lies about where that came from, and confirms the lie with a call of its own.
 The peer's next call to an honest member puts that right.

@@ -132,7 +132,10 @@ Its holders then set it aside, and warn. The late floor counts only until the fi
 If fewer than two of the new voters who saw it be saved are in reach, `export` gives the order's floor, and only warns of the later checkpoint. No more can be had from one member's word.
 
 A peer that has no state when an anchor comes cannot tell whether the head has the checkpoint, and forgets it. If all have, `export` gives the order's floor with no word of it, though it keeps a later file.
-The expected failure is `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state`. A training loop's `saved` goes by its own seal's lineage, so it stops naming the checkpoint after 16 musters.
+The expected failure is `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state`.
+
+A training loop's `saved` goes by its own seal's lineage, so it falls to `None` after 16 musters, though the peer still keeps the checkpoint. The expected failure is
+`a_user_is_told_what_was_saved_late_after_more_musters_than_a_lineage_remembers`, in `crates/node/src/status/backing.rs`.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

@@ -1,15 +1,16 @@
-//! Ordinary nodes meet one whose loop is the test's own, and which damages every chunk that it sends.
+//! Ordinary nodes meet one whose loop is the test's own, and which damages or cannot read every chunk that it sends.
 
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::mpsc::{self, Sender};
 
-use swarmstep_protocol::{Action, Assurance, Charter, Manifest, Note, Refusal, Samples, Seal, Staleness};
+use swarmstep_protocol::{Action, Assurance, Charter, Manifest, Note, Payload, Refusal, Samples, Seal, Staleness};
 use swarmstep_tensor::{Codec, Model};
 use swarmstep_trust::Organiser;
 
 use super::actions::page;
 use super::*;
+use crate::disk::Page;
 use crate::{NoTrainer, Node};
 
 /// Only a failing test waits this long.
@@ -135,4 +136,50 @@ async fn a_pause_that_only_the_wall_clock_shows_ends_the_backing() {
     driver.ticked_at = driver.ticked_at.before_pause(Duration::from_secs(45));
     driver.tick(driver.clock.now());
     assert_eq!(driver.peer.snapshot().assurance.backed, None);
+}
+
+/// Runs a donor whose every read for a send fails. True if it gives up before `reads` have failed.
+async fn gives_up_within(mut driver: Driver, folder: &Path, reads: u32) -> bool {
+    let unreadable = Page::new(state().remove(0));
+    Shelf::new(folder.into()).put(&unreadable).unwrap();
+    // It is open for writing only, so reads fail.
+    unreadable.replace_file(std::fs::File::create(folder.join("empty")).unwrap());
+    let (mut failed, mut deadline) = (0, driver.clock.now() + PATIENCE);
+    while failed < reads && !driver.stopped && driver.clock.now() < deadline {
+        let event = match timeout(Duration::from_millis(20), driver.next_input()).await {
+            Ok(Input::Net(event)) => driver.translate(event),
+            Ok(Input::Worker(report)) => report.ok(),
+            Ok(Input::Leave) | Err(_) => None,
+        };
+        event.into_iter().for_each(|event| driver.peer.handle(driver.clock.now(), event));
+        driver.peer.tick(driver.clock.now());
+        while let Some(mut action) = driver.peer.poll() {
+            if let Action::Send { payload: Some(payload), .. } = &mut action {
+                *payload = Payload::new(unreadable.clone());
+                (failed, deadline) = (failed + 1, driver.clock.now() + PATIENCE);
+            }
+            driver.stopped |= driver.perform(action).is_err();
+        }
+    }
+    assert!(failed > 0, "nobody asked for a chunk");
+    failed < reads
+}
+
+/// It may stop, or stop offering that state. A recall is given up after 60 failures.
+#[tokio::test]
+#[should_panic(expected = "known issue HANG 36")]
+async fn a_donor_gives_up_a_state_that_it_cannot_read() {
+    let home = tempfile::tempdir().unwrap();
+    let (_leave, asked) = watch::channel(false);
+    let donor = config(&home.path().join("donor"), Some(state()), Vec::new());
+    disk::identity_from(&donor.folder, FOUNDERS_SECRET).unwrap();
+    disk::make_founder(&donor.folder).unwrap();
+    let donor =
+        Driver::start(donor, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), asked).await.unwrap();
+    let needy = config(&home.path().join("needy"), None, vec![donor.network.listen_address()]);
+    let needy = tokio::task::spawn_blocking(|| Node::start(needy, None::<NoTrainer>, ()).unwrap()).await.unwrap();
+    let has_given_up = gives_up_within(donor, home.path(), 100).await;
+    needy.handle().leave();
+    tokio::task::spawn_blocking(|| needy.wait().unwrap()).await.unwrap();
+    assert!(has_given_up, "known issue HANG 36: it hangs up on the asker, who comes back and asks again");
 }

@@ -91,3 +91,82 @@ impl Backing {
 fn is_old(at: Moment, now: Moment) -> bool {
     now.since(at) > FROZEN
 }
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_protocol::{
+        AnchorId, AnchorLog, Ballot, Body, BytesPerSecond, Card, Charter, Eras, FakeSigner, Lineage, Manifest, PeerId,
+        PeerKey, Rank, Roster, RoundId, Samples, Signer, Staleness, UncheckedProposal, UncheckedSeal,
+    };
+    use swarmstep_tensor::{Chunk, Codec, Hash, Model};
+
+    use super::*;
+
+    const KEY: PeerKey = PeerKey([1; 32]);
+    /// How many branches a lineage remembers, up to the anchored head's.
+    const REMEMBERED: u8 = 16;
+
+    fn charter() -> Charter {
+        let model = Model::flat(8, 0.1);
+        Charter {
+            name: "late".into(),
+            initial_state: Manifest(model.cut(&[0.0; 8]).iter().map(Chunk::hash).collect()),
+            model,
+            target: Samples(10),
+            rows: None,
+            staleness: Staleness::Zero,
+            checkpoint_every: 1,
+            gradient_limit: 1.0,
+            codec: Codec::F32,
+            founder: KEY,
+            go_on_alone: false,
+            fingerprint: None,
+        }
+    }
+
+    /// The seal of this epoch in a history in which each epoch takes a muster. A recovery comes after the first.
+    fn mustered(epoch: u8) -> Seal {
+        let (genesis, at) = (Seal::genesis(&charter()), |epoch: u8| Epoch(epoch.into()));
+        let lineage = (epoch.saturating_sub(REMEMBERED)..epoch).fold(Lineage::default(), |lineage, from| {
+            lineage.fork(RoundId(Hash([from + 1; 32])), Rank { epoch: at(from), ..Rank::default() })
+        });
+        let id = PeerId { key: KEY, incarnation: 0 };
+        let card = Card {
+            contact: id.into(),
+            uplink: BytesPerSecond(0),
+            checkpoints: Vec::new(),
+            disk_failed: false,
+            invitation: None,
+            wakes: 0,
+            started: None,
+        };
+        let proposal = UncheckedProposal::new(Body {
+            epoch: at(epoch),
+            lineage,
+            deciders: vec![id],
+            roster: Roster::default().succeed([card], at(epoch)),
+            bases: vec![genesis.state_root()],
+            floor: genesis.rank(),
+            eras: Eras { order: (epoch > 1).into(), rollback: 0 },
+            ..Body::clone(&genesis)
+        });
+        let votes = [Some(FakeSigner(KEY).sign(&Ballot(0).digest(proposal.hash())))].into();
+        UncheckedSeal { proposal, ballot: Ballot(0), votes }.check(&charter(), &FakeSigner(KEY)).unwrap()
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue LOST 18")]
+    fn a_user_is_told_what_was_saved_late_after_more_musters_than_a_lineage_remembers() {
+        let (mut backing, late) = (Backing::default(), mustered(1).checkpoint());
+        let recovery =
+            AnchorBody { id: AnchorId { era: 1, number: 0 }, ..AnchorLog::new(&charter(), KEY).newest().clone() };
+        let mut saved_after = |musters: u8| {
+            let seal = mustered(1 + musters);
+            backing.follow(&recovery, Some(late));
+            backing.announce(Moment::now(), &seal, Assurance { saved: Some(late), ..Assurance::default() });
+            backing.saved_before(&seal)
+        };
+        assert_eq!(saved_after(REMEMBERED - 1), Some(Epoch(1)));
+        assert!(saved_after(REMEMBERED) == Some(Epoch(1)), "known issue LOST 18: the loop's `saved` falls to none");
+    }
+}

@@ -120,3 +120,17 @@ async fn a_peer_with_nobody_to_dial_announces_its_new_address_without_hairpinnin
     let (announced, new) = called_elsewhere_without_hairpinning().await;
     assert!(announced == Some(new), "known issue LATE 45: it keeps the old one");
 }
+
+/// A housemate's connection through the router outlasts the move, as one through a relay does.
+#[tokio::test]
+#[should_panic(expected = "known issue LATE 45")]
+async fn a_peer_announces_its_new_address_though_a_connection_to_the_old_one_has_lasted() {
+    let (peer, old) = dialable().await;
+    let _housemate = caller_at(&old).await;
+    assert_eq!(after_a_check(&peer).await, Some(old.address));
+    old.lead_to(nowhere());
+    let new = Relay::to(peer.address, FAST).await;
+    let _caller = caller_at(&new).await;
+    after_a_check(&peer).await;
+    assert!(after_a_check(&peer).await == Some(new.address), "known issue LATE 45: it keeps the old one");
+}
