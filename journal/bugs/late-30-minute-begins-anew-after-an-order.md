@@ -36,6 +36,8 @@ Both seeds pass. The models have no waits for a minute, so they say nothing of t
 
 A lone peer that an order gives a state musters 1.5 s later.
 
+A peer that skips the wait while most others do not names no wait meanwhile: [LATE 49](late-49-silent-wait-after-a-seat.md).
+
 ## Attacks
 
 A tester who had not written the fix tried it on real processes at e48ece8. In six rollbacks and two recoveries a peer was paused or killed just after the order. All were backed within 11 s.

@@ -19,6 +19,9 @@ The seed was lucky, since its state is about as large as an update. In the test'
 
 So the bug is older than 0c8a5b6, where the seed fails in the same way.
 
+Seed 100006016 at 4fb538e, with no faults added, is the same bug. The only dialable peer of five had 13 Mbit/s, and another's disk was full for 41 s. That peer tried no mark from 4 s before it had room until 70 s after, and named no lag.
+At 0c8a5b6 the seed passes, since its seals fall otherwise and the peer is still near enough when it has room.
+
 ## Cause
 
 Two rules wait for each other.
