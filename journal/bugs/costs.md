@@ -31,6 +31,6 @@ refused untouched. Export its model with the old version, and begin a new run fr
 | --- | --- | --- | --- |
 | 20000000..20005000 | `--add empty-folders,old-disks` | 1,000 at ec55e38, 2,500 at 089e2c2, 1,500 at 9f2ad9a | 1, by [WRONG 6](wrong-06-answers-before-catching-up.md). In 33,629 saves no sound disk deleted a saved checkpoint too soon |
 | 50000000..50002000 | | 986dcec | 0 |
-| 100000000..100007600 | in runs of 400, every third with all five kinds of disk fault | from 6e6d27b to af60f9c | 6: five were late, and one was a false alarm of the checker ([the seeds](../fuzzing.md)) |
+| 100000000..100007600 | in runs of 400, every third with all five kinds of disk fault | from 6e6d27b to af60f9c | 6: five were late or named no wait, and one was a false alarm of the checker ([the seeds](../fuzzing.md)) |
 
 Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.

@@ -28,6 +28,8 @@ A tester tried that at cdce093. With one stale peer `revoke` only warns, and wit
 But those checks rule out a later handover, not a later order. Two old voters who had missed a recovery passed them, `revoke` said "No voter is revoked now" of three of the new voters, and the saving ended, in 2 runs of 2.
 Now it only warns if its folder lists an order that no peer in reach has. A folder that was copied or restored since its last order may lack one, so it never says that no voter is revoked.
 
+At 1c8011a a tester saw `revoke` only warn among peers that had missed a recovery, and from a copied folder. With the voters in reach it still counted them, also after a rollback and a recovery.
+
 ## Tests
 
 `two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.

@@ -74,6 +74,9 @@ From reading, a restarted peer that had the order's head could do without an unr
 A fourth tester lost seven or eight backed epochs with `--force --offline`, whose request cannot be moved on once it is signed. The command now stops if the quorum has backed more since:
 `a_recovery_that_is_signed_already_no_longer_holds_…` failed before.
 
+At 1c8011a a tester restarted two voters 38 times, and both still called the late checkpoint saved and exported it. Holders that met a rival branch's anchors stopped naming it. The guard on `export` has a cost: until the floor moves,
+replacing a later file takes `--force` also if that came from `export --newest`, or a rollback has undone it. One `export` after a recovery that gave up a checkpoint found no copy of the floor. That did not come again, and was not traced.
+
 ## What is called saved meanwhile
 
 An order has no receipts, so a peer that took one forgot what it had seen be saved beyond the order's floor. Until three of the new voters had signed for that again, `saved` fell to none.
@@ -136,6 +139,7 @@ The expected failure is `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_
 
 A training loop's `saved` goes by its own seal's lineage, so it falls to `None` after 16 musters, though the peer still keeps the checkpoint. The expected failure is
 `a_user_is_told_what_was_saved_late_after_more_musters_than_a_lineage_remembers`, in `crates/node/src/status/backing.rs`.
+By reading, a further `recover` goes by the lineage too. After 19 restarts it said that the checkpoint was given up, in three runs of three, and both peers then forgot it. That has no test of its own.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

@@ -1,6 +1,6 @@
 # LOST 26: a holder that could not open one update took a sleeper's branch and deleted its journal
 
-**Fixed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to.
+**Narrowed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to. It also waits for one that cannot help, and that blocks `recover`.
 
 ## How it showed
 
@@ -27,10 +27,17 @@ The controls have files that never open: `an_update_that_never_opens_keeps_nobod
 ## Attacks
 
 A second tester, at 4fb538e, kept all 18 backed updates in the first case, and with an unreadable base or head, a sleeper far ahead, a restart during the wait, and failing marks.
-But the fix had brought a hang. Where backed epochs were gone for good, survivors waited for an old checkpoint that would not open, and so lent no state to `recover`. A peer on the floor's branch no longer waits for a file from before the floor:
-`nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone` failed before.
+But the fix had brought a hang. Where backed epochs were gone for good, survivors waited for an old checkpoint that would not open, and so lent no state to `recover`.
+
+929f8dd had a peer on the floor's branch wait for no file from before the floor, which ended that hang. A third tester then lost 7 of 29 backed updates: a holder that had yet to store the floor
+fetched it from another, and no longer waited for the older state that its journal begins with. So that change is undone.
 
 ## Cost
 
-If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file would not help, unless it is from before the floor. The voters wait with it, and `recover` gets no state from it. It shows `disk` meanwhile.
+If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file would not help. The voters wait with it, and `recover` gets no state from it. It shows `disk` meanwhile.
 Until a quorum is back, such a peer also keeps its old journal beside the new one.
+
+## What is left
+
+If backed epochs are gone for good and every survivor has an old file that does not open, `recover` finds no sound state. It works once that file is moved away.
+The expected failure is `nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone`. A peer might stop waiting if its own disk has a sound copy of the floor, or lend its state while it waits. Neither has been tried.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use super::checks::Retry;
 use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
-use crate::anchor::Tier;
 use crate::branch::Rank;
 use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
@@ -157,10 +156,7 @@ impl Checkpoints {
     fn may_lead_beyond(&self, cx: &Context, unlisted: Epoch, ours: &Seal) -> bool {
         let anchor = cx.anchors.newest();
         let may_have_head = unlisted >= anchor.head.epoch || self.journal.has(anchor.head);
-        // No file from before the floor is on the way from there to the head.
-        let is_passed = unlisted < anchor.floor.rank.epoch && anchor.tier(ours) > Tier::BelowFloor;
-        let may_have_backed = anchor.lacks_lasting(ours) && !is_passed;
-        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || may_have_backed)
+        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || anchor.lacks_lasting(ours))
     }
 
     /// Begins on the best state that the disk can give, if the peer needs one and has none as good.
