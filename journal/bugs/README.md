@@ -65,7 +65,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 34](wrong-34-undone-epochs-in-the-status.md) | after a long rollback the status kept undone epochs, and blamed a split | fixed |
 | [WRONG 35](wrong-35-frozen-ignored.md) | `frozen = []` was ignored in a run that starts from an export | fixed |
 | [WRONG 36](wrong-36-audit-counts-a-lost-branch.md) | after a restart or a rollback, `audit` counted a lost branch's epochs as kept | fixed |
-| [WRONG 38](wrong-38-scale-lost-behind-a-wrapper.md) | behind a wrapper, `GradScaler`'s scale stayed in the gradients | **narrowed** |
+| [WRONG 38](wrong-38-scale-lost-behind-a-wrapper.md) | behind a wrapper, `GradScaler`'s scale stayed in the gradients | fixed |
 | [WRONG 39](wrong-39-wrapper-tells-an-old-epoch.md) | after `skip()` on Lightning's wrapper, it told an old epoch for good | fixed |
 | [WRONG 41](wrong-41-undone-called-given-up.md) | `recover` warned of the loss of epochs that a rollback had undone | fixed |
 

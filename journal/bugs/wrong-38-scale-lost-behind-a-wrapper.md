@@ -1,6 +1,6 @@
 # WRONG 38: behind a wrapper, `GradScaler`'s scale stayed in the gradients
 
-**Narrowed.** `step` finds the scale wherever the scaler has put it. A caught Ctrl-C in a wrapper's own code can still leave one gradient scaled.
+**Fixed.** `step` finds the scale wherever the scaler has put it, and drops a batch that the scaler wrongly takes to be unscaled.
 
 ## How it showed
 
@@ -29,14 +29,14 @@ A wrapper that forwards no attributes never passes on a step that the scaler ski
 A third, at cdce093, found that this raised for a scaler that is disabled: `test_a_scaler_that_is_disabled_may_be_given_one_too`. And after a caught Ctrl-C behind a wrapper that forwards nothing, the scaler took the next gradient
 to be unscaled already. A `step` that raises now tells it otherwise: `test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_gradient_is_unscaled`. Both failed before. Only torch 2.16 was tried.
 
-## Cost
-
-A walk up the stack in each step. It rests on two names in that method, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
-
-## What is left
-
 A fourth tester, at 4fb538e, sent about 450 interrupts at random to each of several loops. Only a loop that gave its own scaler a wrapper that forwards nothing, such as Accelerate's, took wrong steps: 18 in 914 interrupts.
 One that comes inside `GradScaler.step` and outside ours leaves the scaler believing that it has unscaled the next gradient. By reading, PyTorch's optimizers fare the same.
-The expected failure is `test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code`.
 
-In a trial, `zero_grad` corrected the scaler's private record, and no step of 685 was wrong. That leaves the first step open, and has not been tested with a wrapper of two optimizers, so it is not in the code yet.
+Behind such a wrapper a hook now notes which of the scaler's records were there at the last backward pass (`_Unscalings`). A step that comes with one of those is dropped.
+So is the first step of each scaler, since nothing was noted before it. `test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code` and `test_and_if_it_came_before_the_wrapper_had_passed_the_step_on` failed before.
+
+## Cost
+
+A walk up the stack in each step. It rests on two names in that method and on the scaler's private records, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
+
+Behind a wrapper that forwards nothing, each parameter gets a hook, and each scaler loses its first batch. So a loop that makes a new scaler for every batch counts none, and is warned.

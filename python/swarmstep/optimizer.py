@@ -71,6 +71,7 @@ class Optimizer(Member, torch.optim.Optimizer):
     # `step` has two wrappers.
     _STEP_DEPTH = 3
     _grad_scale: torch.Tensor | None = None
+    _unscalings: "_Unscalings | None" = None
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -197,7 +198,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             warnings.warn(
                 "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=4
             )
-        flaw = _flaw(bool(parts), mean_loss, bool(overflowed))
+        flaw = self._doubt_the_scaler() or _flaw(bool(parts), mean_loss, bool(overflowed))
         self._dropped = self._dropped + 1 if flaw else 0
         if self._dropped == (OVERFLOWS_BEFORE_WARNING if overflowed else DROPS_BEFORE_WARNING):
             message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw}"
@@ -258,6 +259,19 @@ class Optimizer(Member, torch.optim.Optimizer):
         is_scaled = call["optimizer_state"]["stage"].name == "READY"
         return getattr(call["optimizer"], "found_inf", overflowed), call["self"].get_scale() if is_scaled else None
 
+    def _doubt_the_scaler(self) -> str | None:
+        """Why the gradients may still be scaled, though a GradScaler believes that it has unscaled them.
+
+        Its `step` unscales them for a wrapper that forwards nothing. If an interrupt then ends that call, the scaler
+        takes the next batch's to be unscaled too.
+        """
+        call = _scalers_call()
+        if call is None or getattr(call["optimizer"], "_step_supports_amp_scaling", False):
+            return None
+        if self._unscalings is None:
+            self._unscalings = _Unscalings([ours for _, ours in self._trained])
+        return self._unscalings.doubt(call["self"], call["optimizer_state"])
+
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
         if self._sampler is not None and samples is None:
             return self._sampler.take(batches)
@@ -302,6 +316,31 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
             group.update(shown)
+
+
+class _Unscalings:
+    """Notices a backward pass that comes after a GradScaler has unscaled. Each unscaling leaves a new record there."""
+
+    def __init__(self, parameters: list[torch.Tensor]) -> None:
+        self._scaler: torch.amp.GradScaler | None = None
+        self._outdated: list[object] = []
+        for parameter in parameters:
+            # Only one that requires a gradient takes a hook, and the loop may turn that on later.
+            required = parameter.requires_grad
+            parameter.requires_grad_().register_post_accumulate_grad_hook(self._outdate)
+            parameter.requires_grad_(required)
+
+    def _outdate(self, _: torch.Tensor) -> None:
+        states = self._scaler._per_optimizer_states.values() if self._scaler else ()
+        self._outdated = [state["found_inf_per_device"] for state in states]
+
+    def doubt(self, scaler: torch.amp.GradScaler, state: dict[str, Any]) -> str | None:
+        known, self._scaler = self._scaler, scaler
+        if known is not scaler:
+            return "the GradScaler is new: make one before the loop, and keep it"
+        if any(state["found_inf_per_device"] is record for record in self._outdated):
+            return "backward() came after the GradScaler had unscaled the gradients"
+        return None
 
 
 def _scalers_call() -> dict[str, Any] | None:

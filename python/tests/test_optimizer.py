@@ -8,7 +8,7 @@ from types import SimpleNamespace
 import pytest
 import swarmstep
 import torch
-from runs import KnownIssue, command, wait_until
+from runs import command, wait_until
 from safetensors.torch import load_file
 from torch import nn
 from torch.utils.data import DataLoader
@@ -217,7 +217,6 @@ def test_after_an_interrupt_behind_a_wrapper_that_forwards_nothing_the_next_grad
     assert_is_sgd(original, model, optimizer)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 38: an interrupt outside our step is not seen")
 def test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code(office):
     original, model, optimizer, batches = begin(office)
     scaler, interrupts = torch.amp.GradScaler("cpu", init_scale=2.0**4), [KeyboardInterrupt]
@@ -235,10 +234,28 @@ def test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code(office):
             scaler.update()
         except KeyboardInterrupt:
             optimizer.zero_grad()
-    try:
-        assert_is_sgd(original, model, optimizer)
-    except AssertionError as error:
-        raise KnownIssue("the next gradient was sealed with its scale") from error
+    assert_is_sgd(original, model, optimizer)
+
+
+@pytest.mark.parametrize("interrupted", [{0}, {2}, {2, 3}], ids=["first", "later", "twice"])
+def test_and_if_it_came_before_the_wrapper_had_passed_the_step_on(office, interrupted):
+    original, model, optimizer, batches = begin(office)
+    scaler, calls = torch.amp.GradScaler("cpu", init_scale=2.0**4), iter(range(10**6))
+
+    def step():
+        if next(calls) in interrupted:
+            raise KeyboardInterrupt
+        optimizer.step()
+
+    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=step)
+    while optimizer.epoch < 3:
+        try:
+            scaler.scale(model(next(batches))).backward()
+            scaler.step(wrapper)
+            scaler.update()
+        except KeyboardInterrupt:
+            optimizer.skip()
+    assert_is_sgd(original, model, optimizer)
 
 
 def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
