@@ -327,7 +327,7 @@ class _Unscalings:
         for parameter in parameters:
             # Only one that requires a gradient takes a hook, and the loop may turn that on later.
             required = parameter.requires_grad
-            parameter.requires_grad_().register_post_accumulate_grad_hook(self._outdate)
+            parameter.requires_grad_().register_post_accumulate_grad_hook(self._outdate)  # type: ignore[no-untyped-call]
             parameter.requires_grad_(required)
 
     def _outdate(self, _: torch.Tensor) -> None:
