@@ -435,3 +435,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | LOST 18's expected failure for `export` becomes a test in `visit/tests/late_floor.rs` | In part: its peers said only that the checkpoint was a late floor, which may be a lock's. Now they also say that they saw it saved | Yes, checked by reading. It still demands epoch 3, and now also that it is called saved and that `--epoch` gives it. A new test demands that a late floor which may be only a lock's is not exported |
 | `test_and_a_machines_own_folder…` allowed a warning in cd24b8d (WRONG 1) | No | **Looser**, a reviewer found. The code is mended, and the test is back as it was. That commit's test of other folders, which demanded a warning, now demands a warning or a refusal |
 | A voter that signed the last anchor as it quit, and has been started since, counts as stopped when a head goes back (CHECK 7) | Yes: it said that no voter had stopped when all four had | Yes, checked. The record shows all four told to quit, signing two anchors as they left, and restarted before the next. The new rule adds only such a voter, and excuses only the next anchor. The checks of floors, quorums and forks are unchanged |
+| The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | not yet |

@@ -305,6 +305,12 @@ One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
 
 Nothing saved was lost in it. Eight backed updates were, four at each of two blackouts, since the storm took them from every disk. That is what is left of [LOST 19](bugs/lost-19-backed-epochs-given-up.md#what-is-left).
 
+At 0e61a4b the checker again blamed what the rules allow. Nothing saved was lost.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 110000658 | none | called an update backed that was left at 193.0 s, though voter far0-6 ran | A blackout and harmed disks took that one backed update from everybody. The voter had never had it, and only helped to finish an anchor that was locked before: [CHECK 8](bugs/check-08-old-lock-finished-after-a-restart.md) | mended |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -42,6 +42,14 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: 
         if had.is_some_and(|had| had.era != left.era) || forks.has(left.era, f64::MAX) {
             continue;
         }
+        // An anchor that was locked before a blackout must be finished after it, though nobody has its head any more.
+        let is_old_lock = |had: &Anchored| {
+            let before = lost_at_s(lines, history, left_s, has_it).and_then(|t| history.anchors(f64::MIN..=t).last());
+            before.is_some_and(|(_, before)| (had.era, had.number) <= (before.era, before.number + 1))
+        };
+        if had.is_some_and(is_old_lock) {
+            continue;
+        }
         let has_run = |peer: &Name| !stops_s.get(peer).into_iter().flatten().any(|t| (update.t..=left_s).contains(t));
         let should_know = |peer: &&Name| had.is_none_or(|had| had.signers.contains(peer)) && has_run(peer);
         if let Some(voter) = left.signers.iter().find(should_know) {
@@ -49,4 +57,25 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: 
             findings.blame(FreshAnswers, line, epoch, evidence);
         }
     }
+}
+
+/// When the first peer started after the last time that all were stopped, unless one has had the update since.
+fn lost_at_s(lines: &[Line], history: &History, until_s: f64, has_it: impl Fn(Digest) -> bool) -> Option<f64> {
+    let (mut alive, mut lost_at_s) = (HashSet::new(), None);
+    for line in lines.iter().take_while(|line| line.t <= until_s) {
+        let Some(peer) = &line.peer else { continue };
+        match line.entry {
+            Entry::Online => {
+                lost_at_s = alive.is_empty().then_some(line.t).or(lost_at_s);
+                alive.insert(peer);
+            }
+            Entry::Offline { how } if how != Exit::Sleep => _ = alive.remove(peer),
+            Entry::Applied { seal, .. } | Entry::CaughtUp { seal, .. } | Entry::Journaled { seal, .. } => {
+                lost_at_s.take_if(|_| has_it(seal));
+            }
+            Entry::Stored { epoch, state } if history.checkpoint(epoch, state).is_some_and(&has_it) => lost_at_s = None,
+            _ => {}
+        }
+    }
+    lost_at_s
 }

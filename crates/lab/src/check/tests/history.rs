@@ -393,6 +393,35 @@ fn an_update_that_was_told_as_backed_is_lost_only_with_the_voters_that_had_it() 
 }
 
 #[test]
+fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update() {
+    let rest = &FIVE[..4];
+    let is_blamed = |how, brought: Option<Entry>, anchors: u64| {
+        let mut script = five();
+        script.add(51.0, "u", Entry::Offline { how: Exit::Kill });
+        script.close(53.0, "b7", "a6", rest);
+        add_anchor(&mut script, 53.5, signed_by(rest, anchor(4, "b7", "a2", FIVE)));
+        script.add(54.0, "p", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
+        script.all(55.0, ALL, Entry::Offline { how: Exit::Kill });
+        script.add(55.0, "s", Entry::Offline { how });
+        script.all(56.0, FIVE, Entry::Online);
+        if let Some(entry) = brought {
+            script.add(56.1, "p", entry);
+        }
+        (0..anchors).for_each(|nth| add_anchor(&mut script, 57.0 + nth as f64, anchor(5 + nth, "b7", "a2", FIVE)));
+        script.close(60.0, "a7", "a6", FIVE);
+        add_anchor(&mut script, 60.5, signed_by(&["p", "q", "r", "u"], anchor(5 + anchors, "a7", "a2", FIVE)));
+        script.close(70.0, "a8", "a7", FIVE);
+        check(&script.record()).iter().any(|it| it.evidence.contains("though voter u ran"))
+    };
+    assert!(is_blamed(Exit::Sleep, None, 1), "a sleeper had it");
+    for entry in [Entry::Journaled { epoch: 7, seal: seal("b7") }, stored("b7"), caught_up("b7")] {
+        assert!(is_blamed(Exit::Kill, Some(entry), 1), "a peer brought it back");
+    }
+    assert!(is_blamed(Exit::Kill, None, 2), "only one anchor can have been locked before");
+    assert!(!is_blamed(Exit::Kill, None, 1));
+}
+
+#[test]
 fn a_backed_answer_needs_an_anchor_of_the_last_minute() {
     let mut script = five();
     script.close_all('a', 7..=12, FIVE);
