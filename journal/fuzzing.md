@@ -310,6 +310,7 @@ At 0e61a4b the checker again blamed what the rules allow. Nothing saved was lost
 | seed | added | the checker said | cause | now |
 | --- | --- | --- | --- | --- |
 | 110000658 | none | called an update backed that was left at 193.0 s, though voter far0-6 ran | A blackout and harmed disks took that one backed update from everybody. The voter had never had it, and only helped to finish an anchor that was locked before: [CHECK 8](bugs/check-08-old-lock-finished-after-a-restart.md) | mended |
+| 110001707 | none | an anchor's head goes back, though no voter has stopped, at 18.2 s | The sole voter made one anchor as it quit and locked the next, which it finished after its restart, on an old disk: [CHECK 8](bugs/check-08-old-lock-finished-after-a-restart.md). It fails in the same way at 0c8a5b6 | mended |
 
 ## Wrong guesses
 

@@ -19,20 +19,29 @@ The fuzzer found it at 0e61a4b. `lab fuzz --seeds 110000658` said: "called an up
 
 So a blackout lost one backed epoch, which [the promises](../../docs/promises.md) allow, and one that was not backed. Nothing saved was lost.
 
+Seed 110001707 gave [CHECK 7](check-07-votes-of-a-quitting-peer.md)'s message, and does so at 0c8a5b6 too. Its sole voter was told to quit at 14.1 s. As it left it sealed epoch 4, made anchor 11 and locked anchor 12.
+It started at 16.5 s with its stored states put back, finished anchor 12, and made anchor 13, whose head is epoch 0. That epoch 4 had been told to nobody.
+An earlier blackout with the same fault had lost three backed updates, which is what is left of [LOST 19](lost-19-backed-epochs-given-up.md#what-is-left).
+
 ## Cause
 
 A locked anchor may have been made already, so the voters must finish it, whether or not they still have its head. `crates/lab/src/check/backing.rs` took every signer of an anchor to have its head.
 It also took far0-6 to have run since epoch 8, as it had not been stopped since.
+And `anchors.rs` saw no stop between anchors 11 and 13: the order to quit came before the first, and the new process signed the second.
 
 ## Fix
 
 The signers of an anchor need not have the update if all peers were stopped at once, that anchor is the next after those made before, and no peer has stored, read back, applied or caught up to the update since.
 
+A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since.
+
 ## Tests
 
 `a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update`, in `crates/lab/src/check/tests/history.rs`, failed before.
-The voter is still blamed if a peer only slept, if one brought the update back, or if a second anchor had it. The seed passes, and plays out as before.
+The voter is still blamed if a peer only slept, if one brought the update back, or if a second anchor had it.
+
+`a_head_may_go_back_after_voters_that_all_quit_have_restarted_and_finished_an_old_anchor`, there too, failed before, and has five cases that are still blamed. Both seeds pass, and play out as before.
 
 ## Cost
 
-The checker [lets this pass](../changed-tests.md). The peers and the simulator are unchanged.
+The checker [lets these two cases pass](../changed-tests.md). The peers and the simulator are unchanged.

@@ -160,10 +160,16 @@ impl<'a> Log<'a> {
                 last.signers.contains(name) && voter.back_from_quit_at_s.is_some_and(|at_s| at_s >= last_s);
             signed_as_it_quit || voter.stopped_at_s.is_some_and(|at_s| at_s >= voted_from_s)
         };
+        // Or they locked the last as they quit, after signing the one before, and finished it once they were all back.
+        let has_restarted = |name: &Name| {
+            let back_at_s = self.voters.get(name).and_then(|voter| voter.back_from_quit_at_s);
+            its_voters.signers.contains(name) && back_at_s.is_some_and(|at_s| at_s >= voted_from_s)
+        };
         if history.descends(last.head, anchor.head)
             && !history.descends(anchor.head, last.head)
             && its_voters.voters == last.voters
             && !last.voters.iter().any(has_stopped)
+            && !anchor.signers.iter().all(has_restarted)
         {
             faults.push("has a head that goes back from the last one, though no voter has stopped".into());
         }

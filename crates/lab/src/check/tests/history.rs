@@ -316,6 +316,25 @@ fn a_head_may_go_back_after_the_restart_of_a_voter_that_signed_the_last_anchor_a
 }
 
 #[test]
+fn a_head_may_go_back_after_voters_that_all_quit_have_restarted_and_finished_an_old_anchor() {
+    let is_blamed = |how, signers: &[&str], (back, back_at_s): (&[&str], f64), anchors: u64| {
+        let mut script = five();
+        script.all(51.0, FIVE, Entry::Offline { how });
+        add_anchor(&mut script, 51.2, signed_by(signers, anchor(4, "a6", "a2", FIVE)));
+        script.all(back_at_s, back, Entry::Online);
+        (0..anchors).for_each(|nth| add_anchor(&mut script, 53.0 + nth as f64, anchor(5 + nth, "a6", "a2", FIVE)));
+        add_anchor(&mut script, 56.0, anchor(5 + anchors, "a5", "a2", FIVE));
+        check(&script.record()).iter().any(|it| it.evidence.contains("no voter has stopped"))
+    };
+    assert!(is_blamed(Exit::Quit, FIVE, (FIVE, 51.1), 1), "their new processes signed both");
+    assert!(is_blamed(Exit::Quit, FIVE, (&FIVE[..4], 52.0), 1), "one is still leaving");
+    assert!(is_blamed(Exit::Quit, &FIVE[..4], (FIVE, 52.0), 1), "one did not sign");
+    assert!(is_blamed(Exit::Sleep, FIVE, (FIVE, 52.0), 1), "they have forgotten nothing");
+    assert!(is_blamed(Exit::Quit, FIVE, (FIVE, 52.0), 2), "only one anchor can have been locked before");
+    assert!(!is_blamed(Exit::Quit, FIVE, (FIVE, 52.0), 1));
+}
+
+#[test]
 fn a_fork_is_excused_only_by_more_old_disks_than_the_voters_bear() {
     let forked = |victims: &[&str], how, age_s| {
         let mut script = five();
