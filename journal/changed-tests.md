@@ -437,3 +437,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | A voter that signed the last anchor as it quit, and has been started since, counts as stopped when a head goes back (CHECK 7) | Yes: it said that no voter had stopped when all four had | Yes, checked. The record shows all four told to quit, signing two anchors as they left, and restarted before the next. The new rule adds only such a voter, and excuses only the next anchor. The checks of floors, quorums and forks are unchanged |
 | The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | not yet |
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | not yet |
+| Two expected failures of LOST 18 become tests: `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` and `a_user_is_told_what_was_saved_late_…` | No. They are mended, and demand what they did | not yet |

@@ -109,6 +109,20 @@ But two voters can never move the floor, and after 16 restarts of one of them th
 
 `it_outlasts_more_musters_than_a_lineage_remembers` and `a_recoverys_floor_replaces_a_later_export_only_by_force_…` failed before.
 
+### After many musters
+
+Three things still went by the lineage, which forgets the checkpoint after 16 musters, or by a state that the peer may not have yet. Each now goes by a *descent*: the checkpoint, with the last anchored head that is known to have it.
+
+- **A further `recover` said that the checkpoint was given up, and both peers then forgot it**, after 19 restarts, in three runs of three. A peer that calls it saved at an anchor thereby says that this anchor's head has it.
+  So the draft gives it up only if its own head is not known to have it by that. One peer's word settles only its own claim, so a liar cannot hide another's. The peers carry the descent through the order.
+- **A peer that had no state when an anchor came forgot it.** Now the checkpoint is in doubt, and is called saved to nobody. It is taken up again once the head's branch, or the peer's state, shows that the head has it.
+  A rollback or a new floor ends the doubt for good.
+- **A training loop's `saved` fell to `None`.** Now the node remembers the last announced seal that is known to have the checkpoint. The loop is told of it if its own seal leads to that one, and is not before the checkpoint.
+
+The tests are in `visit/tests/late_floor.rs`, from `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` on, and in `crates/node/src/status/backing.rs`. Six failed before.
+`two_voters_call_it_saved_after_many_restarts_with_no_state_and_a_further_recovery` plays the story with whole peers. It was also played once on real processes: after 16 restarts and a further `recover`, nothing was said to be given up, and the checkpoint was still saved and exported.
+No message, file, vote, tier or deletion has changed.
+
 ## Tests
 
 `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the tests whose names begin with
@@ -134,12 +148,16 @@ Its holders then set it aside, and warn. The late floor counts only until the fi
 
 If fewer than two of the new voters who saw it be saved are in reach, `export` gives the order's floor, and only warns of the later checkpoint. No more can be had from one member's word.
 
-A peer that has no state when an anchor comes cannot tell whether the head has the checkpoint, and forgets it. If all have, `export` gives the order's floor with no word of it, though it keeps a later file.
-The expected failure is `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state`.
+A peer can still forget the checkpoint, or fail to show that it is kept. If all forget, `export` gives the order's floor with no word of it, though it keeps a later file. The holders keep the checkpoint, and the run goes on from it.
 
-A training loop's `saved` goes by its own seal's lineage, so it falls to `None` after 16 musters, though the peer still keeps the checkpoint. The expected failure is
-`a_user_is_told_what_was_saved_late_after_more_musters_than_a_lineage_remembers`, in `crates/node/src/status/backing.rs`.
-By reading, a further `recover` goes by the lineage too. After 19 restarts it said that the checkpoint was given up, in three runs of three, and both peers then forgot it. That has no test of its own.
+- The descent is not written or sent. The vote file and the answer to a visitor have one field for what is saved, and whatever is in it is believed. Another field would take new formats, and none was tried.
+  - A peer forgets if it is stopped while the checkpoint is in doubt: `it_outlasts_a_restart_that_comes_before_the_peer_has_that_state`.
+  - After 16 musters, it forgets if it restarts between a further recovery and that one's first anchor: `they_keep_it_though_they_restart_before_that_recoverys_first_anchor`.
+  - A third `recover` in that time says that the checkpoint is given up, though it is not: `nor_does_a_third_recovery_before_that_anchor_say_that_it_gives_it_up`.
+- A peer that misses 16 musters has no seal that links the head to the last that it knew. Only another's word could, and that must not have anything called saved: `it_outlasts_more_musters_than_a_lineage_remembers_that_the_peer_has_missed`.
+
+Until the floor moves, `export` takes `--force` to replace a later file also if a rollback before the recovery has undone that file: `a_recoverys_floor_replaces_a_later_export_that_a_rollback_has_undone`.
+Exempting the files from before the last rollback was weighed, and is not safe. A recovery names the rollback's era but not its target, and its own floor may be earlier. The file may then be that very target, saved and never undone.
 
 If too few voters answered for the draft, the second look does not ask for more. A quorum that comes back unseen meets the same window without `--force`.
 

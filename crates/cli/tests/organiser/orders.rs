@@ -422,6 +422,21 @@ fn a_recoverys_floor_replaces_a_later_export_only_by_force_though_nobody_remembe
 }
 
 #[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn a_recoverys_floor_replaces_a_later_export_that_a_rollback_has_undone() {
+    let (run, [first, _ada, _ben], trainer, steps) = swarm("");
+    let past = past_floor(&run, &trainer, steps);
+    run.succeed("export model.safetensors --dir first");
+    drop(trainer);
+    name_in_office(&run, &first);
+    run.succeed(&format!("rollback --to {} --dir office --yes", past.epoch));
+    run.succeed("recover --dir office --yes --force");
+
+    run.attempt("export model.safetensors --dir first");
+    assert!(run.exported_steps() == past.closed, "known issue LOST 18: it takes --force");
+}
+
+#[test]
 fn a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone_or_a_recovery_has_followed() {
     let (run, [first, ..], trainer, steps) = &swarm("");
     name_in_office(run, first);

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use swarmstep_protocol::{AnchorBody, Assurance, Checkpoint, Epoch, Seal};
+use swarmstep_protocol::{AnchorBody, Assurance, Checkpoint, Epoch, Rank, Seal};
 
 use crate::clock::Moment;
 
@@ -26,6 +26,10 @@ pub(super) struct Backing {
     anchor: Option<AnchorBody>,
     /// The era of the last anchor that `saved` was compared with, and whether one was beyond its floor.
     compared: (u64, bool),
+    /// The checkpoint that was saved beyond a recovery's floor, while the peer has one.
+    late: Option<Checkpoint>,
+    /// The last announced seal that is known to have such a checkpoint, which its lineage may have forgotten.
+    descendant: Option<(Checkpoint, Seal)>,
 }
 
 impl Backing {
@@ -47,6 +51,15 @@ impl Backing {
         while self.saved.pop_back_if(|known| Some(*known) > assurance.saved).is_some() {}
         self.saved.extend(assurance.saved.filter(|saved| self.saved.back() != Some(saved)));
         self.saved.drain(..self.saved.len().saturating_sub(MAX_SAVED));
+        if let Some((late, seal)) = self.late.zip(self.announced.as_ref()) {
+            let descent = self.anchor.as_ref().and_then(|anchor| anchor.late_descent(late));
+            let has_it = seal.has_behind_it(late.rank)
+                || descent.is_some_and(|descent| descent.is_behind(seal))
+                || self.descendant.as_ref().is_some_and(|(it, last)| *it == late && seal.has_behind_it(last.rank()));
+            if has_it {
+                self.descendant = Some((late, seal.clone()));
+            }
+        }
     }
 
     /// Forgets the saved checkpoints that an order may have given up. A peer that was away hears of the order together
@@ -60,6 +73,7 @@ impl Backing {
         if self.anchor.as_ref().is_none_or(|last| last.id != anchor.id) {
             self.anchor = Some(anchor.clone());
         }
+        self.late = late;
     }
 
     pub(super) fn end(&mut self) {
@@ -83,8 +97,15 @@ impl Backing {
         // unless an order has given the floor up. The checkpoints of the new history may then rank below it.
         let anchor = self.anchor.as_ref()?;
         let has_floor = seal.eras.order == anchor.id.era || anchor.has_passed(seal.floor) == Some(true);
+        // Of two seals in one history, the later has the earlier.
+        let late = self
+            .descendant
+            .as_ref()
+            .filter(|(late, last)| late.rank.epoch <= seal.epoch && last.has_behind_it(seal.rank()));
+        let is_late = |rank: Rank| late.is_some_and(|(late, _)| late.rank == rank);
         let mut ranks = self.saved.iter().map(|saved| saved.rank);
-        ranks.rfind(|&rank| has_floor && rank <= seal.floor || seal.has_behind_it(rank)).map(|rank| rank.epoch)
+        let has_it = |&rank: &Rank| has_floor && rank <= seal.floor || seal.has_behind_it(rank) || is_late(rank);
+        ranks.rfind(has_it).map(|rank| rank.epoch)
     }
 }
 
@@ -96,7 +117,7 @@ fn is_old(at: Moment, now: Moment) -> bool {
 mod tests {
     use swarmstep_protocol::{
         AnchorId, AnchorLog, Ballot, Body, BytesPerSecond, Card, Charter, Eras, FakeSigner, Lineage, Manifest, PeerId,
-        PeerKey, Rank, Roster, RoundId, Samples, Signer, Staleness, UncheckedProposal, UncheckedSeal,
+        PeerKey, Roster, RoundId, Samples, Signer, Staleness, UncheckedProposal, UncheckedSeal,
     };
     use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 
@@ -155,7 +176,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue LOST 18")]
     fn a_user_is_told_what_was_saved_late_after_more_musters_than_a_lineage_remembers() {
         let (mut backing, late) = (Backing::default(), mustered(1).checkpoint());
         let recovery =
@@ -167,6 +187,22 @@ mod tests {
             backing.saved_before(&seal)
         };
         assert_eq!(saved_after(REMEMBERED - 1), Some(Epoch(1)));
-        assert!(saved_after(REMEMBERED) == Some(Epoch(1)), "known issue LOST 18: the loop's `saved` falls to none");
+        assert_eq!(saved_after(REMEMBERED), Some(Epoch(1)));
+    }
+
+    #[test]
+    fn so_is_one_whose_peer_has_restarted_since_but_only_of_seals_that_are_known_to_have_it() {
+        let (late, head) = (mustered(1).checkpoint(), mustered(40));
+        let genesis = AnchorLog::new(&charter(), KEY).newest().clone();
+        let anchor = AnchorBody { id: AnchorId { era: 1, number: 9 }, head: head.rank(), ..genesis };
+        let saved_before = |announced: u8, held: u8| {
+            let (mut backing, assurance) =
+                (Backing::default(), Assurance { saved: Some(late), ..Assurance::default() });
+            backing.follow(&anchor, Some(late));
+            backing.announce(Moment::now(), &mustered(announced), assurance);
+            backing.saved_before(&mustered(held))
+        };
+        assert_eq!([39, 40, 41].map(|held| saved_before(41, held)), [Some(Epoch(1)); 3]);
+        assert_eq!([saved_before(41, 20), saved_before(60, 60)], [None; 2]);
     }
 }

@@ -224,6 +224,8 @@ impl FileWriter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
+        // One that was in doubt when the anchor came may have been confirmed since.
+        self.wanted.saved = cx.anchors.late_saved().or(self.wanted.saved);
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
         // Only a write that succeeds ends a failure, so one is made even if nothing is left to change.
         let is_due = self.is_failing() || self.synced.as_ref() != Some(&self.wanted);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-pub use self::late_floor::LateFloor;
+pub use self::late_floor::{Descent, LateFloor};
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 use super::body::{Anchor, AnchorBody, AnchorId, Proof};
 use super::voters::Voters;
@@ -70,6 +70,8 @@ pub struct AnchorLog {
     late: Option<LateFloor>,
     /// The checkpoint beyond a recovery's floor that was `saved` until that came. It is never a peer's word.
     late_saved: Option<Checkpoint>,
+    /// What was known of that before the newest anchor. It stays if that has put the checkpoint in doubt. It is not stored.
+    descent: Option<Descent>,
 }
 
 impl AnchorLog {
@@ -93,6 +95,7 @@ impl AnchorLog {
             overruled: None,
             late: None,
             late_saved: None,
+            descent: None,
         }
     }
 
@@ -245,7 +248,7 @@ impl AnchorLog {
             self.saved = Some(anchor.body.floor);
         }
         self.late.take_if(|_| !anchor.body.is_order());
-        self.made_at = None;
+        (self.made_at, self.descent) = (None, None);
         let before = std::mem::replace(&mut self.newest, anchor);
         self.overrule_anchor(&before);
         self.carry_over_saved(was_saved, &before.body);

@@ -20,6 +20,7 @@ const REFUSED_FOR: Duration = ms(30_000);
 impl Peer {
     /// Votes and leads, while it is in a round that works. As a guest that has yet to answer, it asks to be named.
     pub(super) fn make_anchors(&mut self) {
+        self.cx.anchors.confirm_late_saved(self.replica.tip());
         let (may_vote, works) = (self.is_ready() && !self.withholds_vote(), self.turnout().is_some());
         // A seat from before it last woke shows no more than none.
         let is_unlisted = |round: &Round| round.seat.is_none_or(|seat| round.plan.card(seat).wakes != self.cx.wakes);

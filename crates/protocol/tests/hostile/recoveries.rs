@@ -106,3 +106,40 @@ fn it_is_kept_though_its_holders_are_away_until_the_new_voters_have_made_an_anch
     wait(&mut swarm, Duration::from_secs(40));
     assert!(goes_on_from(&mut swarm, &saved), "known issue LOST 18: a saved checkpoint is lost");
 }
+
+/// Gives a further recovery whose voters are peers 0 and 1, and waits for its first anchor. Two never move the floor.
+fn recover_with_two(swarm: &mut Swarm) {
+    let (newest, tip) = (swarm.peer(0).anchors().newest().clone(), swarm.peer(0).snapshot().tip);
+    let (era, voters) = (newest.id.era + 1, Voters::new((0..2).filter_map(|index| swarm.peer(index).voter())));
+    let order = Order { era, floor: newest.floor, head: Some(tip.rank()), reached: newest.reached, voters };
+    let body = newest.overruled(&Charter { checkpoint_every: 4, ..charter() }, order);
+    let order = Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&body.hash())), body: Arc::new(body) };
+    swarm.inject(Letter { from: 1, to: 0, message: Message::order(order), payload: None });
+    let has_anchor = |peer: &Peer| peer.anchors().id().era == era && !peer.anchors().newest().is_order();
+    assert!(swarm.run(RECOVERY, |swarm| (0..2).all(|index| has_anchor(swarm.peer(index))), |_, _| {}));
+}
+
+#[test]
+fn two_voters_call_it_saved_after_many_restarts_with_no_state_and_a_further_recovery() {
+    let (mut swarm, _) = overruled(6);
+    let saved = swarm.peer(0).anchors().late_saved().expect("it saw that be saved");
+    let call_it_saved = |swarm: &Swarm| {
+        let assurances = (0..2).map(|index| swarm.peer(index).snapshot().assurance);
+        assurances.into_iter().all(|assurance| assurance.has_quorum && assurance.saved == Some(saved))
+    };
+    swarm.tamper = Box::new(|it| ((it.from < 2) == (it.to < 2)).then_some(it));
+    recover_with_two(&mut swarm);
+    for restart in 0..40 {
+        swarm.disk(1).states.clear();
+        swarm.disk(1).updates.clear();
+        swarm.reboot(1);
+        wait(&mut swarm, Duration::from_secs(1));
+        let closed = |swarm: &Swarm| swarm.peer(0).snapshot().tip.closed;
+        let before = closed(&swarm);
+        let goes_on = |swarm: &Swarm| closed(swarm) > before + 1 && call_it_saved(swarm);
+        assert!(swarm.run(RECOVERY, goes_on, |_, _| {}), "restart {restart}");
+    }
+    assert!(!swarm.peer(0).snapshot().tip.has_behind_it(saved.rank));
+    recover_with_two(&mut swarm);
+    assert!(swarm.run(RECOVERY, call_it_saved, |_, _| {}));
+}

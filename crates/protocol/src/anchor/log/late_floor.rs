@@ -25,6 +25,35 @@ pub struct LateFloor {
     pub(crate) floor: Rank,
 }
 
+/// A checkpoint that was saved late, and the last seal that is known to have it. A lineage forgets the first sooner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Descent {
+    checkpoint: Checkpoint,
+    descendant: Rank,
+}
+
+impl Descent {
+    /// Whether the seal of this rank has the checkpoint, by its branch alone. A branch has one seal for each epoch.
+    pub(crate) fn leads_to(&self, seal: Rank) -> bool {
+        seal.branch == self.descendant.branch && seal.epoch >= self.checkpoint.rank.epoch
+    }
+
+    /// Whether `seal` is known to have the checkpoint.
+    pub fn is_behind(&self, seal: &Seal) -> bool {
+        seal.has_behind_it(self.checkpoint.rank) || seal.has_behind_it(self.descendant) || self.leads_to(seal.rank())
+    }
+}
+
+impl AnchorBody {
+    /// What follows if this is the newest anchor of a peer that has `late` as [saved late](AnchorLog::late_saved). That
+    /// outlasts the voters' anchors only on the branch of their head.
+    pub fn late_descent(&self, late: Checkpoint) -> Option<Descent> {
+        let is_between = self.floor.rank.epoch < late.rank.epoch && late.rank.epoch <= self.head.epoch;
+        (is_between && self.id.era > 0 && !self.is_order())
+            .then_some(Descent { checkpoint: late, descendant: self.head })
+    }
+}
+
 impl AnchorLog {
     /// How a branch that ends in `seal` agrees with the newest anchor, and with the late floor.
     pub fn tier(&self, seal: &Seal) -> Tier {
@@ -69,13 +98,16 @@ impl AnchorLog {
         self.late_saved
     }
 
-    /// Whether the branch that ends in `tip` has that one. Its lineage may have forgotten, but the checkpoint outlasts an
-    /// anchor only on the branch of that anchor's head, so it is enough to have the head.
+    /// Whether the branch that ends in `tip` has that one.
     pub(crate) fn has_late_saved(&self, tip: &Seal) -> bool {
-        let newest = self.newest();
-        let leads_to_head = |late: Rank| !newest.is_order() && late.epoch <= newest.head.epoch;
-        let has = |late: Rank| tip.has_behind_it(late) || leads_to_head(late) && tip.has_behind_it(newest.head);
-        self.late_saved.is_some_and(|late| has(late.rank))
+        self.late_saved.and(self.last_descent()).is_some_and(|descent| descent.is_behind(tip))
+    }
+
+    /// That one, or one that is in doubt, with the last head that is known to have it.
+    fn last_descent(&self) -> Option<Descent> {
+        let Some(late) = self.late_saved else { return self.descent };
+        let known = self.newest().late_descent(late).or(self.descent.filter(|it| it.checkpoint == late));
+        known.or(Some(Descent { checkpoint: late, descendant: late.rank }))
     }
 
     /// That one, or else what is [saved](Self::saved) in the anchored history.
@@ -97,20 +129,38 @@ impl AnchorLog {
 
     /// [`accept`](Self::accept) for a peer that is at `tip`. The new voters may make anchors before three of them hold the
     /// late checkpoint. That is kept while the floor stays where it was, and `tip` shows that the head has not left it.
+    /// If `tip` does not, it is in doubt, and is called saved to nobody.
     pub(crate) fn accept_at(
         &mut self,
         tip: &Seal,
         anchor: Anchor,
         verifier: &dyn Verifier,
     ) -> Result<bool, AnchorError> {
-        let (late, floor) = (self.late_saved.filter(|_| self.has_late_saved(tip)), self.newest().floor);
+        let (late, descent) = (self.late_saved.filter(|_| self.has_late_saved(tip)), self.last_descent());
+        let (floor, rollback) = (self.newest().floor, self.newest().rollback);
         let is_news = self.accept(anchor, verifier)?;
-        let newest = self.newest();
-        let is_with_head = || tip.has_behind_it(newest.head) || tip.rank().branch == newest.head.branch;
-        if is_news && !newest.is_order() && newest.floor == floor {
-            self.late_saved = late.filter(|_| is_with_head());
+        if is_news && (self.newest().floor, self.newest().rollback) == (floor, rollback) {
+            if !self.newest().is_order() {
+                self.late_saved = late.filter(|_| self.is_with_head(tip));
+            }
+            self.descent = descent;
+            self.confirm_late_saved(tip);
         }
         Ok(is_news)
+    }
+
+    /// Takes the checkpoint up again if an anchor has put it in doubt, and `tip` now shows that the head has it.
+    pub(crate) fn confirm_late_saved(&mut self, tip: &Seal) {
+        let Some(descent) = self.descent.filter(|_| self.late_saved.is_none()) else { return };
+        let (newest, late) = (self.newest(), descent.checkpoint);
+        let is_shown = descent.leads_to(newest.head) || descent.is_behind(tip) && self.is_with_head(tip);
+        if is_shown && newest.late_descent(late).is_some() {
+            self.late_saved = Some(late);
+        }
+    }
+
+    fn is_with_head(&self, tip: &Seal) -> bool {
+        tip.has_behind_it(self.newest().head) || tip.rank().branch == self.newest().head.branch
     }
 
     /// The latest that it knows of, if that is later than `theirs`. It may show that theirs was never saved.

@@ -94,7 +94,7 @@ impl Scene {
         self.until(Visitor::outcome).unwrap()
     }
 
-    fn draft(&mut self, wish: Wish) -> Draft {
+    pub fn draft(&mut self, wish: Wish) -> Draft {
         self.visitor.verify(wish);
         self.until(Visitor::outcome).unwrap();
         self.visitor.draft().unwrap()

@@ -155,12 +155,154 @@ fn it_outlasts_more_musters_than_a_lineage_remembers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 18")]
 fn it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state() {
     let seals = history();
     let mut log = overruled(3, &seals[2]);
     assert_eq!(log.accept_at(&seals[0], unmoved(&seals[4]), VERIFIER), Ok(true));
-    assert!(log.late_saved().is_some(), "known issue LOST 18: it cannot tell whether the head has it, and forgets");
+    assert!(log.late_saved().is_some());
+}
+
+/// The history as far as this epoch, if each after the fourth takes a muster and is anchored.
+fn mustered(last: usize) -> Vec<Seal> {
+    let mut seals = history();
+    for epoch in 5..=last {
+        let mut next = closing(&seals[epoch - 1], 1, &chunks(epoch as f32));
+        next.lineage = next.lineage.trimmed_to(seals[epoch - 1].rank());
+        seals.push(sealed(next));
+    }
+    seals
+}
+
+/// The anchor of that history that has this head.
+fn anchoring(head: &Seal) -> Anchor {
+    let mut body = AnchorBody::clone(&unmoved(head).body);
+    body.id.number = head.epoch.0 - 4;
+    certified(body, &Voters::new((0..3).map(voter)))
+}
+
+/// The log of a peer that has been at each of those heads as it was anchored.
+fn following(seals: &[Seal]) -> AnchorLog {
+    let mut log = overruled(3, &seals[2]);
+    seals[5..].iter().for_each(|head| assert_eq!(log.accept_at(head, anchoring(head), VERIFIER), Ok(true)));
+    log
+}
+
+/// The log of the same peer after a restart.
+fn restarted(log: AnchorLog) -> AnchorLog {
+    let (mut cx, mut next) = (context(peer(0)), context(peer(0)));
+    cx.anchors = log;
+    let mut anchoring = crate::anchor::Anchoring::new(&mut cx, None, Vec::new());
+    anchoring.advance(&mut cx, None);
+    let written = cx.actions.into_iter().find_map(|action| match action {
+        Action::Run(_, Work::Votes { file, handovers }) => Some((*file, handovers)),
+        _ => None,
+    });
+    let (file, handovers) = written.expect("it writes its vote file");
+    crate::anchor::Anchoring::new(&mut next, Some(file), handovers);
+    assert_eq!(next.anchors.id(), cx.anchors.id());
+    next.anchors
+}
+
+#[test]
+fn after_an_anchor_on_a_new_branch_it_is_called_saved_again_once_the_peer_has_a_state_that_shows_it() {
+    let seals = mustered(41);
+    let mut log = restarted(following(&seals[..=40]));
+    assert_eq!(log.accept_at(&seals[0], anchoring(&seals[41]), VERIFIER), Ok(true));
+    for tip in [&seals[0], &seals[40], &loner().seals[9]] {
+        log.confirm_late_saved(tip);
+        assert_eq!(log.late_saved(), None);
+    }
+    log.confirm_late_saved(&seals[41]);
+    assert_eq!(restarted(log).late_saved(), Some(seals[3].checkpoint()));
+}
+
+#[test]
+fn no_state_brings_it_back_if_the_head_lacks_it_or_after_a_rollback() {
+    let (seals, rival) = (mustered(5), loner().seals[9].clone());
+    for anchors in [vec![unmoved(&rival)], vec![anchoring(&seals[5]), second_order(2)]] {
+        let mut log = overruled(3, &seals[2]);
+        anchors.into_iter().for_each(|anchor| assert_eq!(log.accept_at(&seals[0], anchor, VERIFIER), Ok(true)));
+        [&seals[5], &rival].into_iter().for_each(|tip| log.confirm_late_saved(tip));
+        assert_eq!(log.late_saved(), None);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn it_outlasts_a_restart_that_comes_before_the_peer_has_that_state() {
+    let seals = mustered(5);
+    let mut log = overruled(3, &seals[2]);
+    assert_eq!(log.accept_at(&seals[0], anchoring(&seals[5]), VERIFIER), Ok(true));
+    let mut log = restarted(log);
+    log.confirm_late_saved(&seals[5]);
+    assert!(log.late_saved().is_some(), "known issue LOST 18: the vote file has no place for one that is in doubt");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn it_outlasts_more_musters_than_a_lineage_remembers_that_the_peer_has_missed() {
+    let seals = mustered(40);
+    let mut log = following(&seals[..=5]);
+    assert_eq!(log.accept_at(&seals[40], anchoring(&seals[40]), VERIFIER), Ok(true));
+    assert!(log.late_saved().is_some(), "known issue LOST 18: nothing links the head to the last that it knew");
+}
+
+/// A peer that is at the last of these seals, has seen its anchor, and says that epoch 3 is saved.
+fn witness_at(seals: &[Seal]) -> Script {
+    let anchors = vec![recovery(&seals[2]), anchoring(&seals[seals.len() - 1])];
+    Script { seals: seals.into(), anchors, late_floor: None, ..witness(honest(4, &[1, 3])) }
+}
+
+/// The recovery that is drafted among such peers, and signed.
+fn further_recovery(seals: &[Seal]) -> Anchor {
+    let order = Scene::new(vec![witness_at(seals); 3]).draft(Wish::Best).order;
+    Anchor { proof: Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash())), body: order.into() }
+}
+
+#[test]
+fn a_further_recovery_after_many_musters_gives_it_up_only_if_its_state_lacks_a_head_that_has_it() {
+    let seals = mustered(40);
+    assert!(!seals[40].has_behind_it(seals[3].rank()));
+    let given_up = |peers| Scene::new(peers).draft(Wish::Best).stakes.given_up;
+    let peer = witness_at(&seals);
+    assert_eq!(given_up(vec![peer.clone(); 3]), None);
+    assert_eq!(given_up(vec![Script { is_fresh: true, ..peer.clone() }; 3]), None);
+    assert_eq!(given_up(vec![Script { seals: loner().seals, stored: Vec::new(), ..peer.clone() }; 3]), Some(Epoch(3)));
+    // One that has not seen the anchor cannot say that its head has the checkpoint, and no other's word counts for it.
+    assert_eq!(given_up(vec![peer.clone(), peer, witness(honest(4, &[1, 3]))]), Some(Epoch(3)));
+}
+
+/// Whether the peer still has it after that recovery and its first anchor, with `between` done to it between the two.
+fn outlasts_further_recovery(between: fn(AnchorLog) -> AnchorLog) -> bool {
+    let seals = mustered(41);
+    let (mut log, order) = (following(&seals[..=40]), further_recovery(&seals[..=40]));
+    let (id, handover) = (AnchorId { number: 1, ..order.body.id }, order.body.hash());
+    let first = AnchorBody { id, handover, head: seals[41].rank(), voters: None, ..(*order.body).clone() };
+    assert_eq!(log.accept_at(&seals[40], order.clone(), VERIFIER), Ok(true));
+    let mut log = between(log);
+    let had_it = log.has_late_saved(&seals[40]) && !log.has_late_saved(&loner().seals[9]);
+    assert_eq!(log.accept_at(&seals[41], certified(first, order.body.voters.as_ref().unwrap()), VERIFIER), Ok(true));
+    had_it && log.has_late_saved(&seals[41])
+}
+
+#[test]
+fn the_peers_keep_it_through_that_recovery() {
+    assert!(outlasts_further_recovery(|log| log));
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn they_keep_it_though_they_restart_before_that_recoverys_first_anchor() {
+    assert!(outlasts_further_recovery(restarted), "known issue LOST 18: the head that has it is not written");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn nor_does_a_third_recovery_before_that_anchor_say_that_it_gives_it_up() {
+    let seals = mustered(40);
+    let peer = Script { anchors: vec![further_recovery(&seals)], ..witness_at(&seals) };
+    let given_up = Scene::new(vec![peer; 3]).draft(Wish::Best).stakes.given_up;
+    assert!(given_up.is_none(), "known issue LOST 18: the peers cannot say which head has it");
 }
 
 #[test]
