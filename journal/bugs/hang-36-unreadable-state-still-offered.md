@@ -1,6 +1,6 @@
 # HANG 36: one voter's unreadable state file keeps a restarted swarm of three waiting
 
-**Open.** No fix has been tried. Restart that peer.
+**Fixed.** A peer sends nothing of its state until it has read the chunk that failed.
 
 ## How it showed
 
@@ -15,13 +15,24 @@ With four voters, the others went on without it after 10 to 40 s.
 
 ## Cause
 
-This is from the logs and from reading. The state stays in its file, and is still offered. Each request for a chunk fails at `Action::Send` in `crates/node/src/driver/actions.rs`, which hangs up on the asker.
-The asker comes back and asks again, some 30 times a second, so the links that the quorum needs never last.
+The state stays in its file until it is announced, and was still offered. A chunk that cannot be read fails at `Action::Send` in `crates/node/src/driver/actions.rs`, which hangs up on the receiver.
+The protocol was never told why, and sent again as soon as they had met again, some 30 times a second. So the links that the quorum needs never lasted.
 
-The offer is never withdrawn. [HANG 35](hang-35-failed-read-ends-the-peer.md)'s limit counts only recalls, and those come after the quorum. It is not known why the others ask this peer for chunks.
+Nobody has to ask for a chunk: a seated peer sends the first of its state as filler, to measure its link. [HANG 35](hang-35-failed-read-ends-the-peer.md)'s limit counted only recalls, and those came after the quorum.
 
-## What is left
+## Fix
 
-All of it. After such failures the peer could withdraw the state, decline without hanging up, or count them towards `MAX_FAILED_RECALLS`.
+The driver reports the chunk (`Event::Unsent`). If it is one of the peer's own state, the peer withdraws that state from the exchange, sends no filler, and recalls the chunk each second (`on_unsent` in `replica.rs`).
+It offers the state again once that works, and offers any later state at once. It keeps the state and the file, and says that it has them, so the others wait for epochs that are only there.
 
-`a_donor_gives_up_a_state_that_it_cannot_read`, in `crates/node/src/driver/tests.rs`, is expected to fail. It shows the cause with one donor and one asker, and not the wait of three voters.
+## Tests
+
+In `crates/node/src/driver/tests.rs`, `a_donor_gives_up_a_state_that_it_cannot_read` failed before. `a_donor_offers_its_state_again_once_it_can_read_it` is its control.
+
+The tester's case was written anew, and hung before. Now all three are in step within 20 s, with the fault still there: that peer downloads the next state.
+With the backed epochs only in that file, three voters and five waited while the reads failed, for 45 s and for over two minutes, and then went on with every epoch.
+
+## Cost
+
+None in formats or messages. The first failed read still closes one connection. If no later state comes, the peer stops after a minute of failed reads, or at once if the file is damaged, as in HANG 35.
+It then has to be started again, and shows `disk` if it needs that file.

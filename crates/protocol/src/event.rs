@@ -56,6 +56,13 @@ pub enum Event {
     /// How many bytes the disk has for states: those that are free, and those that its states take. `None` if it does not
     /// say. A driver raises this at each [`List`](crate::Work::List).
     Capacity(Option<u64>),
+    /// The payload of a [`Send`](crate::Action::Send) could not be read from the disk, so the driver has hung up instead.
+    Unsent {
+        /// What it would have said.
+        message: Message,
+        /// The payload.
+        chunk: Payload,
+    },
     /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
     /// answers with [`Stop`](crate::Action::Stop).
     Leave,

@@ -30,6 +30,7 @@ use crate::charter::Staleness;
 use crate::context::Context;
 use crate::ids::RoundId;
 use crate::mark::Mark;
+use crate::message::{Label, Message};
 use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
 use crate::peer::Assurance;
@@ -93,6 +94,9 @@ pub(crate) struct Replica {
     shelved: bool,
     /// The job that reads it back from the disk, so that it can be announced.
     recall: Option<JobId>,
+    /// A chunk of the state that could not be read for sending, and the job that is trying again.
+    unreadable: Option<Payload>,
+    reread: Option<JobId>,
     /// A seal whose step went wrong here.
     misstep: Option<Hash>,
     /// The seal whose state is being downloaded.
@@ -125,6 +129,8 @@ impl Replica {
             spent: None,
             shelved: false,
             recall: None,
+            unreadable: None,
+            reread: None,
             misstep: None,
             target: None,
             current_at: Time::default(),
@@ -140,6 +146,11 @@ impl Replica {
 
     pub fn held(&self) -> Option<&Held> {
         self.held.as_ref()
+    }
+
+    /// The state, unless it cannot be read just now. Each try to send it would cost a connection.
+    pub fn offered(&self) -> Option<&Held> {
+        self.held.as_ref().filter(|_| self.unreadable.is_none())
     }
 
     /// The seal of its state, even while that is in a step.
@@ -245,13 +256,30 @@ impl Replica {
         history[unlogged..].iter().filter(|seal| seal.epoch.0 > 0).for_each(|seal| cx.act(Action::Log(seal.clone())));
         self.logged = Some(seal.hash());
         self.chain.trim(seal.hash());
-        (self.held, self.shelved) = (Some(held), false);
+        (self.held, self.shelved, self.unreadable) = (Some(held), false, None);
         cx.wake_soon();
+    }
+
+    /// Stops offering the state until this chunk has been read, if it is one of the state's. The state is kept.
+    pub fn on_unsent(&mut self, cx: &mut Context, exchange: &mut Exchange, message: &Message, chunk: Payload) {
+        let is_ours = |held: &&Held| match message {
+            // States have chunks in common, and an old one's file says nothing of this one's.
+            Message::Chunk(_, Label::Piece { root, .. }) if *root != held.seal.state_root() => false,
+            _ => held.seal.state.0.contains(&chunk.hash()),
+        };
+        if let Some(held) = self.offered().filter(is_ours) {
+            exchange.withdraw(held.seal.state_root());
+            self.unreadable = Some(chunk);
+            cx.wake_soon();
+        }
     }
 
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         self.mark.on_finished(cx.now, job, output.is_some());
         self.recall.take_if(|ours| *ours == job);
+        if self.reread.take_if(|ours| *ours == job).and(output).is_some() {
+            self.unreadable = None;
+        }
         if let Some(carry) = self.carry.as_mut().filter(|carry| carry.job == job) {
             carry.output = Some(output.unwrap_or_default().to_vec());
         }
@@ -261,6 +289,9 @@ impl Replica {
     /// Moves the state toward the tip. `rehearse` is a step to take in private if the tip is reached.
     pub fn advance(&mut self, cx: &mut Context, exchange: &mut Exchange, rehearse: Option<Rehearsal>) {
         self.note_anchor(cx);
+        if let Some(chunk) = self.unreadable.as_ref().filter(|_| self.held.is_some()) {
+            self.reread.get_or_insert_with(|| cx.run(Work::Recall([chunk.clone()].into())));
+        }
         if self.lag() == Some(0) {
             self.current_at = cx.now;
         }

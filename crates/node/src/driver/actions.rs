@@ -2,7 +2,7 @@
 
 use std::io;
 
-use swarmstep_protocol::{Action, JobId, Note, Payload, Work};
+use swarmstep_protocol::{Action, Event, JobId, Note, Payload, Work};
 use swarmstep_tensor::{Chunk, Coded};
 use tracing::{debug, warn};
 
@@ -26,11 +26,14 @@ impl Driver {
         match action {
             Action::Send { to, message, payload } => {
                 self.count(message.traffic());
-                match payload.map(|payload| page(&payload).read()).transpose() {
+                match payload.as_ref().map(|payload| page(payload).read()).transpose() {
                     Ok(chunk) => self.network.send(to, message.encode(), chunk, message.traffic()),
                     Err(error) => {
                         warn!("cannot send a chunk from the disk: {error}");
                         self.network.hang_up(to.id);
+                        if let Some(chunk) = payload {
+                            self.peer.handle(self.clock.now(), Event::Unsent { message, chunk });
+                        }
                     }
                 }
             }

@@ -167,7 +167,6 @@ async fn gives_up_within(mut driver: Driver, folder: &Path, reads: u32) -> bool 
 
 /// It may stop, or stop offering that state. A recall is given up after 60 failures.
 #[tokio::test]
-#[should_panic(expected = "known issue HANG 36")]
 async fn a_donor_gives_up_a_state_that_it_cannot_read() {
     let home = tempfile::tempdir().unwrap();
     let (_leave, asked) = watch::channel(false);
@@ -181,5 +180,45 @@ async fn a_donor_gives_up_a_state_that_it_cannot_read() {
     let has_given_up = gives_up_within(donor, home.path(), 100).await;
     needy.handle().leave();
     tokio::task::spawn_blocking(|| needy.wait().unwrap()).await.unwrap();
-    assert!(has_given_up, "known issue HANG 36: it hangs up on the asker, who comes back and asks again");
+    assert!(has_given_up, "it hangs up on the asker, who comes back and asks again");
+}
+
+#[tokio::test]
+async fn a_donor_offers_its_state_again_once_it_can_read_it() {
+    let home = tempfile::tempdir().unwrap();
+    let (_leave, asked) = watch::channel(false);
+    let donor = config(&home.path().join("donor"), Some(state()), Vec::new());
+    disk::identity_from(&donor.folder, FOUNDERS_SECRET).unwrap();
+    disk::make_founder(&donor.folder).unwrap();
+    let mut donor =
+        Driver::start(donor, None::<NoTrainer>, Box::new(()), Arc::default(), Arc::default(), asked).await.unwrap();
+    let (needy, (observer, news)) =
+        (config(&home.path().join("needy"), None, vec![donor.network.listen_address()]), mpsc::channel());
+    let needy = tokio::task::spawn_blocking(|| Node::start(needy, None::<NoTrainer>, observer).unwrap()).await.unwrap();
+    let unreadable = Page::new(state().remove(0));
+    Shelf::new(home.path().into()).put(&unreadable).unwrap();
+    let mut sound = Some(unreadable.replace_file(std::fs::File::create(home.path().join("empty")).unwrap()));
+    let (mut failed_tries, deadline) = (0, donor.clock.now() + PATIENCE);
+    while news.try_recv() != Ok(News::Adopted(state())) {
+        assert!(donor.clock.now() < deadline, "it was never offered again");
+        let event = match timeout(Duration::from_millis(20), donor.next_input()).await {
+            Ok(Input::Net(event)) => donor.translate(event),
+            Ok(Input::Worker(report)) => Some(report.unwrap()),
+            Ok(Input::Leave) | Err(_) => None,
+        };
+        failed_tries += u32::from(matches!(event, Some(Event::Finished { output: None, .. })));
+        if let Some(file) = sound.take_if(|_| failed_tries == 3) {
+            unreadable.replace_file(file);
+        }
+        event.into_iter().for_each(|event| donor.peer.handle(donor.clock.now(), event));
+        donor.peer.tick(donor.clock.now());
+        while let Some(mut action) = donor.peer.poll() {
+            if let (Action::Send { payload: Some(payload), .. }, Some(_)) = (&mut action, &sound) {
+                *payload = Payload::new(unreadable.clone());
+            }
+            donor.perform(action).unwrap();
+        }
+    }
+    needy.handle().leave();
+    tokio::task::spawn_blocking(|| needy.wait().unwrap()).await.unwrap();
 }

@@ -180,6 +180,9 @@ impl Peer {
                 self.checkpoints.on_reread(&mut self.cx, stored, updates, unreadable);
             }
             Event::Capacity(bytes) => self.checkpoints.capacity_bytes = bytes,
+            Event::Unsent { message, chunk } => {
+                self.replica.on_unsent(&mut self.cx, &mut self.exchange, &message, chunk)
+            }
             Event::Leave if self.life == Life::Running => {
                 self.life = Life::Resigning { until: self.cx.now + RESIGNING_LIMIT };
                 self.replica.is_leaving = true;
@@ -464,7 +467,7 @@ impl Peer {
         // The guest of a lone peer needs its speed too, to tell which of the two links is the slow one.
         let needs_speed = |round: &Round| round.seat.is_some() || round.plan.roster.0.len() == 1;
         let round = self.round.as_ref().filter(|round| needs_speed(round) && self.uplink.wants_filler(&self.cx))?;
-        let chunk = self.replica.held()?.state.first()?.clone();
+        let chunk = self.replica.offered()?.state.first()?.clone();
         let heard = round.mates.iter().filter(|mate| !self.cx.was_lost(mate.id) && !self.cx.detours.lead_to(mate.id));
         let heard = heard.filter(|mate| self.uplink.is_open_to(&self.cx, mate.id));
         let loads = heard.filter_map(|mate| Some((self.uplink.load_on(&self.cx, mate.id)?, *mate)));

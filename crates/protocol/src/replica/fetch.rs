@@ -75,7 +75,7 @@ impl Replica {
                 }
             }
         }
-        if let Some(Held { seal, state, .. }) = &self.held {
+        if let Some(Held { seal, state, .. }) = self.offered() {
             exchange.want(cx, seal.state_root(), &seal.state, false);
             exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
         }
