@@ -1,6 +1,6 @@
 # LOST 26: a holder that could not open one update took a sleeper's branch and deleted its journal
 
-**Narrowed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to. It also waits for one that cannot help, and that blocks `recover`.
+**Narrowed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to. It can also wait for one that turns out not to help, and that blocks `recover`.
 
 ## How it showed
 
@@ -30,7 +30,11 @@ A second tester, at 4fb538e, kept all 18 backed updates in the first case, and w
 But the fix had brought a hang. Where backed epochs were gone for good, survivors waited for an old checkpoint that would not open, and so lent no state to `recover`.
 
 929f8dd had a peer on the floor's branch wait for no file from before the floor, which ended that hang. A third tester then lost 7 of 29 backed updates: a holder that had yet to store the floor
-fetched it from another, and no longer waited for the older state that its journal begins with. So that change is undone.
+fetched it from another, and no longer waited for the older state that its journal begins with. So that change was undone.
+
+Now a peer does without files from before the floor only if its own disk has the floor's checkpoint, read and verified. Those files can lead no further than that one, and every later update has been listed.
+`nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone` failed before. The third tester's loss is `a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it`, which fails with 929f8dd's rule.
+Its first draft left the holder no state at all, and lost four backed updates under the old rule and the new: nobody waits for a copy of the floor that is still being written, though a journal would replay on it. No disk could give those epochs at the start, as in [LOST 19](lost-19-backed-epochs-given-up.md).
 
 ## Cost
 
@@ -39,5 +43,7 @@ Until a quorum is back, such a peer also keeps its old journal beside the new on
 
 ## What is left
 
-If backed epochs are gone for good and every survivor has an old file that does not open, `recover` finds no sound state. It works once that file is moved away.
-The expected failure is `nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone`. A peer might stop waiting if its own disk has a sound copy of the floor, or lend its state while it waits. Neither has been tried.
+If backed epochs are gone for good, and every survivor has a file that does not open, `recover` can still find no sound state. That takes a file from after the floor, or a disk that lacks the floor. It works once that file is moved away.
+The expected failure is `nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone`.
+
+A peer might lend its state while it waits. That was thought through and not built: the peer cannot tell what the file leads to, so `recover` could then give up backed epochs that a passing fault had only hidden.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use super::checks::Retry;
 use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
+use crate::anchor::Tier;
 use crate::branch::Rank;
 use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
@@ -156,7 +157,12 @@ impl Checkpoints {
     fn may_lead_beyond(&self, cx: &Context, unlisted: Epoch, ours: &Seal) -> bool {
         let anchor = cx.anchors.newest();
         let may_have_head = unlisted >= anchor.head.epoch || self.journal.has(anchor.head);
-        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || anchor.lacks_lasting(ours))
+        // Files from before the floor lead no further than the floor's own does. A state from another peer is no stand-in
+        // for that, since the journal may not replay on it.
+        let has_floor = self.stored.get(&anchor.floor.rank).is_some_and(|it| it.condition == Condition::Verified);
+        let is_passed = has_floor && unlisted < anchor.floor.rank.epoch && anchor.tier(ours) > Tier::BelowFloor;
+        let may_have_backed = anchor.lacks_lasting(ours) && !is_passed;
+        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || may_have_backed)
     }
 
     /// Begins on the best state that the disk can give, if the peer needs one and has none as good.

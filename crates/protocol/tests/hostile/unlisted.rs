@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Seal, Wait};
+use swarmstep_protocol::{Charter, Seal, Wait, Work};
 
 use crate::RECOVERY;
 use crate::blackouts::{lose_the_heads_update, lost_of, settled_with};
 use crate::sieges::NoVote;
-use crate::swarm::{PEERS, Steady, Swarm, charter};
+use crate::swarm::{Mishap, PEERS, Steady, Swarm, charter};
 
 const HOLDER: usize = 2;
 const SLEEPER: usize = 3;
@@ -109,7 +109,6 @@ fn nor_does_it_if_the_blackout_has_cost_every_disk_the_heads_update() {
 
 /// A peer that waits for its disk lends no state to `recover`.
 #[test]
-#[should_panic(expected = "known issue LOST 26")]
 fn nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone() {
     let mut swarm = Swarm::of(0, Charter { checkpoint_every: 20, ..charter() }, PEERS, |_| Box::new(Steady));
     assert!(swarm.closes(12, RECOVERY));
@@ -122,6 +121,58 @@ fn nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone(
         swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed + 4 < head.closed);
         swarm.disk(index).updates.insert(old.0.hash(), old.clone());
         swarm.unlist(index, old.0.closed);
+        swarm.reboot(index);
+    }
+    pass(&mut swarm, 40);
+    for peer in swarm.peers() {
+        assert!(!matches!(peer.snapshot().assurance.waits, Some(Wait::Disk { .. })), "it waits");
+    }
+}
+
+/// Its write of the floor hung, so its journal begins at the checkpoint before. It downloads a later state from the others.
+#[test]
+fn a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it() {
+    for (seed, store_s) in [(0, 8), (1, 100), (2, 0)] {
+        let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 10, ..charter() }, 5, |_| Box::new(Steady));
+        let stores_take = |swarm: &mut Swarm, seconds| {
+            let is_slow = |peer, work: &Work| peer == HOLDER && matches!(work, Work::Store { .. });
+            let mishap = move || Mishap::Takes(Duration::from_secs(seconds));
+            swarm.meddle = Box::new(move |peer, work| is_slow(peer, work).then(mishap));
+        };
+        assert!(swarm.closes(15, RECOVERY));
+        let base = swarm.disk(HOLDER).states.clone();
+        stores_take(&mut swarm, 1000);
+        let is_past_floor =
+            |swarm: &Swarm| swarm.peer(HOLDER).anchors().newest().floor.rank.closed == 20 && swarm.closed() >= 27;
+        assert!(swarm.run(RECOVERY, is_past_floor, |_, _| {}));
+        let head = lose_the_heads_update(&mut swarm, &[0, 1, 2, 3, 4]);
+        for index in OTHERS.into_iter().chain([SLEEPER]) {
+            swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed <= 22);
+            swarm.reboot(index);
+        }
+        assert!(swarm.disk(HOLDER).updates.values().any(|(seal, _)| seal.closed + 1 == head.closed), "seed {seed}");
+        swarm.unlist(HOLDER, 15);
+        swarm.disk(HOLDER).states = base;
+        swarm.reboot(HOLDER);
+        stores_take(&mut swarm, store_s);
+        pass(&mut swarm, 90);
+        swarm.meddle = Box::new(|_, _| None);
+        swarm.relist(HOLDER);
+        assert!(go_on(&mut swarm), "seed {seed}");
+        assert_eq!(lost_of(&swarm, &head), 1, "seed {seed}: backed epochs are lost");
+    }
+}
+
+/// The updates after that file are gone as well, so it would not help.
+#[test]
+#[should_panic(expected = "known issue LOST 26")]
+fn nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone() {
+    let mut swarm = settled_with(0, PEERS);
+    assert!(swarm.closes(8, RECOVERY));
+    let head = lose_the_heads_update(&mut swarm, &[]);
+    for index in 0..PEERS {
+        swarm.disk(index).updates.retain(|_, (seal, _)| seal.closed + 4 <= head.closed);
+        swarm.unlist(index, head.closed - 4);
         swarm.reboot(index);
     }
     pass(&mut swarm, 40);
