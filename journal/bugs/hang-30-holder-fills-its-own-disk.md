@@ -49,11 +49,14 @@ The tester's four trainers now run to the end, at epoch 233, and so do its three
 A third, at 4fb538e, restarted seven voters by degrees, ran small disks with the default history, and five storms on tight disks. All held. With every disk filled while `rollback` waited at its prompt, the holders kept its target.
 They deleted it in one run in which that command's terminal was blocked, which was not repeated.
 
+**A quota** need not show in the free space, so older checkpoints still filled it. Now a disk whose last try for room ran into a quota is reported to have room only for the states that it has (`crates/node/src/disk/room.rs`).
+No other error counts. The test is `a_disk_that_is_over_its_quota_has_no_room…`, in that file. Four real trainers whose writes failed with EDQUOT from six states on stopped at epoch 20 before, and now pass 110 in 100 s. A real quota was not tried.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.
 If another program fills a holder's disk, even briefly, the holder gives up its older checkpoints, and the organiser cannot roll back to those unless another holder has them.
-A quota that does not show in the free space is not allowed for, so set `--history` below it.
+A quota that does not show in the free space is found only by reaching it. The holder then pauses until it has given up older checkpoints, and does so again each time, so set `--history` below it.
 
 ## What is left
 

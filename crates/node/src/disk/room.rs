@@ -19,11 +19,13 @@ pub(crate) struct Room {
     state_bytes: u64,
     /// Whether a write has failed, and no room has been found since.
     is_doubted: AtomicBool,
+    /// Whether the last try for room ran into a quota, which the free space does not show.
+    is_over_quota: AtomicBool,
 }
 
 impl Room {
     pub(crate) fn new(folder: &Path, state_bytes: u64) -> Self {
-        Self { folder: folder.into(), state_bytes, is_doubted: false.into() }
+        Self { folder: folder.into(), state_bytes, is_doubted: false.into(), is_over_quota: false.into() }
     }
 
     /// Takes the news that a state or an update could not be written.
@@ -35,12 +37,19 @@ impl Room {
     pub(crate) fn capacity(&self) -> Option<u64> {
         let sizes = state_files(&self.folder).ok()?.into_iter().map(|path| Some(path.metadata().ok()?.len()));
         let taken: u64 = sizes.sum::<Option<u64>>()?;
+        if self.is_over_quota.load(Relaxed) {
+            return Some(taken);
+        }
         let stats = fs4::statvfs(self.folder.join(STATES_FOLDER)).ok().filter(|stats| stats.total_space() > 0)?;
         Some(stats.available_space().saturating_add(taken))
     }
 
     /// Fails if a state would not fit, or if writes still fail. A file system that does not say is taken to have room.
     pub(crate) fn check(&self) -> Result<(), FolderError> {
+        self.check_by(try_writing)
+    }
+
+    fn check_by(&self, try_writing: impl Fn(&Path, u64) -> io::Result<()>) -> Result<(), FolderError> {
         let is_short = |stats: fs4::FsStats| stats.total_space() > 0 && stats.available_space() < self.state_bytes;
         if fs4::statvfs(&self.folder).is_ok_and(is_short) {
             return Err(FolderError::at(&self.folder)(ErrorKind::StorageFull.into()));
@@ -49,7 +58,10 @@ impl Room {
         if self.is_doubted.swap(false, Relaxed) {
             for (name, bytes) in [(STATES_FOLDER, self.state_bytes), (UPDATES_FOLDER, 1)] {
                 let folder = self.folder.join(name);
-                try_writing(&folder, bytes).map_err(FolderError::at(&folder)).inspect_err(|_| self.doubt())?;
+                let tried = try_writing(&folder, bytes);
+                self.is_over_quota
+                    .store(tried.as_ref().is_err_and(|it| it.kind() == ErrorKind::QuotaExceeded), Relaxed);
+                tried.map_err(FolderError::at(&folder)).inspect_err(|_| self.doubt())?;
             }
         }
         Ok(())
@@ -68,4 +80,24 @@ fn try_writing(folder: &Path, bytes: u64) -> io::Result<()> {
     }
     file.write_all(&[0])?;
     file.sync_data()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_is_over_its_quota_has_no_room_for_further_states_until_a_write_works() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::create_dir(folder.path().join(STATES_FOLDER)).unwrap();
+        let room = Room::new(folder.path(), 1000);
+        room.doubt();
+        assert!(room.check_by(|_, _| Err(ErrorKind::QuotaExceeded.into())).is_err());
+        assert_eq!(room.capacity(), Some(0));
+        // Any other failure must not cost a holder its older checkpoints.
+        assert!(room.check_by(|_, _| Err(ErrorKind::Other.into())).is_err());
+        assert!(room.capacity() > Some(1000));
+        assert!(room.check_by(|_, _| Err(ErrorKind::QuotaExceeded.into())).is_err());
+        assert!(room.check().is_ok() && room.capacity() > Some(1000));
+    }
 }
