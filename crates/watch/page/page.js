@@ -13,7 +13,9 @@ const PHASES = {
   averaging: "averaging",
   leaving: "leaving",
   stopped: "not running",
+  not_answering: "not answering (it may be paused)",
 };
+const isLive = (phase) => !["stopped", "not_answering"].includes(phase);
 const WARNINGS = {
   uplink_too_slow: (warning) =>
     `Your samples are not being counted: this peer uploads ${bytes(warning.bytes_per_s)}/s, and a gradient an epoch takes ` +
@@ -82,7 +84,7 @@ function fillTable(id, rows, empty) {
 }
 
 function showProgress({ catch_up, progress, run, phase, epoch, swarm_epoch }) {
-  let [fraction, note] = [0, phase === "stopped" ? "when this peer last ran" : phase === "waiting" ? "none until the wait is over" : "no forecast for the next yet"];
+  let [fraction, note] = [0, !isLive(phase) ? "when this peer last ran" : phase === "waiting" ? "none until the wait is over" : "no forecast for the next yet"];
   if (catch_up) {
     fraction = catch_up.done_bytes / (catch_up.total_bytes || 1);
     note = `catching up: ${bytes(catch_up.done_bytes)} of ${bytes(catch_up.total_bytes)}`;
@@ -98,7 +100,7 @@ function showProgress({ catch_up, progress, run, phase, epoch, swarm_epoch }) {
 function showTiles(status) {
   const { traffic, history } = status;
   const losses = history.filter((record) => record.loss !== null);
-  const running = status.phase !== "stopped";
+  const running = isLive(status.phase);
   say("epoch", status.epoch === null ? "–" : number(status.epoch));
   const backedTo = status.backed_epoch ?? null;
   const backing = status.backed ? "backed" : backedTo === null ? "not backed" : `backed to ${number(backedTo)}`;
@@ -161,7 +163,7 @@ function show(status) {
   document.title = status.epoch === null ? status.run.name : `${status.run.name} · epoch ${status.epoch}`;
   say("run", status.run.name);
   showPhase(`This peer is ${PHASES[status.phase]}`, ["training", "helping", "averaging"].includes(status.phase));
-  const stopped = status.phase === "stopped" ? ["This peer is not running, so the page shows what it last saw. The swarm may have gone on."] : [];
+  const stopped = isLive(status.phase) ? [] : [`This peer is ${PHASES[status.phase]}, so the page shows what it last saw. The swarm may have gone on.`];
   const waiting = status.waiting === null ? [] : [`This peer is ${status.waiting}.`];
   showNotices([...stopped, ...waiting, ...status.warnings.map((warning) => WARNINGS[warning.kind](warning))]);
   showTiles(status);

@@ -6,6 +6,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use swarmstep_node::status::Phase;
 use swarmstep_node::{Handle, Status};
 
 use crate::server::Server;
@@ -76,6 +77,13 @@ fn ask(folder: &Path) -> Option<Status> {
     let (port, key) = line.trim_end().split_once(' ')?;
     let url = format!("http://127.0.0.1:{}/status.json", port.parse::<u16>().ok()?);
     let agent = ureq::Agent::config_builder().proxy(None).max_redirects(0).timeout_global(Some(PATIENCE)).build();
-    let body = agent.new_agent().get(url).call().ok()?.body_mut().read_to_vec().ok()?;
-    serde_json::from_slice(&body).ok().filter(|status: &Status| status.peer == key)
+    match agent.new_agent().get(url).call().and_then(|mut answer| answer.body_mut().read_to_vec()) {
+        Ok(body) => serde_json::from_slice(&body).ok().filter(|status: &Status| status.peer == key),
+        // A call to a peer that has ended is refused at once.
+        Err(ureq::Error::Timeout(_)) => {
+            let last = Status::from_folder(folder).unwrap_or_default();
+            Some(Status { peer: key.into(), phase: Phase::NotAnswering, stopped_because: None, ..last })
+        }
+        Err(_) => None,
+    }
 }

@@ -42,7 +42,7 @@ fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static s
     let lacking = status.catch_up.map_or(0, |catch_up| catch_up.total_bytes.saturating_sub(catch_up.done_bytes));
     let has_conflict = status.warnings.contains(&Warning::Conflict);
     [
-        ("up", "Whether the peer is running", number((status.phase != Phase::Stopped).into())),
+        ("up", "Whether the peer is running, and answers", number(status.phase.is_live().into())),
         ("epoch", "The last epoch that the peer announced", status.epoch.and_then(number)),
         ("backed", "Whether a quorum of the voters has reached that epoch", number(status.backed.into())),
         ("backed_epoch", "The newest epoch that a quorum backs", status.backed_epoch.and_then(number)),

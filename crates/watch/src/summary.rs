@@ -3,7 +3,7 @@
 use std::fmt;
 
 use swarmstep_node::Status;
-use swarmstep_node::status::{Phase, Progress, Traffic};
+use swarmstep_node::status::{Progress, Traffic};
 
 use crate::words::{bytes, count, harmless, seconds};
 
@@ -26,7 +26,7 @@ impl fmt::Display for Summary<'_> {
         if status.epochs_discarded > 0 {
             row("discarded", format!("{} since it started", count(status.epochs_discarded, "epoch")))?;
         }
-        if status.phase != Phase::Stopped {
+        if status.phase.is_live() {
             row("online", count(status.peers_online.into(), "peer"))?;
             row("dialable", status.dialable_at.map_or("no".into(), |address| format!("at {address}")))?;
         }
@@ -59,7 +59,7 @@ fn doing(status: &Status) -> String {
 fn epoch(status: &Status) -> String {
     match status.epoch {
         None => "none is announced".into(),
-        Some(epoch) if status.phase == Phase::Stopped => epoch.to_string(),
+        Some(epoch) if !status.phase.is_live() => epoch.to_string(),
         Some(epoch) if status.backed => format!("{epoch}, backed by a quorum"),
         Some(epoch) => match status.backed_epoch {
             Some(backed) => format!("{epoch}, and {backed} is backed by a quorum"),

@@ -54,6 +54,26 @@ fn a_helper_holds_checkpoints_leaves_on_ctrl_c_and_comes_back_from_its_folder_al
 }
 
 #[test]
+fn a_paused_peer_is_not_said_to_be_not_running() {
+    let swarm = Swarm::found("bowl");
+    let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());
+    let text = || String::from_utf8(swarmstep(&home, &["status"]).output().unwrap().stdout).unwrap();
+    for end in [Signal::SIGINT, Signal::SIGKILL] {
+        let mut helper = Program::start(swarmstep(&home, &["join", &invitation, LOOPBACK]));
+        helper.says("In step with the swarm");
+        helper.signal(Signal::SIGSTOP);
+        let paused = eventually("the pause", || Some(text()).filter(|text| !text.contains("online")));
+        assert!(paused.contains("not answering") && !paused.contains("not running"), "{paused}");
+        assert!(!status(&home).backed);
+        helper.signal(Signal::SIGCONT);
+        eventually("an answer", || text().contains("online").then_some(()));
+        helper.signal(end);
+        helper.ends();
+        assert!(text().contains("not running"));
+    }
+}
+
+#[test]
 fn the_monthly_cap_and_its_count_outlive_a_kill() {
     let swarm = Swarm::found("bowl");
     let (home, invitation) = (swarm.folder("home"), swarm.invitation("cy").to_string());

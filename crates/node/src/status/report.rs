@@ -111,11 +111,13 @@ pub enum Phase {
     Leaving,
     /// It is not running.
     Stopped,
+    /// Its process takes a call and does not answer, as when it is paused. A peer never says this of itself.
+    NotAnswering,
 }
 
 impl Phase {
     /// Every phase.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Searching,
         Self::CatchingUp,
         Self::Waiting,
@@ -125,7 +127,13 @@ impl Phase {
         Self::Averaging,
         Self::Leaving,
         Self::Stopped,
+        Self::NotAnswering,
     ];
+
+    /// Whether the status is a running peer's own word, and not what it last wrote down.
+    pub fn is_live(self) -> bool {
+        !matches!(self, Self::Stopped | Self::NotAnswering)
+    }
 }
 
 impl fmt::Display for Phase {
@@ -140,6 +148,7 @@ impl fmt::Display for Phase {
             Self::Averaging => "averaging",
             Self::Leaving => "leaving",
             Self::Stopped => "not running",
+            Self::NotAnswering => "not answering (it may be paused)",
         })
     }
 }
