@@ -295,7 +295,7 @@ Two more broke promise 4, and pass at 0c8a5b6. The first does so by chance, sinc
 | seed | added | the checker said | cause | now |
 | --- | --- | --- | --- | --- |
 | 100006016, at 4fb538e | none | is at epoch 4 while another is at 10, at 125.6 s | [LATE 48](bugs/late-48-failed-mark-not-tried-again.md) again | open |
-| 100006359, at 4fb538e | none | has not caught up, and does not say why, at 204.9 s | Three peers that had had seats in an anchored round named no wait while the other seven waited their minute: [LATE 49](bugs/late-49-silent-wait-after-a-seat.md) | open |
+| 100006359, at 4fb538e | none | has not caught up, and does not say why, at 204.9 s | Three peers that had had seats in an anchored round named no wait while the other seven waited their minute: [LATE 49](bugs/late-49-silent-wait-after-a-seat.md) | mended |
 
 One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
 

@@ -36,7 +36,7 @@ Both seeds pass. The models have no waits for a minute, so they say nothing of t
 
 A lone peer that an order gives a state musters 1.5 s later.
 
-A peer that skips the wait while most others do not names no wait meanwhile: [LATE 49](late-49-silent-wait-after-a-seat.md).
+A peer that skips the wait while most others do not named no wait meanwhile, until [LATE 49](late-49-silent-wait-after-a-seat.md) was fixed.
 
 ## Attacks
 

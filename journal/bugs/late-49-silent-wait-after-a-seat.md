@@ -1,6 +1,6 @@
-# LATE 49: a peer that had a seat in an anchored round can wait a minute without saying why
+# LATE 49: a peer that had a seat in an anchored round could wait a minute without saying why
 
-**Open.** Only what the peer says is wrong. It answers when the others do, and they name the wait. Nothing is lost, and no epoch is told wrongly.
+**Fixed.** Only what the peer said was wrong.
 
 ## How it showed
 
@@ -23,17 +23,19 @@ The wait itself is older: it is [the minute after a blackout](no-complete-fix.md
 A peer does not wait for absent voters if the newest anchor names a round in which it has had a seat (`has_met` in `peer/waiting.rs`). The rule takes it that such peers are a quorum, and go on.
 But guests vote too, so the seated may be few. The guests each withhold their vote for a minute, and no anchor begins the new round.
 
-For the seated, `lack` then finds nothing lacking. `hold_first_answer` names a wait only for a peer that has joined a running round, so it names none either.
+For the seated, `lack` then finds nothing lacking. `hold_first_answer` names a wait only for a peer that has joined a running round, so it named none either.
 
 ## Fix
 
-None was tried. Such a peer could go on saying `voters` while its round is at rest, and vote as it does now. [LATE 31](late-31-wrong-wait-beside-a-sleeper.md) was mended in that way.
-Letting the guests that signed the anchor skip their minute too would end the wait itself, but that changes when voters vote.
+In `peer/waiting.rs`, such a peer counts the voters that have seats in both rounds, with no restart between. If they are no quorum, it names what the others wait for: `voters` or `newer_state`. When it votes has not changed.
+
+Letting the guests that signed the anchor skip their minute too would end the wait itself. That was not tried, since it changes when voters vote.
 
 ## Tests
 
-`peers_that_were_seated_in_an_anchored_round_say_why_they_wait_after_its_last_running_peer_has_restarted`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+`peers_that_were_seated_in_an_anchored_round_say_why_they_wait_after_its_last_running_peer_has_restarted`, now in `crates/lab/tests/first_answers.rs`, was the expected failure.
+The seed passes. Its trace is the same as at 0e61a4b but for the waits that are named.
 
-## What is left
+## Cost
 
-All of it. Look at another peer's status, or wait for the minute to end.
+None is known.

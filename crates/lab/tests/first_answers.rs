@@ -202,3 +202,21 @@ fn a_swarm_that_lacks_a_quorum_because_disks_hang_does_not_say_that_it_waits_a_m
         .any(|played| played.report.violations.iter().any(|it| it.evidence.contains("waits for voters without cause")));
     assert!(!misleads, "after two minutes it still says that it waits one for a voter");
 }
+
+/// The early ones have seats in the last peer's round. With the votes of the late ones it is anchored, and then ends.
+#[test]
+fn peers_that_were_seated_in_an_anchored_round_say_why_they_wait_after_its_last_running_peer_has_restarted() {
+    let run = "target_samples = 600, padding_mb = 0.1, checkpoint_every = 2";
+    let classes = [class("early", 3, 0), class("last", 1, 0), class("late", 6, 0), class("gone", 1, 0)];
+    let events = "{ at_s = 40, do = 'kill', class = 'early', share = 1.0, for_s = 60 },
+                  { at_s = 40, do = 'kill', class = 'late', share = 1.0, for_s = 70 },
+                  { at_s = 40, do = 'kill', class = 'gone' },
+                  { at_s = 108, do = 'kill', class = 'last', for_s = 0.5 }";
+    let says_why = plays(run, &classes, events, 200).all(|played| {
+        let mut lines = played.lines.iter().filter(|line| line.t <= 150.0 && is_of(line, "early-0"));
+        let last_wait = lines.rfind(|line| matches!(line.entry, Entry::Waiting { .. }));
+        last_wait.is_some_and(|line| matches!(line.entry, Entry::Waiting { wait: Some(_) }))
+            || told(&played, "early-0").any(|(t, ..)| t > 100.0 && t <= 150.0)
+    });
+    assert!(says_why, "50 s after its start it has told no epoch, and names no wait");
+}

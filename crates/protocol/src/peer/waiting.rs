@@ -6,6 +6,7 @@
 //! started, only an anchor can begin one.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::Peer;
@@ -51,8 +52,12 @@ pub(super) struct Clearance {
     quorate_since: Option<Time>,
     /// What the roster of its round says, and of which round and anchor that is.
     lack: Option<((RoundId, AnchorId), Option<Wait>)>,
-    /// The newest anchor, if that names a round in which it has had a seat.
-    met_in: Option<AnchorId>,
+    /// The newest anchor and the round that it names, if it has had a seat there.
+    met_in: Option<(AnchorId, Arc<Plan>)>,
+    /// What the voters who had no seat there wait for, if their votes are needed.
+    others_lack: Option<Wait>,
+    /// Whether that is the wait that it names. It does not withhold its own vote for it.
+    names_others_wait: bool,
     /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
     /// Since when its rosters have had a quorum of the voters, if the last one had.
@@ -147,6 +152,10 @@ impl Peer {
         let waits = self.hold_first_answer(has_quorum || had_quorum || is_named, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
+        let is_at_rest = self.replica.is_held_back && !self.clearance.has_joined;
+        let others_lack = self.clearance.others_lack.filter(|_| is_at_rest && waits.is_none());
+        self.clearance.names_others_wait = others_lack.is_some();
+        let waits = waits.or(others_lack);
         // What a recovery does not name is kept only by the branches that have it.
         let (log, tip) = (&self.cx.anchors, self.replica.tip());
         let is_kept = |it: &Checkpoint| match log.late_saved() {
@@ -252,13 +261,20 @@ impl Peer {
             return (is_out_of_reach && cx.anchors.age(cx.now).is_none()).then_some(unanchored);
         }
         // The quorum that made this anchor had done its waiting. But for a skip or a new roster, it would be running now.
-        if self.anchoring.rounds.get(anchor.round).is_some_and(|it| it.plan.seat_of(cx.me.id).is_some()) {
-            self.clearance.met_in = Some(anchor.id);
+        if let Some(met) = self.anchoring.rounds.get(anchor.round).filter(|it| it.plan.seat_of(cx.me.id).is_some()) {
+            self.clearance.met_in = Some((anchor.id, met.plan.clone()));
         }
-        let has_met = self.clearance.met_in == Some(anchor.id) && anchor.tier(&round.parent) >= Tier::HasHead;
+        let met = self.clearance.met_in.as_ref().filter(|(id, _)| *id == anchor.id);
+        let met = met.filter(|_| anchor.tier(&round.parent) >= Tier::HasHead).map(|(_, plan)| plan);
         let of = (round.plan.id, anchor.id);
         self.clearance.lack.take_if(|(known, _)| *known != of);
-        let work_out = || (of, lack(&cx.anchors, &round.plan, &round.parent, has_met));
+        let work_out = || {
+            // Guests vote too, so those who had seats may be too few to go on by themselves.
+            let needs_others = met.is_some_and(|met| !share_a_quorum(&cx.anchors, met, &round.plan));
+            self.clearance.others_lack =
+                needs_others.then(|| lack(&cx.anchors, &round.plan, &round.parent, false)).flatten();
+            (of, lack(&cx.anchors, &round.plan, &round.parent, met.is_some()))
+        };
         let (_, lack) = self.clearance.lack.get_or_insert_with(work_out);
         if let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
             self.clearance.quorate_since.get_or_insert(cx.now);
@@ -271,7 +287,7 @@ impl Peer {
         if self.awaits_backed() {
             return true;
         }
-        match self.replica.assurance.waits.filter(|_| !self.clearance.has_joined) {
+        match self.replica.assurance.waits.filter(|_| !self.clearance.has_joined && !self.clearance.names_others_wait) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
             Some(Wait::NewerState { .. } | Wait::Voters { .. }) => {
@@ -321,6 +337,12 @@ impl Peer {
         let listed = self.cx.anchors.voters().get(&self.cx.me.id.key);
         listed.zip(self.voter()).is_some_and(|(listed, own)| listed.file == own.file)
     }
+}
+
+/// Whether a quorum of the voters has seats in both rounds, with no restart between.
+fn share_a_quorum(log: &AnchorLog, earlier: &Plan, later: &Plan) -> bool {
+    let cards = log.voters().list().iter().filter_map(|voter| later.card_of(&voter.peer));
+    cards.filter(|card| earlier.seat_of(card.contact.id).is_some()).count() >= log.voters().quorum()
 }
 
 /// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
