@@ -163,7 +163,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 45](late-45-moved-peer-keeps-its-address.md) | a dialable peer that moved kept its old address, and was shut out if another peer got it | **narrowed** |
 | [LATE 46](late-46-members-left-in-a-replaced-round.md) | members whose host changed as a round was begun again stayed in the old round | fixed |
 | [LATE 47](late-47-first-answer-after-a-sole-servers-return.md) | after a sole server's return, a restarted peer can miss the minute | **open** |
-| [LATE 48](late-48-failed-mark-not-tried-again.md) | a peer that fell behind on a full disk can stay behind once it has room | **open** |
+| [LATE 48](late-48-failed-mark-not-tried-again.md) | a peer that fell behind on a full disk could stay behind once it had room | **narrowed** |
 | [LATE 49](late-49-silent-wait-after-a-seat.md) | a peer that had a seat in an anchored round could wait a minute without saying why | fixed |
 
 ## The checks themselves

@@ -1,6 +1,6 @@
-# LATE 48: a peer that fell behind on a full disk can stay behind once it has room
+# LATE 48: a peer that fell behind on a full disk could stay behind once it had room
 
-**Open.** Where its donors' uplinks are full, it can stay behind until it is restarted. The others go on. Nothing is lost, and no epoch is told wrongly.
+**Narrowed.** It now catches up by itself. Where its donors' uplinks are full, its download can take longer than the 10 s that the checker allows. Nothing is lost, and no epoch is told wrongly.
 
 ## How it showed
 
@@ -24,30 +24,42 @@ At 0c8a5b6 the seed passes, since its seals fall otherwise and the peer is still
 
 ## Cause
 
-Two rules wait for each other.
+Two rules waited for each other.
 
 - A peer whose last write of its mark has failed does not say that it is behind (`Peer::advance_round`), so that a broken disk holds no seal back. That came with bff01b1.
-- Only a write that succeeds ends that. But the mark is written only in `Replica::announce`, which returns at once if the state is more than one seal behind.
+- Only a write that succeeds ends that. But the mark is written only in `Replica::announce`, which returned at once if the state was more than one seal behind.
 
-Once such a peer is two seals behind, it stops trying its disk, and so goes on taking it for full. In the seed it tried no mark from 16 s before it had room until 52 s after, and none of its check-ins in that time named a lag.
+Once such a peer was two seals behind, it stopped trying its disk, and so went on taking it for full. In the seed it tried no mark from 16 s before it had room until 52 s after, and none of its check-ins in that time named a lag.
 
 With spare uplink it keeps up in private, and none of this shows. Here the seals come as fast as the server can serve the other three, and this peer gets a fifth of the uplink or less.
 In the test's scenario a state then takes it about 65 s, in which four more epochs close. That is too many to replay, so it downloads the newest state, again and again.
 
-By the code, its status also goes on telling its user to free some space.
+By the code, its status also went on telling its user to free some space.
 
 ## Fix
 
-None was tried. `Replica::advance` could write a failed mark again each second however far behind the state is, as `announce` does for a peer that is held back after a start.
-It would write the epoch that the mark already claims, so promise 1 is not touched. The peer would then name its lag, and seals would wait for it as for one that has slept.
+`Replica::announce` writes a failed mark again each second, however far behind the state is. It writes the epoch that the mark already claims, so promise 1 is not touched.
+Once that succeeds the peer names its lag, and seals wait for it as for one that has slept. Until then the mark counts as failing, also while a write is under way, so a disk that stays broken holds no seal back.
 
-That should bring it back in about half a minute, which is still more than the checker's 10 s. So the seed may go on failing: a peer whose state is far behind needs the time for a download, as in [LATE 14](late-14-first-answer-waits-for-a-seat.md#what-is-left).
-A disk that fills again and again could then hold seals back each time.
+| seconds from having room to the next epoch told | at 0e61a4b | now |
+| --- | --- | --- |
+| the test's scenario, 8 plays | none by the end | 5 to 7 |
+| seed 100005630 | 52 | 18, so it still fails |
+
+Seed 100006016 passes.
 
 ## Tests
 
-`a_peer_that_fell_behind_on_a_full_disk_catches_up_from_a_busy_server_once_it_has_room`, in `crates/lab/tests/known_issues.rs`, is expected to fail. It allows the peer a minute.
+In `crates/lab/tests/full_disks.rs`:
+
+- `a_peer_that_fell_behind_on_a_full_disk_catches_up_from_a_busy_server_once_it_has_room` was the expected failure. It allows the peer a minute.
+- `but_no_seal_waits_for_it_while_its_disk_stays_full`. Its plays each close 17 epochs, as before. It fails, with 16, if a peer names its lag while its mark fails.
+
+## Cost
+
+Seals wait while the peer catches up: the test's plays close 16 epochs in place of 17. A disk that fills again and again can cost that each time.
 
 ## What is left
 
-All of it. Restart the peer once its disk has room.
+The checker allows 10 s once a disk has room, since the peer should have followed in private. Beside a full uplink it cannot, and must download a state first. With the disk full for 60 to 110 s, 20 plays took up to 26 s.
+To be in time, seals would have to wait for a broken disk. The expected failure is `a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_has_room`, in `crates/lab/tests/known_issues.rs`.

@@ -185,23 +185,24 @@ fn restarted_peers_answer_within_a_minute_of_their_only_servers_return() {
     assert!(!is_late, "known issue LATE 47: after a minute neither has told an epoch");
 }
 
-/// An update takes 4 s of the server's uplink, and the state 12 s. After a sleep as long, the peer is back in half a minute.
+/// An update takes 4 s of the server's uplink, and the state 12 s. The checker allows a peer 10 s once its disk has room.
 #[test]
 #[should_panic(expected = "known issue LATE 48")]
-fn a_peer_that_fell_behind_on_a_full_disk_catches_up_from_a_busy_server_once_it_has_room() {
+fn a_peer_that_fell_far_behind_on_a_full_disk_is_in_step_ten_seconds_after_it_has_room() {
     let run = "target_samples = 95, padding_mb = 4, padding_optimizer = 'adamw', checkpoint_every = 5, codec = 'f32'";
     let classes = [
         "name = 'server', count = 1, samples_per_s = 5, up_mbit = 8, latency_ms = 10",
         "name = 'sound', count = 3, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
         "name = 'full', count = 1, samples_per_s = 5, up_mbit = 300, latency_ms = 10, reachable = false",
     ];
-    let events = "{ at_s = 30, do = 'fill', class = 'full', for_s = 80 }";
-    let catches_up = plays(run, &classes.map(|class| format!("{{ {class} }}")), events, 240).all(|played| {
+    let events = "{ at_s = 30, do = 'fill', class = 'full', for_s = 100 }";
+    let is_in_time = plays(run, &classes.map(|class| format!("{{ {class} }}")), events, 240).all(|played| {
         let freed = played.lines.iter().find(|line| matches!(line.entry, Entry::Disturbed { on: false, .. }));
         let freed_s = freed.expect("it has room again").t;
-        told(&played, "full").any(|(t, ..)| t > freed_s && t <= freed_s + 60.0)
+        let (answered_s, ..) = told(&played, "full").find(|told| told.0 > freed_s).expect("it catches up");
+        answered_s <= freed_s + 10.0
     });
-    assert!(catches_up, "known issue LATE 48: a minute after its disk has room it has told no epoch");
+    assert!(is_in_time, "known issue LATE 48: it is still downloading");
 }
 
 #[test]

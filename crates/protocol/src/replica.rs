@@ -375,10 +375,13 @@ impl Replica {
     }
 
     fn announce(&mut self, cx: &mut Context) {
-        let Some(Held { seal, state, applied }) = self.held.as_ref().filter(|_| self.is_ready()) else { return };
         if self.is_leaving {
             return;
         }
+        let Some(Held { seal, state, applied }) = self.held.as_ref().filter(|_| self.is_ready()) else {
+            // No seal waits for a peer whose mark has failed, so it may never catch up unless it tries that write again.
+            return self.mark.raise(cx, self.mark.epoch());
+        };
         if self.is_held_back {
             // A peer whose mark has failed gets no seat, and without one it would be held back for good.
             self.mark.raise(cx, self.mark.epoch());
