@@ -165,6 +165,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 47](late-47-first-answer-after-a-sole-servers-return.md) | after a sole server's return, a restarted peer can miss the minute | **open** |
 | [LATE 48](late-48-failed-mark-not-tried-again.md) | a peer that fell behind on a full disk could stay behind once it had room | **narrowed** |
 | [LATE 49](late-49-silent-wait-after-a-seat.md) | a peer that had a seat in an anchored round could wait a minute without saying why | fixed |
+| [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
 
 ## The checks themselves
 

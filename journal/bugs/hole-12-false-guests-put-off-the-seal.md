@@ -34,6 +34,7 @@ At 69f08a4 a tester let 21 honest newcomers come at once, five behind shut ports
 ## Cost
 
 After several such restarts in one epoch, true guests and new holders wait longer for a roster: at most until the seal, or the skip of a round that cannot close.
+Where the roster lacked a quorum, that broke promise 4: [LATE 50](late-50-guests-wait-out-the-backoff.md).
 
 ## Invented peers in the roster
 

@@ -220,3 +220,21 @@ fn peers_that_were_seated_in_an_anchored_round_say_why_they_wait_after_its_last_
     });
     assert!(says_why, "50 s after its start it has told no epoch, and names no wait");
 }
+
+/// The slow ones have just offered their samples when the fast one dies, so each later round of that epoch has uploads to lose.
+/// It is begun again for `back` five times, and then a cut leaves no side with a quorum.
+#[test]
+fn a_round_that_its_guests_have_anchored_seats_them_however_often_its_epoch_was_begun_again() {
+    let run = "target_samples = 30000, padding_mb = 0.5, checkpoint_every = 2";
+    let fast = "{ name = 'fast', count = 1, samples_per_s = 2000, batch = 100, up_mbit = 50, latency_ms = 10 }";
+    let slow = |name, count| class(name, count, 0).replace("up_mbit = 50", "up_mbit = 2");
+    let classes = [fast.into(), slow("east", 3), slow("west", 3), slow("north", 3), slow("back", 1)];
+    let events = "{ at_s = 0, do = 'kill', class = 'fast', during = 'contributing' },
+                  { at_s = 20, do = 'kill', class = 'back', for_s = 1, every_s = 20, until_s = 190 },
+                  { at_s = 200, do = 'partition', class = 'east', share = 1.0, for_s = 25 },
+                  { at_s = 200, do = 'partition', class = 'west', share = 1.0, for_s = 25 },
+                  { at_s = 205, do = 'kill', class = 'back', for_s = 1 }";
+    for played in plays(run, &classes, events, 330).take(6) {
+        assert!(played.report.passed(), "{}", played.report);
+    }
+}

@@ -81,7 +81,9 @@ impl Round {
                     Err(error) => cx.refuse(None, error),
                 }
             } else if !decider.is_engaged()
-                && verdict::may_restart(cx, host, self.past.restarts)
+                && (verdict::may_restart(cx, host, self.past.restarts)
+                    || verdict::is_anchored_by_guests(cx, plan)
+                        && verdict::may_restart(cx, host, self.past.restarts_for_voters))
                 && !host.newcomers.may_soon_hear(cx)
                 && (verdict::should_regroup(cx, host, plan, upload)
                     || verdict::is_shut(cx, host, plan)

@@ -81,6 +81,8 @@ struct Past {
     long_rounds: u32,
     /// How many rounds for this same epoch were begun again while they worked, and had uploads to lose.
     restarts: u32,
+    /// How many of those had been anchored by their guests.
+    restarts_for_voters: u32,
 }
 
 pub(crate) struct Round {
@@ -169,7 +171,10 @@ impl Round {
             || left.swarm_host.as_ref().is_some_and(|host| host.offered() > Samples(0));
         let was_restarted = had_uploads && cx.now - left.alive_at() < LIVELY_FOR;
         let restarts = if is_same_epoch { left.past.restarts + u32::from(was_restarted) } else { 0 };
-        self.past = Past { long_rounds, restarts, ..left.past };
+        let was_for_voters = was_restarted && verdict::is_anchored_by_guests(cx, &left.plan);
+        let restarts_for_voters =
+            if is_same_epoch { left.past.restarts_for_voters + u32::from(was_for_voters) } else { 0 };
+        self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
     }
 
     /// How many are present, unless the round has stalled.

@@ -53,6 +53,12 @@ pub(super) fn may_restart(cx: &Context, host: &SwarmHost, restarts: u32) -> bool
     host.offered() == Samples(0) || host.age(cx) > YOUNG.saturating_mul(2u32.saturating_pow(restarts))
 }
 
+/// Whether the newest anchor names this round though its roster lacks a quorum. Then there are voters among its guests,
+/// which no roll can fake, and nobody who has just started can answer until they are seated.
+pub(super) fn is_anchored_by_guests(cx: &Context, plan: &Plan) -> bool {
+    cx.anchors.newest().round == plan.id && !cx.anchors.voters().have_quorum_in(plan)
+}
+
 /// Whether so many guests are waiting that the round should begin again with them in it, as at the start of a run.
 pub(super) fn should_regroup(cx: &Context, host: &SwarmHost, plan: &Plan, upload: Duration) -> bool {
     let (guests, heads) = (host.register.guests(), host.register.heads());
