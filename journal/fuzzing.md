@@ -297,11 +297,12 @@ Two more broke promise 4, and pass at 0c8a5b6. The first does so by chance, sinc
 | 100006016, at 4fb538e | none | is at epoch 4 while another is at 10, at 125.6 s | [LATE 48](bugs/late-48-failed-mark-not-tried-again.md) again | mended |
 | 100006359, at 4fb538e | none | has not caught up, and does not say why, at 204.9 s | Three peers that had had seats in an anchored round named no wait while the other seven waited their minute: [LATE 49](bugs/late-49-silent-wait-after-a-seat.md) | mended |
 
-Two more broke promise 4 at 0e61a4b. The first passes at 0c8a5b6, and the second fails there too.
+Two more broke promise 4 at 0e61a4b. Both bugs are older than 0c8a5b6, where the first seed passes by chance.
 
 | seed | added | the checker said | cause | now |
 | --- | --- | --- | --- | --- |
 | 110000591 | none | waits for quorum, at 68.8 s | An epoch had been begun again so often that a round of 11 went on to its seal with 41 guests: [LATE 50](bugs/late-50-guests-wait-out-the-backoff.md) | mended |
+| 110001135 | none | waits for seat, at 60.1 s | [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) again | open |
 
 One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
 

@@ -21,6 +21,16 @@ Several waits come one after another, and each is sound by itself.
 | 42 to 46 | waits for an anchor, which the voters make only once they have caught up too. The next seal comes first |
 | 46 to 68 | must have that seal's update before it answers, as in [LATE 14](late-14-first-answer-waits-for-a-seat.md#what-is-left), and is among the last to be served |
 
+Seed 110001135 at 0e61a4b is the same bug, and fails at 0c8a5b6 too. The only dialable peer of eleven, on 7 Mbit/s, slept for 273 s. Seven of the others each went on alone, and three waited for a first answer.
+
+| seconds after the server woke | what happened |
+| --- | --- |
+| 7 | the server has the best branch's state |
+| 20 to 30 | the others get it over the server's uplink. The peer that is blamed has it at 23 |
+| 31 | a round of five seals the next epoch, before any anchor |
+| 52 | a quorum has that update, and makes the anchor |
+| 56 to 63 | the three get the update, last of all, and answer. The last is 3 s late |
+
 ## Fix
 
 None was tried. The pause before a tip is tried again bounds what a member gains by claiming a state that it lacks. Answering from before the newest update would bring back [WRONG 6](wrong-06-answers-before-catching-up.md).

@@ -7,7 +7,7 @@
 The fuzzer found it, with seed 110000591 at 0e61a4b: "waits for quorum without cause". A storm had one epoch mustered again and again, and ended with a cut into five. When that healed, a round of 11 got the other 41 peers as guests.
 Their votes anchored it 6 s later. But its roster had 6 of the 20 voters needed, and it was not begun again. The 11 closed the epoch by themselves, so peers that had restarted told their first epoch 99 s after the healing.
 
-The seed passes at 0c8a5b6. The cause came with the fix for [HOLE 12](hole-12-false-guests-put-off-the-seal.md).
+The seed passes at 0c8a5b6 by chance: the six plays of the test below fail there too. The cause came with the fix for [HOLE 12](hole-12-false-guests-put-off-the-seal.md).
 
 ## Cause
 
