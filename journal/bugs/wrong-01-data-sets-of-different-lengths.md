@@ -32,10 +32,10 @@ Only plain data is read: an array, a tensor, a list, or a `TensorDataset`, `Subs
 
 A run without `rows` can be trained only by loops with data of their own.
 
-With a fingerprint, each sampler reads 32 rows once. The charter grows by 5.5 kB for each part of a row, up to 32, and as much again for a text with slashes. That is version 18 of the wire.
+With a fingerprint, each sampler reads 32 rows once. The charter grows by 5.5 kB for each part of a row, up to 64, and as much again for a text with slashes. That is version 18 of the wire.
 A charter without one keeps its bytes and its id, so folders stay at format 3. An older program takes a charter that has one for unsigned.
 
-A loop with a `Dataset` of its own must hand over the tensor or list behind it, or it is warned and not compared. `save_fingerprint` raises for such a data set.
+A DataLoader's data set must be as long as the run's, even if its first rows are the right ones: `Subset` cuts it. A loop with a `Dataset` of its own must hand over the tensor or list behind it, or it is warned and not compared. `save_fingerprint` raises for such a data set.
 Rows that a peer has changed much beforehand, or has spread over other folders, cannot be told from other contents. That peer is refused, and told to give `sampler` the rows as they were.
 
 ## Attacks
@@ -74,8 +74,15 @@ Both are cases of that last test now. And a text with a varying number of paths 
 Letting what follows the last slash decide was worse. A sixth tester, at 4fb538e, had it pass shuffled web pages with a warning, pass other files in silence, and refuse sound paths. So a text is whole again, and is sketched
 under both of the earlier rules for shared folders. It is foreign only if it is so under both. The tests from `test_and_these_sound_rows_pass_too` to `test_other_files_never_pass_in_silence` have that tester's cases.
 
-A seventh, at 1c8011a, compared 43 data sets. Many `None`s used up the 32 parts, and now come last: `test_parts_that_are_none_leave_room_for_a_later_one` failed before. That last change has not been attacked.
-Sound paths that do not all begin in one folder are refused, with the expected failure `test_files_may_be_spread_over_two_disks`. That is kept, since the rule that let them pass also let wrong rows pass in silence.
+A seventh, at 1c8011a, compared 43 data sets. Many `None`s used up the 32 parts, and now come last: `test_parts_that_are_none_leave_room_for_a_later_one` failed before.
+Sound paths that do not all begin in one folder, or are bytes under another folder, are refused, with the expected failure `test_files_may_be_spread_over_two_disks`. That is kept, since the rule that let them pass also let wrong rows pass in silence.
+
+An eighth, at 0e61a4b, compared about 40 pairs of data sets, and found three things. The tests failed before.
+
+- The seventh's fix chose the parts row by row. So it passed other rows if a part was `None` in the first that was read, and refused sound ones with their keys in another order.
+  Now the organiser chooses for all rows at once, and the others read what the fingerprint names: `test_a_part_is_compared_though_it_is_none_in_…` and `test_wide_rows_with_nones_may_…`.
+- A loader whose own data set was longer than the list given to `sampler` counted up to 62 rows of 256 twice: `test_a_loader_whose_own_data_set_has_another_length_is_refused`.
+- A dictionary's keys were left out in silence, and are now warned of: `test_a_dictionarys_keys_are_warned_of`.
 
 ## What is left
 
@@ -86,6 +93,6 @@ One row can still have different ids at two peers, and count twice in an epoch:
 - If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
 - If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
 - If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
-- If rows differ only in parts that the fingerprint lacks. It keeps the first 32, and `save_fingerprint` warns if there may be more.
+- If rows differ only in parts that the fingerprint lacks. It keeps the first 32 and the 32 that most rows fill, reads only the first 32 of each list or dictionary, and `save_fingerprint` warns if there may be more.
 - If each row is much like the one in whose place it is, as when numbered files are shifted by one, or texts are a few words between slashes. That is warned of.
-- If the loop gives `sampler` or `draw` only a length, or other data than it trains on.
+- If the loop gives `sampler` or `draw` only a length, or other data of the same length than it trains on.

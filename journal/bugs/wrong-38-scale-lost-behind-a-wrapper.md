@@ -35,6 +35,8 @@ One that comes inside `GradScaler.step` and outside ours leaves the scaler belie
 Behind such a wrapper a hook now notes which of the scaler's records were there at the last backward pass (`_Unscalings`). A step that comes with one of those is dropped.
 So is the first step of each scaler, since nothing was noted before it. `test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code` and `test_and_if_it_came_before_the_wrapper_had_passed_the_step_on` failed before.
 
+A fifth tester, at 9ee2906, got exact weights from nine loops with scalers. Only the one that makes a new scaler for every batch, named below, counted nothing.
+
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method and on the scaler's private records, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.

@@ -17,7 +17,7 @@ import re
 import sys
 import warnings
 from collections import Counter, UserDict
-from collections.abc import Iterator, Sized
+from collections.abc import Container, Iterator, Sized
 from itertools import islice
 from pathlib import PurePath
 from typing import Any
@@ -85,7 +85,7 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
     if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
         warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
-    if sum(not name.endswith(OTHER_WAY) for name in parts) == MOST_PARTS:
+    if sum(not name.endswith(OTHER_WAY) for name in parts) >= MOST_PARTS:
         warnings.warn(f"only the first {MOST_PARTS} parts of a row are read: put those that differ first", stacklevel=2)
     encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
     precisions = {name: it.precision for name, it in telling.items()}
@@ -102,14 +102,14 @@ def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
 
 def check(fingerprint: str | None, data: Sized) -> None:
     """Raises `DataSetError` if `data` is plainly not the run's, and warns if it may not be."""
-    if fingerprint is None or not _has_rows(data):
+    if fingerprint is None or isinstance(data, range):
         return
+    noted = json.loads(fingerprint)
     try:
-        ours = _read(data)
+        ours = _read(data, {name.removesuffix(OTHER_WAY) for name in noted["parts"]})
     except _NotPlainError as error:
         advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
         return warnings.warn(f"the data set was not compared with the run's, as {error}: {advice}", stacklevel=3)
-    noted = json.loads(fingerprint)
     theirs = {name: text for name, text in noted["parts"].items() if name in ours}
     if not theirs:
         return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
@@ -190,25 +190,26 @@ def _rows(count: int) -> list[int]:
     return [(at * count + place % count) // ROWS_READ for at, place in enumerate(places)]
 
 
-def _read(data: Sized) -> dict[str, _Part]:
+def _read(data: Sized, wanted: Container[str] | None = None) -> dict[str, _Part]:
     """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
-    rows = [_first_parts(_values(_row(data, at), "", depth=4)) for at in _rows(len(data))]
+    rows = [dict(islice(_values(_row(data, at), "", depth=4), MOST_PARTS**2)) for at in _rows(len(data))]
     unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
     for name, kind in islice(unread.items(), 1):
         warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
-    names = {name: None for it in rows for name in it if name not in unread}
+    filled = Counter[str]()
+    for row in rows:
+        filled.update(
+            {name: int(not isinstance(it, str) or it != "") for name, it in row.items() if name not in unread}
+        )
+    if wanted is None:
+        # The first, and those that most rows have, so that no Nones use up the room.
+        wanted = {*islice(filled, MOST_PARTS), *dict(filled.most_common(MOST_PARTS))}
     parts: dict[str, _Part] = {}
-    for name in islice(names, MOST_PARTS):
+    for name in filter(wanted.__contains__, filled):
         values = [it.get(name, "") for it in rows]
         ways = _without_shared_folders(values)
         parts.update(zip([name, name + OTHER_WAY], map(_part, ways), strict=False))
     return parts
-
-
-def _first_parts(values: Iterator[tuple[str, Any]]) -> dict[str, Any]:
-    """Empty parts take only the room that is left, and so still count towards the warning of a row that was cut."""
-    found = sorted(islice(values, MOST_PARTS**2), key=lambda it: isinstance(it[1], str) and not it[1])
-    return dict(found[:MOST_PARTS])
 
 
 def _without_shared_folders(rows: list[Any]) -> list[list[Any]]:

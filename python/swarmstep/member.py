@@ -145,12 +145,7 @@ class Member:
         self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
     ) -> None:
         """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
-        samples = batches if isinstance(batches, int) else sum(len(run) for one in batches for run in one.ids)
-        if samples > (most := max(MOST_TARGETS_IN_A_BATCH * self.run.target, SAMPLES_ALWAYS_ALLOWED)):
-            raise DataSetError(
-                f"a batch of {samples} samples would outweigh everybody else's in an epoch of {self.run.target}: give "
-                f"the number of its rows, which may be at most {most}"
-            )
+        self._check_count(batches if isinstance(batches, int) else sum(len(run) for one in batches for run in one.ids))
         # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
         turn, self._turn = self._turn, None
         if turn is None:
@@ -158,6 +153,13 @@ class Member:
         ids = batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
         if reason := self._node.hand_in(parts, scale, ids, loss):
             self._tell_of_drop(reason)
+
+    def _check_count(self, samples: int) -> None:
+        if samples > (most := max(MOST_TARGETS_IN_A_BATCH * self.run.target, SAMPLES_ALWAYS_ALLOWED)):
+            raise DataSetError(
+                f"a batch of {samples} samples would outweigh everybody else's in an epoch of {self.run.target}: give "
+                f"the number of its rows, which may be at most {most}"
+            )
 
     def _drop_not_finite(self) -> None:
         """Ends the turn with a batch whose loss is not finite."""

@@ -149,7 +149,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         self = self._unwrapped()
         self._node.use_rows(len(data))
         check = functools.partial(fingerprint.check, self.run.fingerprint, data)
-        replaced, self._sampler = self._sampler, Sampler(self._draw, self.zero_grad, check, batch_size, batches, ahead)
+        sampler = Sampler(self._draw, self.zero_grad, check, len(data), batch_size, batches, ahead)
+        replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
             replaced.abandon()
         return self._sampler

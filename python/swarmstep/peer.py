@@ -1,13 +1,13 @@
 """A peer over flat numpy arrays."""
 
-from collections.abc import Sequence, Sized
+from collections.abc import Iterable, Sized
 from typing import TYPE_CHECKING
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from . import _core, fingerprint
-from .errors import ModelMismatchError
+from .errors import DataSetError, ModelMismatchError
 from .member import Invitation, Member, Settings, read
 from .records import Batch, Values
 
@@ -32,6 +32,8 @@ class Peer(Member):
     fixed: Values
     """The frozen parameters and buffers, laid out as `run.fixed` says."""
     _checked_data: Sized | None = None
+    # Whether a batch has been drawn since `step` was last given any, or `skip` was called.
+    _has_drawn = False
 
     # `keep_parameters` shows every epoch's parameters, which the check from outside needs to recompute each update. Off
     # because each unread epoch keeps a copy in memory; neither gain nor cost was measured. Turn it on to audit a run,
@@ -58,9 +60,10 @@ class Peer(Member):
             if data is not self._checked_data:
                 fingerprint.check(self.run.fingerprint, data)
                 self._checked_data = data
-        return self._draw(count)
+        batch, self._has_drawn = self._draw(count), True
+        return batch
 
-    def step(self, gradient: ArrayLike, batch: Batch | Sequence[Batch] | int, *, loss: float | None = None) -> Values:
+    def step(self, gradient: ArrayLike, batch: Batch | Iterable[Batch] | int, *, loss: float | None = None) -> Values:
         """Hands in the *mean* gradient of a batch at `parameters`, and returns the parameters for the next.
 
         `batch` is what `draw` gave, or several of those. A loop with data of its own gives the number of samples
@@ -70,16 +73,28 @@ class Peer(Member):
         values = np.ascontiguousarray(gradient, dtype=np.float32)
         if values.shape != (self.run.size,):
             raise ModelMismatchError(f"the gradient's shape is {values.shape}, and must be ({self.run.size},)")
-        if isinstance(batch, int | np.integer):
-            batch = int(batch)
-            if batch < 1:
-                raise ValueError("a batch has at least one sample")
-        self._hand_in([(0, values)], 1.0, [batch] if isinstance(batch, Batch) else batch, loss)
+        self._hand_in([(0, values)], 1.0, self._used(batch), loss)
         self._take_turn()
         return self.parameters
 
+    def _used(self, batch: Batch | Iterable[Batch] | int) -> list[Batch] | int:
+        if isinstance(batch, int | np.integer):
+            if batch < 1:
+                raise ValueError("a batch has at least one sample")
+            self._check_count(int(batch))
+            if self._has_drawn:
+                raise DataSetError("rows from draw() could count twice as a mere number: give step() the batch itself")
+            return int(batch)
+        batches = [batch] if isinstance(batch, Batch) else list(batch)
+        # Two draws may have the same rows, once a lane has wrapped. Those are dropped, and are no mistake.
+        if not batches or len(set(map(id, batches))) < len(batches):
+            raise DataSetError("give step() the batches that the gradient is of: at least one, and each once")
+        self._has_drawn = False
+        return batches
+
     def skip(self) -> Values:
         """As `step`, but hands in nothing."""
+        self._has_drawn = False
         self._pass()
         self._take_turn()
         return self.parameters

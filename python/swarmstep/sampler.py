@@ -27,6 +27,7 @@ class Sampler:
         draw: Callable[[int], Batch],
         clear_gradients: Callable[[], None],
         check_data: Callable[[], None],
+        rows: int,
         batch_size: int | Sequence[int],
         batches: int | None,
         ahead: int,
@@ -35,7 +36,7 @@ class Sampler:
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
-        self._check_data, self._is_checked = check_data, False
+        self._check_data, self._is_checked, self._rows = check_data, False, rows
         # The iterators of earlier passes from which the loop may still have a batch, or get one.
         self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
         # How many passes in a row have lost their first step to one of those.
@@ -71,6 +72,7 @@ class Sampler:
         self._loader = vars(self._iterator())
         if not self._loader.get("_in_order", True):
             raise DataSetError("with in_order=False no step could tell which rows its batch has: leave in_order on")
+        self._check_length()
         if not self._is_checked:
             self._check_data()
             self._is_checked = True
@@ -81,6 +83,20 @@ class Sampler:
             drawn.append(batch)
             self._count += 1
             yield list(batch.rows)
+
+    def _check_length(self) -> None:
+        """The sampler may have been given a list of files in place of the loader's own data set."""
+        if self._loader.get("_index_sampler") is not self:
+            return
+        try:
+            length = len(self._loader["_dataset"])
+        except (TypeError, NotImplementedError):
+            return
+        if length != self._rows:
+            raise DataSetError(
+                f"the DataLoader's data set has {length} rows, and the run's {self._rows}. If its first rows are the "
+                f"run's, give the DataLoader Subset(data, range({self._rows}))"
+            )
 
     def __len__(self) -> int:
         if self._batches is None:

@@ -1,5 +1,6 @@
 """A peer whose data set is not the organiser's is refused, and one whose rows are only rounded otherwise is not."""
 
+import json
 import multiprocessing
 import os
 import subprocess
@@ -280,6 +281,40 @@ def test_parts_that_are_none_leave_room_for_a_later_one(compare):
     data = [(row // 16, [None] * 20, [None] * 20, IMAGES[row]) for row in range(ROWS)]
     with pytest.raises(swarmstep.DataSetError, match="same order"):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
+
+
+@pytest.mark.filterwarnings("ignore:only the first")
+def test_a_part_is_compared_though_it_is_none_in_the_first_row_that_is_read(compare):
+    data = [{"image": IMAGES[row], "tags": [f"{row // 16} {tag}" for tag in range(32)]} for row in range(ROWS)]
+    data[fingerprint._rows(ROWS)[0]]["image"] = None
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
+
+
+@pytest.mark.filterwarnings("ignore:only the first")
+def test_wide_rows_with_nones_may_have_their_keys_in_another_order(compare):
+    numbers = np.random.default_rng(1)
+
+    def texts():
+        return {f"{key}": f"{numbers.integers(10**9)}" if numbers.random() < 0.8 else None for key in range(24)}
+
+    data = [{"b": texts(), "a": texts()} for _ in range(ROWS)]
+    compare(data, json.loads(json.dumps(data, sort_keys=True)))
+
+
+def test_a_dictionarys_keys_are_warned_of(compare):
+    files = [f"{row * 7919}.png" for row in range(ROWS)]
+    with pytest.warns(UserWarning, match="not compared"):
+        compare(files, dict.fromkeys(reversed(files)).keys())
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_loader_whose_own_data_set_has_another_length_is_refused(office, workers):
+    optimizer, longer = office.first(begin(office, IMAGES)), torch.cat([IMAGES[:100], IMAGES])
+    with pytest.raises(swarmstep.DataSetError, match="Subset"):
+        next(iter(DataLoader(longer, batch_sampler=optimizer.sampler(IMAGES, 4), num_workers=workers)))
+    cut = Subset(longer, range(100, 100 + ROWS))
+    assert len(next(iter(DataLoader(cut, batch_sampler=optimizer.sampler(IMAGES, 4), num_workers=workers)))) == 4
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: only folders that all rows share are left out")

@@ -172,3 +172,29 @@ def test_a_run_that_begins_from_an_export_with_the_optimizer_takes_the_steps_tha
     second = Office(office.folder / "second", office.cleanup)
     second.init(2, adamw, weights=str(exported))
     assert train(second.first(), 3) == train(first, 6)
+
+
+def test_one_batch_may_not_be_handed_in_as_two(office):
+    office.init(SIZE, target_samples=64, rows=ROWS)
+    peer = office.first()
+    batch = peer.draw(8)
+    for batches in ([batch, batch], []):
+        with pytest.raises(swarmstep.DataSetError, match="each once"):
+            peer.step(gradient(peer.parameters, batch.rows), batches)
+
+
+def test_batches_may_come_from_an_iterator(office):
+    office.init(SIZE, target_samples=64, rows=ROWS)
+    peer, deadline = office.first(), time.monotonic() + PATIENCE_S
+    while peer.epoch < 1:
+        assert time.monotonic() < deadline
+        one, other = peer.draw(8), peer.draw(8)
+        peer.step(gradient(peer.parameters, [*one.rows, *other.rows]), iter([one, other]))
+
+
+def test_a_loop_that_draws_its_rows_may_not_give_only_their_number(office):
+    office.init(SIZE, target_samples=64, rows=ROWS)
+    peer = office.first()
+    batch = peer.draw(8)
+    with pytest.raises(swarmstep.DataSetError, match="the batch itself"):
+        peer.step(gradient(peer.parameters, batch.rows), len(batch))
