@@ -27,9 +27,12 @@ invitation. `--out` never replaces a later invitation than the folder knows of.
 The same tester then put back the file `volunteers` alone, or deleted it. That went unnoticed: `invite` gave the vote again, and `recover` [named a revoked voter](hole-13-order-names-a-revoked-voter.md).
 So `original` also says how many lines the list had, and a folder with fewer counts as a copy.
 
+A later tester revoked `organiser`, the name with which the folder itself calls on the swarm. A backup then gave no order, even with `--force`. Now `recover` and `rollback` note that revocation
+as `invite` does, and begin again with the next invitation. They do so only in their first survey, before anything is signed.
+
 ## Tests
 
-The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`, and `a_list_of_volunteers_that_is_old_or_missing_is_noticed` in
+The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`; `a_list_of_volunteers_that_is_old_or_missing_is_noticed` and `a_backup_gives_orders_though_the_organisers_own_invitation_has_been_revoked_since` in
 `crates/cli/tests/organiser/backups.rs`.
 
 ## Cost

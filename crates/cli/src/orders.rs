@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use clap::Args;
 use swarmstep_node::office::{Office, OfficeError};
-use swarmstep_node::text_or_file;
 use swarmstep_node::trust::{Approval, Name, Place, Request};
 use swarmstep_node::visit::{FetchError, Visit};
+use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
     Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError,
     Voter, Wish,
@@ -64,6 +64,8 @@ impl UndoesOrder {
         }
     }
 }
+
+type Answer<T> = Result<T, FetchError>;
 
 /// Whose each invitation is, as far as the organiser's folder says.
 type Invited = BTreeMap<InvitationId, Name>;
@@ -167,22 +169,24 @@ enum Problem {
 
 impl Recover {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let mut visit = self.options.visit()?;
-        visit.verify(Wish::Best);
-        match visit.quorum()? {
+        let (mut visit, quorum) = self.options.visit(Wish::Best, Visit::quorum)?;
+        match quorum? {
             Quorum::Unknown => Err(Problem::NoAnswer.into()),
             Quorum::Working if !self.options.force => Err(Problem::Working.into()),
             Quorum::InReach if !self.options.force => Err(Problem::InReach.into()),
-            _ => self.options.order(visit),
+            _ => {
+                let draft = visit.draft();
+                self.options.order(visit, draft)
+            }
         }
     }
 }
 
 impl Rollback {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let mut visit = self.options.visit()?;
-        visit.verify(self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal));
-        self.options.order(visit)
+        let wish = self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal);
+        let (visit, draft) = self.options.visit(wish, Visit::draft)?;
+        self.options.order(visit, draft)
     }
 }
 
@@ -212,20 +216,34 @@ impl Sign {
 }
 
 impl Options {
-    fn visit(&self) -> Result<Visit, Failure> {
-        let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
-        let invitation = office.as_ref().map(|office| office.own_invitation(&self.peers)).transpose()?;
-        let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
-        eprintln!("Asking the swarm what it has.");
-        let mut meter = Meter::new();
-        let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
-        visit.exclude(revocations);
-        Ok(visit)
+    /// Begins a visit that verifies the state of `wish`, and gives it with the answer to its first `question`.
+    fn visit<T>(&self, wish: Wish, question: fn(&mut Visit) -> Answer<T>) -> Result<(Visit, Answer<T>), Failure> {
+        // Each further turn takes a revocation that the key has signed.
+        loop {
+            let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
+            let invitation = office.as_ref().map(|office| office.own_invitation(&self.peers)).transpose()?;
+            let own = invitation.as_ref().map(|invitation| invitation.volunteer().key);
+            let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
+            eprintln!("Asking the swarm what it has.");
+            let mut meter = Meter::new();
+            let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
+            visit.exclude(revocations);
+            visit.verify(wish);
+            let answer = question(&mut visit);
+            let (Some(own), Err(FetchError::Start(StartError::Join(JoinError::Revoked(name))))) = (own, &answer) else {
+                return Ok((visit, answer));
+            };
+            // Another command may have noted that revocation meanwhile.
+            let office = Office::open(&self.dir)?;
+            if office.own_invitation(&self.peers)?.volunteer().key == own {
+                eprintln!("The swarm has a revocation of {name} that this folder lacked.");
+                office.catch_up_with_revocation(name)?;
+            }
+        }
     }
 
-    /// Takes a visit that has been told which state to verify through all the other steps.
-    fn order(&self, mut visit: Visit) -> Result<ExitCode, Failure> {
-        let draft = visit.draft();
+    /// Takes a visit that has tried to draft an order through all the other steps.
+    fn order(&self, mut visit: Visit, draft: Answer<Option<Draft>>) -> Result<ExitCode, Failure> {
         let repeat = visit.repeat();
         match repeat {
             Repeat::No => {}

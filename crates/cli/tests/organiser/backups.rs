@@ -173,3 +173,18 @@ fn a_list_of_volunteers_that_is_old_or_missing_is_noticed() {
         run.attempt("invite dora --dir office").assert_refused("--vote or --no-vote");
     }
 }
+
+#[test]
+fn a_backup_gives_orders_though_the_organisers_own_invitation_has_been_revoked_since() {
+    let (run, [_first, ada, _ben], trainer, _) = swarm("");
+    drop(trainer);
+    shell(&run, "cp -a office one; cp -a office other");
+    let revocation = run.succeed("revoke organiser --dir office --offline");
+    let revocation = revocation.lines().last().unwrap();
+    run.succeed(&format!("revoke --deliver {revocation} --peer {}", ada.place));
+
+    let floor = run.anchor("ada").floor.rank.epoch;
+    let said = run.succeed(&format!("rollback --to {floor} --dir one --yes --force --peer {}", ada.place));
+    assert!(said.contains("a revocation of organiser that this folder lacked"), "{said}");
+    run.attempt(&format!("recover --dir other --yes --peer {}", ada.place)).assert_refused("give --force");
+}
