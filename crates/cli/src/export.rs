@@ -91,6 +91,9 @@ fn remedy(error: &VisitError) -> String {
         VisitError::BeforeLateFloor { .. } => "try again once they have saved a checkpoint, or leave out --epoch",
         VisitError::NoAnswer => "name one with --peer HOST:PORT, or read a peer's disk with --dir DIR --offline",
         VisitError::TooFewPeers { .. } => "start more peers, or take the newest verified state with --newest",
+        VisitError::TooFewVoters { .. } => {
+            "start more peers whose invitations may vote, or take the newest verified state with --newest"
+        }
         VisitError::NoneSavedYet { .. } => "wait, or take the newest verified state with --newest",
         VisitError::NotKept { .. } => "choose another, or leave out --epoch for the newest",
         VisitError::NoLender { .. } => {

@@ -121,6 +121,20 @@ fn without_a_saved_checkpoint_export_says_what_to_do_and_that_works() {
 }
 
 #[test]
+fn export_does_not_advise_waiting_for_a_save_that_too_few_voters_cannot_make() {
+    let (run, first) = Run::begin("");
+    let _helpers = ["ada", "ben"].map(|name| {
+        run.succeed(&format!("invite {name} --dir office --no-vote --peer {}", first.place));
+        run.join(name, &first, "")
+    });
+    let trainer = Training::join(&run, &first);
+    trainer.until(|seal| seal.roster.0.len() == 4);
+    let outcome = run.attempt("export model.safetensors --dir first");
+    outcome.assert_refused("takes three voters");
+    assert!(!outcome.said.contains("wait,"), "{}", outcome.said);
+}
+
+#[test]
 fn a_checkpoint_that_a_swarm_of_two_has_left_behind_is_exported_with_word_of_where_the_run_is() {
     let (run, [_first, ada, ben], trainer, steps) = swarm("");
     trainer.until(|seal| seal.floor.closed == steps);

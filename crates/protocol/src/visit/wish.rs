@@ -97,6 +97,8 @@ pub enum VisitError {
     LogOutOfReach,
     #[error("no checkpoint is saved: that takes three peers, and the run has {peers} (it is at epoch {epoch})")]
     TooFewPeers { epoch: Epoch, peers: u32 },
+    #[error("no checkpoint is saved: that takes three voters, and the run has {voters} (it is at epoch {epoch})")]
+    TooFewVoters { epoch: Epoch, voters: usize },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
     NoneSavedYet { epoch: Epoch, every: u64 },
     #[error(

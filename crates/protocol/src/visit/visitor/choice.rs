@@ -212,8 +212,10 @@ impl Visitor {
     fn nothing_saved(&self) -> VisitError {
         let (epoch, answered) = (self.survey.run_epoch(), self.survey.holdings().count() as u32);
         let peers = self.survey.holdings().map(|(_, holdings)| holdings.peers).fold(answered, u32::max);
+        let voters = self.survey.anchors.voters().list().len();
         match peers as usize {
             ..HOLDERS_TO_SAVE => VisitError::TooFewPeers { epoch, peers },
+            _ if voters < HOLDERS_TO_SAVE => VisitError::TooFewVoters { epoch, voters },
             _ => VisitError::NoneSavedYet { epoch, every: self.charter.checkpoint_every },
         }
     }
