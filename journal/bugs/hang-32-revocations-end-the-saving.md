@@ -30,16 +30,23 @@ Now it only warns if its folder lists an order that no peer in reach has. A fold
 
 At 1c8011a a tester saw `revoke` only warn among peers that had missed a recovery, and from a copied folder. With the voters in reach it still counted them, also after a rollback and a recovery.
 
+At 0e61a4b a tester of the operator's tools found two more. From a copied folder, reaching only a peer that had missed a recovery, `revoke` said that nothing more is saved, of a run that saved on.
+And in a run that was training it once ended the saving, and gave only the general warning. The likely cause is that both other voters were locked on an anchor that moves the floor, which they could no longer finish.
+A peer's answer does not tell such a lock from one on a handover, so the list is never known to be the last. Nor is it when the only voter is revoked.
+Now a copy states nothing as a fact. If the list may be old and has no quorum left, `revoke` says that **THE SAVING MAY HAVE ENDED**, and how to find out.
+
 ## Tests
 
 `two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.
 So did `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind`, before the second change.
 `revoke_says_nothing_of_the_voters_on_the_word_of_peers_that_have_missed_a_recovery` and `nor_from_a_copy_of_the_folder_…` failed before the third.
+`a_copy_of_the_folder_says_only_that_the_saving_may_have_ended` and `revoke_says_that_the_saving_may_have_ended_if_no_voter_can_confirm_the_list` failed before the fourth. No test stages the lock.
 
 ## Cost
 
 `revoke` returns up to about 3 s later, or 30 s if no handover comes or the list is not known to be the last, and so does a script's next one. It can be interrupted once it has said "Revoked". Its exit status still speaks of the revocation alone.
 After an order that was signed and never delivered, `revoke` only warns until the next order.
+A copy of the folder no longer says that a handover is pending: it gives the general warning.
 
 ## What is left
 

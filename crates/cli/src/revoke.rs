@@ -63,6 +63,13 @@ enum Problem {
     TooLong,
 }
 
+/// What the swarm says of the revoked voters.
+enum Word {
+    Sure(Handover),
+    /// It goes by a list of voters that may not be the last.
+    Unsure(Handover),
+}
+
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let sign = |name| {
@@ -109,31 +116,39 @@ impl Command {
             taken => println!("Revoked. {taken} of {} peers have it on disk, and are passing it on.", outcomes.len()),
         }
         match self.name.as_ref().and_then(|_| self.await_handover(&notice)) {
-            Some(Handover::Done { voters }) => eprintln!("No voter is revoked now. The run has {voters}."),
-            Some(Handover::Impossible { left, needed }) => eprintln!(
+            Some(Word::Sure(Handover::Done { voters })) => eprintln!("No voter is revoked now. The run has {voters}."),
+            Some(Word::Sure(Handover::Impossible { left, needed })) => eprintln!(
                 "NOTHING MORE IS SAVED, and no peer that starts can train: that takes {needed} voters, and the revocations \
                  leave {left}. Run `swarmstep recover`, which names new ones."
             ),
-            Some(Handover::Pending) => eprintln!(
+            Some(Word::Sure(Handover::Pending)) => eprintln!(
                 "NOTHING IS SAVED until the other voters have dropped the revoked, and they have not yet. Revoke no other \
                  voter meanwhile if that can wait. Start those who are away; if that does not help, run `swarmstep recover`."
             ),
-            None => eprintln!("{IF_IT_VOTED}"),
+            Some(Word::Unsure(Handover::Impossible { left, needed })) => eprintln!(
+                "THE SAVING MAY HAVE ENDED: it takes {needed} of the voters that the peers in reach know of, and the \
+                 revocations leave {left}. But those peers may have missed a change of voters.\n{IF_IT_VOTED}"
+            ),
+            Some(Word::Unsure(_)) | None => eprintln!("{IF_IT_VOTED}"),
         }
         Ok(ExitCode::SUCCESS)
     }
 
     /// A vote ends at once, but dropping the voter takes a quorum of the old list. So the next revocation must not come
     /// before that. `None` if the swarm cannot say who its voters are, which does not undo this one.
-    fn await_handover(&self, notice: &Notice) -> Option<Handover> {
+    fn await_handover(&self, notice: &Notice) -> Option<Word> {
         let office = Office::open(&self.dir).ok()?;
         let invitation = office.passing_invitation(&notice.peers).ok()?;
         let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop).ok()?;
         visit.exclude(notice.revocations().collect());
-        let handover = visit.handover(HANDOVER_PATIENCE).ok()??;
+        let handover = visit.handover(HANDOVER_PATIENCE).ok()?;
         // Voters who have missed an order take their own list for the last. A copied folder may not list that order.
-        let has_missed_order = office.last_era().ok()? > visit.era();
-        let is_sure = !matches!(handover, Handover::Done { .. }) || office.knows_all_orders().ok()?;
-        (!has_missed_order && is_sure).then_some(handover)
+        let (has_missed_order, knows_all_orders) =
+            (office.last_era().ok()? > visit.era(), office.knows_all_orders().ok()?);
+        match handover {
+            _ if has_missed_order => None,
+            Some(handover) if knows_all_orders => Some(Word::Sure(handover)),
+            _ => visit.supposed_handover().map(Word::Unsure),
+        }
     }
 }

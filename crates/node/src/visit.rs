@@ -229,6 +229,11 @@ impl Visit {
         self.until(|visitor| Some(visitor.handover()).filter(is_over))
     }
 
+    /// See [`Visitor::supposed_handover`].
+    pub fn supposed_handover(&self) -> Option<Handover> {
+        self.visitor.supposed_handover()
+    }
+
     /// See [`Visitor::era`].
     pub fn era(&self) -> u64 {
         self.visitor.era()

@@ -6,7 +6,11 @@ use crate::program::eventually;
 use crate::run::{Helper, Run};
 
 fn voters(run: &Run) -> Option<usize> {
-    let (file, mut anchors) = read_votes(&run.path("first")).ok()?;
+    voters_known_to(run, "first")
+}
+
+fn voters_known_to(run: &Run, folder: &str) -> Option<usize> {
+    let (file, mut anchors) = read_votes(&run.path(folder)).ok()?;
     anchors.extend(file?.newest().cloned());
     anchors.iter().rev().find_map(|anchor| Some(anchor.body.voters.as_ref()?.list().len()))
 }
@@ -19,6 +23,13 @@ fn swarm(names: &[&str]) -> (Run, Vec<Helper>) {
     helpers.push(first);
     eventually("all to vote", || voters(&run).filter(|&voters| voters == helpers.len()));
     (run, helpers)
+}
+
+fn copy_office(run: &Run) {
+    std::fs::create_dir(run.path("copy")).unwrap();
+    for file in std::fs::read_dir(run.path("office")).unwrap().flatten().filter(|it| it.path().is_file()) {
+        std::fs::copy(file.path(), run.path("copy").join(file.file_name())).unwrap();
+    }
 }
 
 #[test]
@@ -34,6 +45,25 @@ fn revoke_says_so_if_it_has_ended_the_saving() {
     let (run, _helpers) = swarm(&["ben"]);
     let said = run.succeed("revoke ben --dir office");
     assert!(said.contains("Revoked.") && said.contains("NOTHING MORE IS SAVED") && said.contains("recover"), "{said}");
+}
+
+#[test]
+fn a_copy_of_the_folder_says_only_that_the_saving_may_have_ended() {
+    let (run, _helpers) = swarm(&["ben"]);
+    copy_office(&run);
+    let said = run.succeed("revoke ben --dir copy");
+    assert!(said.contains("THE SAVING MAY HAVE ENDED") && !said.contains("NOTHING"), "{said}");
+}
+
+#[test]
+fn revoke_says_that_the_saving_may_have_ended_if_no_voter_can_confirm_the_list() {
+    let (run, helpers) = swarm(&["ben"]);
+    run.succeed(&format!("invite ada --dir office --no-vote --peer {}", helpers[0].place));
+    let ada = run.join("ada", &helpers[0], "");
+    eventually("ada to know the voters", || voters_known_to(&run, "ada").filter(|&voters| voters == 2));
+    drop(helpers);
+    let said = run.succeed(&format!("revoke ben --dir office --peer {}", ada.place));
+    assert!(said.contains("THE SAVING MAY HAVE ENDED") && !said.contains("NOTHING"), "{said}");
 }
 
 #[test]
@@ -66,10 +96,7 @@ fn revoke_after_missed_recovery(recovering: &str, revoking: &str) -> String {
     eventually("all to know the voters", || ["ada", "ben", "cleo"].into_iter().all(is_known).then_some(()));
     helpers.truncate(2);
     helpers.push(run.join("dan", &helpers[0], ""));
-    std::fs::create_dir(run.path("copy")).unwrap();
-    for file in std::fs::read_dir(run.path("office")).unwrap().flatten().filter(|it| it.path().is_file()) {
-        std::fs::copy(file.path(), run.path("copy").join(file.file_name())).unwrap();
-    }
+    copy_office(&run);
     run.succeed(&format!("recover --dir {recovering} --yes --force --peer {}", helpers[0].place));
     drop(helpers);
 

@@ -123,10 +123,15 @@ impl Visitor {
     /// What has become of the revoked voters, once the peers in reach have been heard and the list of voters is known
     /// to be the last. A peer that has been away has an old one.
     pub fn handover(&self) -> Option<Handover> {
+        let is_last = self.survey.confirmed.is_some_and(|(era, _)| era == self.survey.anchors.id().era);
+        self.supposed_handover().filter(|_| is_last)
+    }
+
+    /// The same by the newest list in reach, which may not be the last.
+    pub fn supposed_handover(&self) -> Option<Handover> {
         let (voters, revoked) = (self.survey.anchors.voters(), self.survey.revoked_voters());
         let (left, needed) = (voters.list().len() - revoked, voters.quorum());
-        let is_last = self.survey.confirmed.is_some_and(|(era, _)| era == self.survey.anchors.id().era);
-        (self.survey.is_complete() && is_last).then_some(match revoked {
+        self.survey.is_complete().then_some(match revoked {
             0 => Handover::Done { voters: left },
             _ if left >= needed => Handover::Pending,
             _ => Handover::Impossible { left, needed },
