@@ -438,3 +438,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | not yet |
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | not yet |
 | Two expected failures of LOST 18 become tests: `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` and `a_user_is_told_what_was_saved_late_…` | No. They are mended, and demand what they did | not yet |
+| `versions.rs` takes format 5 for a later one, and no longer 4 (LOST 28) | No. Format 4 is now this program's own | not yet |

@@ -37,7 +37,7 @@ Holders needed no new rule: an order already makes them keep every checkpoint th
 The model is `crates/protocol/src/anchor/models/overruling.rs`. It finds a loss without the new tier, without the locks, and without the writing. `crates/protocol/tests/hostile/recoveries.rs` plays the tester's story with five peers,
 also with a restart, and with a late floor that nobody has. The first two fail without the rule, and without the telling.
 
-It costs one more message, two more tiers and a field in the answer to a visitor, in version 18 of the wire. `handovers.log` has one more kind of entry, so a folder that has taken an order cannot go back to an older program.
+It costs one more message, two more tiers and a field in the answer to a visitor, in version 18 of the wire. `handovers.log` has one more kind of entry, so older programs [refuse a folder that has taken an order](lost-28-older-program-erases-an-order.md).
 Where two logs conflict and the organiser chooses one that has saved nothing since they parted, the other's saved checkpoint can now win, if it is heard of before the first anchor. A rollback ends either for certain.
 
 A floor that a rollback has undone is no late floor ([WRONG 41](wrong-41-undone-called-given-up.md)).

@@ -11,6 +11,9 @@ use crate::key::{OrganiserKey, Secret, signed};
 /// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
 const FORMAT_LINE: &[u8] = b"swarmstep format 3\n";
+/// Takes its place in a folder that holds an overruled anchor, which programs that know only format 3 cannot read.
+/// So the next format is 5.
+const RAISED_LINE: &[u8] = b"swarmstep format 4\n";
 const ANY_FORMAT: &[u8] = b"swarmstep format ";
 
 /// Which run, and whose. Every signature in this crate covers both, so none counts in another run.
@@ -70,11 +73,16 @@ impl SignedCharter {
 
     /// Reads what [`Self::encode`] wrote, and checks the signature.
     pub fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
-        match bytes.strip_prefix(FORMAT_LINE) {
+        match bytes.strip_prefix(FORMAT_LINE).or(bytes.strip_prefix(RAISED_LINE)) {
             Some(signed) => Self::checked(signed).ok_or(CharterError::Unsigned),
             None if bytes.starts_with(ANY_FORMAT) || Self::checked(bytes).is_some() => Err(CharterError::Format),
             None => Err(CharterError::Unsigned),
         }
+    }
+
+    /// What [`Self::encode`] wrote, in a form that older programs refuse. `None` for any other bytes.
+    pub fn raise_format(bytes: &[u8]) -> Option<Vec<u8>> {
+        Some([RAISED_LINE, bytes.strip_prefix(FORMAT_LINE)?].concat())
     }
 
     fn checked(bytes: &[u8]) -> Option<Self> {

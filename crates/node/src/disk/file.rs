@@ -15,6 +15,9 @@ use super::mark::MARK_FILES;
 /// The extension of a file that is still being written.
 pub const UNFINISHED: &str = "unfinished";
 
+/// The file that says which run a folder belongs to, and in what format.
+pub(super) const CHARTER_FILE: &str = "charter";
+
 /// The epoch in a file's name is padded to this many digits.
 const EPOCH_DIGITS: usize = 12;
 

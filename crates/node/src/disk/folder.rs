@@ -10,7 +10,7 @@ use tracing::warn;
 
 use super::addresses::Addresses;
 use super::error::FolderError;
-use super::file;
+use super::file::{self, CHARTER_FILE};
 use super::first_weights;
 use super::last_epoch;
 use super::mark::Mark;
@@ -26,7 +26,6 @@ pub const IDENTITY_FILE: &str = "identity.key";
 /// The file that holds its invitation.
 pub const INVITATION_FILE: &str = "invitation";
 const KEY_BYTES: u64 = 64;
-const CHARTER_FILE: &str = "charter";
 const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 9] =
@@ -145,6 +144,7 @@ impl Survey {
             return Err(FolderError::AnotherRunsInvitation(folder.join(INVITATION_FILE)));
         }
         refuse_users_files(folder)?;
+        Votes::refuse_unknown_records(folder)?;
         Mark::of(folder).read()?;
         let identity = read_identity(folder)?.unwrap_or_else(Identity::generate);
         Ok(Self { identity, path: folder.into(), lock })

@@ -8,11 +8,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Anchor, VoteFile};
+use swarmstep_protocol::{Anchor, Proof, VoteFile};
+use swarmstep_trust::SignedCharter;
 use tracing::warn;
 
 use super::error::FolderError;
-use super::file;
+use super::file::{self, CHARTER_FILE};
 use super::place::{Place, Witness};
 
 /// The file that holds the newest anchor, and this peer's votes on the next.
@@ -115,6 +116,31 @@ pub fn read_votes(folder: &Path) -> Result<(Option<VoteFile>, Vec<Anchor>), Fold
     Votes::read(folder).map(|(_, file, handovers)| (file, handovers))
 }
 
+/// The handovers up to the first record that is not one, and the rest of the log.
+fn split_log(mut rest: &[u8]) -> (Vec<Anchor>, &[u8]) {
+    let handovers = std::iter::from_fn(|| {
+        let (record, tail) = split_record(rest)?;
+        file::verified(record).inspect(|_| rest = tail)
+    });
+    (handovers.collect(), rest)
+}
+
+fn split_record(log: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, tail) = log.split_first_chunk()?;
+    tail.split_at_checked(u32::from_le_bytes(*length) as usize)
+}
+
+/// Makes older programs refuse the folder if one of these handovers is overruled. They would take that record for a torn
+/// one, and cut the log off there.
+fn raise_format_for(folder: &Path, handovers: &[Anchor]) -> Result<(), FolderError> {
+    if !handovers.iter().any(|anchor| matches!(anchor.proof, Proof::Overruled(_))) {
+        return Ok(());
+    }
+    let path = folder.join(CHARTER_FILE);
+    let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes));
+    raised.map_or(Ok(()), |bytes| file::write(&path, &bytes))
+}
+
 pub(crate) struct Votes {
     folder: PathBuf,
     /// Where the last intact handover ends. Whatever is beyond is written over.
@@ -122,10 +148,20 @@ pub(crate) struct Votes {
 }
 
 impl Votes {
+    /// A record whose checksum holds is not torn. If it cannot be decoded, another version wrote it, and it must stay.
+    pub(super) fn refuse_unknown_records(folder: &Path) -> Result<(), FolderError> {
+        let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
+        let unknown = split_record(split_log(&log).1).and_then(|(record, _)| file::intact(record));
+        unknown.map_or(Ok(()), |_| Err(FolderError::AnotherVersion(folder.into())))
+    }
+
     pub(super) fn open(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
         // The last life may have been killed between naming the file and syncing the name. Its votes may now be sent.
         file::sync_name(&folder.join(VOTES_FILE)).map_err(FolderError::at(folder))?;
         let (votes, file, handovers) = Self::read(folder)?;
+        // A version that did not raise the format may have written them. A peer on a full disk can still serve.
+        raise_format_for(folder, &handovers)
+            .unwrap_or_else(|error| warn!("an older swarmstep would damage this folder, so start none on it: {error}"));
         if file.as_ref().is_some_and(|file| file.claimed().is_some()) {
             warn!(
                 "{0} has been copied or restored, so it votes only once the other voters have seated it again. If they \
@@ -148,19 +184,14 @@ impl Votes {
     fn read(folder: &Path) -> Result<(Self, Option<VoteFile>, Vec<Anchor>), FolderError> {
         let found = read_file(folder).map_err(FolderError::at(&folder.join(VOTES_FILE)))?;
         let log = file::read(&folder.join(HANDOVERS_FILE))?.unwrap_or_default();
-        let mut rest = &log[..];
-        let handovers = std::iter::from_fn(|| {
-            let (length, tail) = rest.split_first_chunk()?;
-            let (record, tail) = tail.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-            file::verified(record).inspect(|_| rest = tail)
-        });
-        let handovers = handovers.collect();
+        let (handovers, rest) = split_log(&log);
         Ok((Self { folder: folder.into(), handover_bytes: (log.len() - rest.len()) as u64 }, found, handovers))
     }
 
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
     pub(crate) fn write(&mut self, votes: &VoteFile, handovers: &[Anchor]) -> Result<(), FolderError> {
         if !handovers.is_empty() {
+            raise_format_for(&self.folder, handovers)?;
             let path = self.folder.join(HANDOVERS_FILE);
             self.append(&path, handovers).map_err(FolderError::at(&path))?;
         }

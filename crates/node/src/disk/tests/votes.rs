@@ -1,6 +1,6 @@
 //! The vote file, and the log of handovers beside it.
 
-use swarmstep_protocol::{Anchor, AnchorBody, AnchorId, AnchorLog, PeerKey, VoteFile};
+use swarmstep_protocol::{Anchor, AnchorBody, AnchorId, AnchorLog, PeerKey, Proof, VoteFile};
 
 use super::super::votes::HANDOVERS_FILE;
 use super::*;
@@ -59,6 +59,54 @@ fn no_handover_is_believed_after_a_damaged_one() {
     assert_eq!(handovers(home.path()), [1]);
     write(home.path(), &[2]);
     assert_eq!(handovers(home.path()), [1, 2]);
+}
+
+fn overruled() -> Anchor {
+    let first = AnchorLog::new(&charter("ours"), PeerKey([0; 32])).anchor().clone();
+    Anchor { proof: Proof::Overruled(Ballot(1)), ..first }
+}
+
+/// Programs that cannot read an overruled anchor take only this format.
+fn is_open_to_older_programs(home: &Path) -> bool {
+    fs::read(home.join("charter")).unwrap().starts_with(b"swarmstep format 3\n")
+}
+
+#[test]
+fn a_folder_is_closed_to_older_programs_before_it_holds_an_overruled_anchor() {
+    let home = tempdir().unwrap();
+    write(home.path(), &[1]);
+    let write_overruled = || open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()]);
+    let obstacle = home.path().join("charter.unfinished");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(write_overruled().is_err());
+    assert!(is_open_to_older_programs(home.path()) && handovers(home.path()) == [1]);
+    fs::remove_dir(obstacle).unwrap();
+    write_overruled().unwrap();
+    assert!(!is_open_to_older_programs(home.path()) && handovers(home.path()) == [1, 0]);
+    assert_eq!(read_charter(home.path()).unwrap(), Some(charter("ours")));
+}
+
+#[test]
+fn one_that_holds_it_already_is_closed_at_the_first_start_that_can_write_and_keeps_its_vote() {
+    let home = tempdir().unwrap();
+    open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()]).unwrap();
+    fs::write(home.path().join("charter"), organiser("ours").charter().encode()).unwrap();
+    let obstacle = home.path().join("charter.unfinished");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(handovers(home.path()) == [0] && is_open_to_older_programs(home.path()));
+    fs::remove_dir(obstacle).unwrap();
+    assert!(handovers(home.path()) == [0] && !is_open_to_older_programs(home.path()));
+    assert_eq!(open(home.path()).unwrap().found.votes, Some(VoteFile::founders()));
+}
+
+#[test]
+fn a_folder_with_an_intact_record_of_an_unknown_kind_is_refused() {
+    let home = tempdir().unwrap();
+    write(home.path(), &[1]);
+    let record = file::checksummed(&(overruled().body, u8::MAX >> 1));
+    let framed = [&(record.len() as u32).to_le_bytes()[..], &record].concat();
+    edit(&home.path().join(HANDOVERS_FILE), |bytes| bytes.extend(framed));
+    assert!(matches!(survey(home.path(), "ours"), Err(FolderError::AnotherVersion(_))));
 }
 
 #[test]
