@@ -69,6 +69,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 38](wrong-38-scale-lost-behind-a-wrapper.md) | behind a wrapper, `GradScaler`'s scale stayed in the gradients | fixed |
 | [WRONG 39](wrong-39-wrapper-tells-an-old-epoch.md) | after `skip()` on Lightning's wrapper, it told an old epoch for good | fixed |
 | [WRONG 41](wrong-41-undone-called-given-up.md) | `recover` warned of the loss of epochs that a rollback had undone | fixed |
+| [WRONG 42](wrong-42-recovery-undoes-a-rollback.md) | `recover` undid a rollback, and said the opposite | fixed |
 | [WRONG 44](wrong-44-paused-peer-not-running.md) | `status` said that a paused peer is not running | fixed |
 | [WRONG 45](wrong-45-export-advises-waiting.md) | with fewer than three voters, `export` advised waiting for a save that cannot come | fixed |
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |

@@ -347,6 +347,12 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
              whatever its epoch. Its newest is that of epoch {floor}."
         );
     }
+    if stakes.undoes_rollback {
+        println!(
+            "  THE ROLLBACK IS UNDONE: that state has training that the last rollback undid, and this would bring it back \
+             and save it. Wait for a holder of the checkpoint of epoch {floor}, or use `swarmstep rollback` to go to another."
+        );
+    }
     if let Some(saved) = stakes.given_up {
         println!(
             "  SAVED EPOCHS ARE GIVEN UP: the checkpoint of epoch {saved} was saved, and that state does not descend from \

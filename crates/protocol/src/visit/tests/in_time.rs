@@ -232,6 +232,24 @@ fn a_draft_gives_up_a_checkpoint_that_a_peer_calls_saved_on_another_branch() {
 }
 
 #[test]
+fn a_recovery_from_a_state_that_a_rollback_has_undone_says_so_and_not_that_it_lacks_the_target() {
+    let stakes = |target: usize, peer: Script| {
+        let (old, floor) = (anchors(&[1, 2, 3]).pop().unwrap().body, history()[target].checkpoint());
+        let voters = Voters::new((0..3).map(voter));
+        let order = crate::anchor::Order { era: 1, floor, head: None, reached: Epoch(4), voters };
+        let order = old.overruled(&CHARTER, order);
+        let proof = Proof::Organiser(FakeSigner(ORGANISER).sign(&order.hash()));
+        let anchors = vec![Anchor { body: order.into(), proof }];
+        let stakes = Scene::new(vec![Script { anchors, ..peer }; 3]).draft(Wish::Best).stakes;
+        (stakes.undoes_rollback, stakes.given_up, stakes.is_loss())
+    };
+    assert_eq!(stakes(2, honest(4, &[])), (true, None, true));
+    assert_eq!(stakes(2, honest(2, &[])), (false, None, false), "the target itself");
+    assert_eq!(stakes(2, honest(1, &[])), (false, Some(Epoch(2)), true), "a state before the target");
+    assert_eq!(stakes(3, Script { stored: Vec::new(), ..loner() }), (true, Some(Epoch(3)), true), "another branch");
+}
+
+#[test]
 fn a_peer_that_has_long_been_off_names_no_loss_though_the_lineage_has_forgotten_its_checkpoint() {
     let (mut seals, sleepers) = (history(), 100);
     for epoch in 5..=200 {

@@ -86,6 +86,8 @@ pub struct Draft {
 pub struct Stakes {
     /// The newest that it is known to give up. For a rollback, those of the anchored history do not count.
     pub given_up: Option<Epoch>,
+    /// Whether it is a recovery from a state that the last rollback has undone.
+    pub undoes_rollback: bool,
     /// Whether some peer has another log of anchors, whose history it ends.
     pub has_conflict: bool,
     /// Whether so many voters have answered that they can have saved nothing which is unknown here.
@@ -95,9 +97,9 @@ pub struct Stakes {
 }
 
 impl Stakes {
-    /// Whether something saved is known to be lost.
+    /// Whether something saved, or a rollback, is known to be lost.
     pub fn is_loss(&self) -> bool {
-        self.given_up.is_some() || self.has_conflict
+        self.given_up.is_some() || self.undoes_rollback || self.has_conflict
     }
 }
 
@@ -242,7 +244,14 @@ impl Visitor {
             let is_before_head = saved.branch == order.head.branch && saved.epoch <= order.head.epoch;
             self.goes_on(draft) && (is_before_head || keeps_floor && newest.has_passed(saved) == Some(true))
         };
-        let floor = Some(newest.floor.rank).filter(|_| !keeps_floor && !order.is_rollback());
+        let leaves_floor = !keeps_floor && !order.is_rollback();
+        let is_past = seal.epoch == Epoch(0) || newest.has_passed(seal.rank()) == Some(true);
+        let undoes_rollback = leaves_floor && seal.eras.rollback < newest.rollback && !is_past;
+        // An undone state is below the floor even if it descends from it, as it may until something later is saved.
+        let may_have_floor = undoes_rollback
+            && newest.floor.rank.rollback < newest.rollback
+            && seal.descent_from(&newest.floor) != Some(false);
+        let floor = Some(newest.floor.rank).filter(|_| leaves_floor && !may_have_floor);
         // These are only the peers' word, but one may be all that is left of a later anchor, or of another log.
         let is_lost = |saved: &Rank| match order.is_rollback() {
             true => saved.closed > newest.floor.rank.closed,
@@ -259,6 +268,7 @@ impl Visitor {
         let claimed = claimed.filter(|saved| !self.is_anchored(saved) && is_lost(saved));
         Stakes {
             given_up: claimed.chain(floor).map(|saved| saved.epoch).max(),
+            undoes_rollback,
             has_conflict: survey.has_conflict,
             is_complete: survey.knows_last_floor(),
             silent: survey.silent_voters(),
