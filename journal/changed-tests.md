@@ -439,3 +439,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | not yet |
 | Two expected failures of LOST 18 become tests: `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` and `a_user_is_told_what_was_saved_late_…` | No. They are mended, and demand what they did | not yet |
 | `versions.rs` takes format 5 for a later one, and no longer 4 (LOST 28) | No. Format 4 is now this program's own | not yet |
+| The outside client goes on reading `backed` in a batch of over a second, and its status in a `step()` of over a second. `calm_brings_all_into_step` takes either as a sign of backing (CHECK 10). Its 3 s are unchanged | Yes: it wanted a backed answer in the last 3 s from clients that had not looked in that time | not yet |

@@ -422,3 +422,44 @@ through 613 kills, 657 pauses, 56 blackouts and 29 old or empty disks.
   In 321 the peer had not been paused in the last 5 s.
 
 No other case was played, not even the new `small-packets-only`, and no script of `make bugs` was run. The rows that were "not checked" after the fixes were not checked here.
+
+## At 0e61a4b
+
+On 2027-01-06, on a release build, by another who wrote none of the code, with no rule changed. All of `after-fixes` was played with seed 7501: each once, five at a time, at a load average of 24 to 65.
+**Of 33 runs 30 held and 3 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 88,975 answers and 528 saved checkpoints, and recomputed all 4,569 updates,
+through 563 kills, 599 pauses, 49 blackouts and 31 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `blinks` | WRONG 9 | After pauses of 0.75 to 1.47 s, nine backed answers are one or two epochs below what is saved. All are in the final history |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+**Of 26 more cases, each played once with seed 7502, 24 held and 2 failed.** The load average was 20 to 90, and all 2,587 updates were recomputed.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `crowd-churn` | WRONG 9 | After pauses of 0.5 s, two backed answers are one epoch below what is saved |
+| `crowd-churn`, `stragglers` | [CHECK 10](bugs/check-10-silent-client-called-unbacked.md), new | `calm_brings_all_into_step` wants a backed answer in the last 3 s, of clients that answered nothing for longer: five whose batches take up to 6 s, and 35 that waited in `step()` for epochs of 8 s. Their newest epoch was not yet backed, and `backed_epoch` was one behind at most. With 10 s allowed, that rule finds nothing in either record. They still count as failed |
+
+- **Held with 7502:** `small-packets-only`, `alone-storm`, `fixed-seed`, `walk-through`, `lone-holder`, `one-peer`, `two-peers`, `lora`, `over-the-limit`, `thin-lines`, `moving-storm`, `slow-storm`, `sleeper`, `crash-loop`, `first-peer-twice`,
+  `fork-recovered`, `one-old-disk-of-three`, `many-musters`, `disks-fill-in-turn`, `flapping`, `turnover`, `short-cuts`, `blackout-unsaved` and `generations`.
+- **What the rules excused.** A second checker, with no allowances, read all those records but that of `lone-holder`. The blackout of `sleeper-and-last-update` lost one backed epoch, `rollback` undid 20 saved updates, and the order in
+  `recovered-too-soon` gave up 38, with a warning (L9). Two exports behind a cut were older than what was saved, and said that they might be. In 11 runs of `after-fixes`, 168 epoch numbers were each told with more than one state (L10).
+- **Backed is not newest, as before.** In `after-fixes`, the runs with those two orders aside, 369 backed answers lacked a checkpoint that another peer had been told was saved, 1.8 s before at most. In 355 the peer had not been paused in the last 5 s.
+- **Of the 55 runs of the scripts of `make bugs`, 54 passed,** both of LOST 10 among them. `hang_04_emptied_voter.py` shows [what is left of HANG 4](bugs/hang-04-voters-leave-in-a-long-epoch.md#what-is-left).
+
+**A new load tried the promises that those cases touch least, and found no bug.** Neither it nor its checker is in this repository. Eight `swarmstep.Optimizer` loops trained a model with tied and frozen tensors, groups and a schedule, with unequal batches,
+skips, NaNs, edited parameters and a `GradScaler`. Their wall clocks were up to 200 days off either way, and jumped. Nine runs (7511 to 7519) had 253 kills, 193 pauses, cuts, 12 blackouts, 16 old or empty disks and 13 renamed folders.
+
+| promises | what the record shows |
+| --- | --- |
+| D30, D46 to D48 | 1,192 of 1,193 updates were recomputed from their rows in one process. With `f32`, AdamW, its default for staleness 1, LAMB and SGD with momentum all agree within 0.0000003, after rollbacks too. So do the moments of 182 exported states, within 0.00001 plus 0.1%. No skipped, NaN or edited batch counted |
+| D31 | With `bf16`, `int8` and `rot2-4` every state had the same bits in all models and exports. The steps' slope against the exact ones is 1.0000, 1.0000 and 0.9996 |
+| D26, D38, D41, D59 | Nothing was wrong in 944 exports (`--offline` and `--newest` too), 6,151 statuses or 523 audits, all taken among the faults |
+| D28, D29, D50, D53 | Nine revocations were signed offline and delivered with two peers off. Each put its peer out, and again when it came back beside those two, and none of its later samples counted. Seven rollbacks by `sign` stayed in force. A second peer in a folder was refused 12 times of 12 |
+| D36 to D39, D54 (one run, 7521) | A peer with a monthly cap of 100 MB was killed 34 times, left after 88 MB on the wire, and did not start again. One capped at 40 kB/s sent 28 on average, 42 in its worst 10 s and 73 in its worst second, going by the kernel's counts. A hopeless link left after 317 s with both speeds, and a peer that was cut off for 330 s stayed, warned, and was in step in 4 s. 1,500 connections of junk did no harm. The page refused other hosts, and no log had an invitation |
+
+Four of the nine failed as first judged, all by faults of the tester's. In two the driver's `rollback` was rightly refused (`--yes` with `--offline`, and an epoch that was not kept). One rule took `param_groups` to show the next step's rate, where at staleness 1 it can be
+that of the step after. One did not allow for a checkpoint that was saved while a rollback was being signed. Those two rules were corrected, and the same records judged again. In the last run the driver took a peer that was still leaving for stopped. Four planted violations were all caught.
+
+Not checked: B3, B4, B12, B21, D6, D43, D52's power cuts, D56, D58, D60, D61, and L11 to L14.

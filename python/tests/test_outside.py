@@ -1,10 +1,15 @@
 """Tests the checker of outside/ on made-up records: an honest one, and one with each violation planted in it."""
 
+import threading
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
+import swarmstep
 
-from outside import ledger
+from outside import client, ledger
 from outside.checker import CHECKS, History, violations
+from outside.record import Record
 
 PEERS = [0, 1, 2]
 
@@ -159,6 +164,73 @@ def test_the_newest_epoch_of_a_calm_may_still_await_its_anchor():
     story = Story()
     end_unbacked(1)(story)
     assert story.found() == {}
+
+
+@pytest.mark.parametrize(
+    ("peers", "backed", "ago_s", "on_a_rival_branch", "is_blamed"),
+    [
+        (PEERS, True, 0, False, False),
+        (PEERS, False, 0, False, True),
+        (PEERS, True, 1.1, False, True),
+        (PEERS, True, 0, True, True),
+        ([0, 1], True, 0, False, True),
+    ],
+)
+def test_a_client_that_waited_in_a_step_is_backed_only_if_its_status_said_so_in_the_last_three_seconds(
+    peers, backed, ago_s, on_a_rival_branch, is_blamed
+):
+    """A step of 6 s brings an epoch that awaits its anchor. The status was read 2 s and `ago_s` before the end."""
+    story = Story()
+    since = story.t
+    story.train(7)
+    story.t += 5 - ago_s
+    for peer in peers:
+        story.write("long_step", peer=peer, state=story.seal["state"], backed=backed)
+    story.t += ago_s
+    if on_a_rival_branch:
+        story.go_back(-3)
+    story.calm(1, backed=False)
+    story.last("calm")["since"] = since
+    assert ("calm_brings_all_into_step" in story.found()) == is_blamed
+
+
+class SlowPeer:
+    """Its first epoch is backed from the second read on. Its step lasts until its status has been read twice."""
+
+    epoch, tag, saved, key, state_hash = 1, 2, None, "k", "h"
+    parameters, run = np.zeros(ledger.COLUMNS, np.float32), SimpleNamespace(size=ledger.COLUMNS)
+
+    def __init__(self, *_, **__):
+        self.reads, self.statuses, self.has_left = 0, [{"epoch": 1, "backed": False}], threading.Event()
+
+    @property
+    def backed(self):
+        self.reads += 1
+        return self.reads > 1
+
+    def seals(self):
+        return []
+
+    def status(self):
+        if self.statuses:
+            return self.statuses.pop(0)
+        self.has_left.set()
+        raise swarmstep.StoppedError
+
+    def step(self, *_, **__):
+        self.statuses += [{"epoch": 1, "backed": True}, {"epoch": 2, "backed": True}]
+        self.has_left.wait(20)
+        raise swarmstep.StoppedError
+
+
+def test_a_client_goes_on_looking_whether_it_is_backed_during_a_long_batch_and_a_long_step(tmp_path, monkeypatch):
+    monkeypatch.setattr(swarmstep, "Peer", SlowPeer)
+    record = Record(tmp_path)
+    with pytest.raises(swarmstep.StoppedError):
+        client.train(record, 0, "", "", "", "1", client.Workload(batch_s=4, fixed_seed=True))
+    told = [(it["kind"], it["backed"]) for it in record.read()]
+    assert told[:3] == [("answer", False), ("answer", True), ("answer", True)]
+    assert told[-2:] == [("long_step", True), ("long_step", False)]
 
 
 def stay_on_a_rival_branch(story):
