@@ -309,7 +309,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         return self._current_versions() != self._versions
 
     def _show_groups(self) -> None:
-        """Writes the settings of the run's next step into `param_groups`, over any of the loop's own."""
+        """Writes the settings of the step that `tag` names into `param_groups`, over any of the loop's own."""
         for group, shown in zip(self.param_groups, self._shown_groups, strict=False):
             if any(group.get(name) != value for name, value in shown.items()):
                 warnings.warn("the run's schedule applies: an LR scheduler or param_groups has no effect", stacklevel=6)
