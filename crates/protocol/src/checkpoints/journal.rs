@@ -1,5 +1,6 @@
 //! A holder's journal: a stored state, its *base*, and every update since. With it a blackout costs one epoch at most.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use swarmstep_tensor::Stage;
 use super::resume::has_fresh_head;
 use super::{Checkpoints, Condition};
 use crate::action::{Action, JobId, Work};
+use crate::anchor::{AnchorId, Tier};
 use crate::branch::Rank;
 use crate::context::{Context, work_patience};
 use crate::note::Note;
@@ -23,6 +25,8 @@ const MAX_UPDATES: u64 = 16;
 const MAX_BACKLOG: usize = 3;
 /// A gap in the journal is closed no sooner than this after a write has failed or was left out.
 const MEND_AFTER: Duration = Duration::from_secs(10);
+/// The journals of so many branches that a holder has left are kept until the voters have decided against them.
+const MAX_LEFT_BRANCHES: usize = 2;
 
 struct Entry {
     seal: Seal,
@@ -41,6 +45,8 @@ pub(super) struct Journal {
     end: Option<Rank>,
     /// How long the last update to be synced took.
     took: Duration,
+    /// The anchor under which the journal of a branch that this peer has left was last kept, while one is.
+    kept_under: Option<AnchorId>,
 }
 
 impl Journal {
@@ -199,19 +205,70 @@ impl Checkpoints {
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
+        self.delete_replaced(cx, &seal, checkpoint, |_| false);
+        self.note_journaled(cx, &seal);
+    }
+
+    /// Deletes the journals of left branches as soon as an anchor allows. A disk that they fill would store no next state.
+    pub(super) fn review_left_branches(&mut self, cx: &mut Context, tip: &Seal, is_full: bool) {
+        let is_due = self.journal.kept_under.is_some_and(|anchor| anchor != cx.anchors.id());
+        if !is_due || self.is_reading() || !has_fresh_head(cx, tip) {
+            return;
+        }
+        let base = self.journal.base.filter(|&base| tip.has_behind_it(base)).and_then(|base| self.stored.get(&base));
+        if let Some(base) = base.filter(|base| base.condition == Condition::Verified) {
+            let (seal, checkpoint) = (base.seal.clone(), base.checkpoint);
+            self.delete_replaced(cx, &seal, checkpoint, |_| false);
+        } else if is_full {
+            // It has no room for a state of `tip`'s branch, so the other branches must go first.
+            self.delete_replaced(cx, tip, false, |it| tip.has_behind_it(it) || !tip.lineage.reaches_back_to(it.epoch));
+            if let Some(base) = self.journal.base.filter(|base| !self.stored.contains_key(base)) {
+                self.journal.on_lost(base);
+            }
+        }
+    }
+
+    /// The states and updates that lead to the ends of other branches than `ours`. Epochs may have been backed there on this
+    /// disk's word, by anchors that this peer has missed. Only a fresh anchor for `ours` and against them rules that out.
+    fn left_branches(&self, cx: &Context, ours: &Seal) -> Vec<Rank> {
+        let bases = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_))).map(|it| &it.seal);
+        let is_apart = |it: &&Seal| !ours.has_behind_it(it.rank()) && !it.has_behind_it(ours.rank());
+        let ends = bases.flat_map(|base| self.journal.after(base).chain([base]).map(move |end| (base, end)));
+        let ways = Vec::from_iter(ends.filter(|(_, end)| is_apart(end)));
+        let is_last = |end: &Seal| !ways.iter().any(|(_, it)| it.epoch > end.epoch && it.has_behind_it(end.rank()));
+        let is_ruled_out = |end: &Seal| {
+            cx.anchors.tier(end) == Tier::BelowFloor || has_fresh_head(cx, ours) && cx.anchors.lacks_head(end)
+        };
+        let mut ends =
+            Vec::from_iter(ways.iter().map(|&(_, end)| end).filter(|end| is_last(end) && !is_ruled_out(end)));
+        // A peer leaves a branch for a longer one. So the shortest are those that it was on when it last heard of a quorum.
+        ends.sort_by_key(|end| (Reverse(cx.anchors.tier(end)), end.rank()));
+        ends.dedup_by_key(|end| end.rank());
+        ends.truncate(MAX_LEFT_BRANCHES);
+        let kept = ways.iter().filter(|(_, end)| ends.iter().any(|it| it.rank() == end.rank()));
+        kept.flat_map(|&(base, end)| self.journal.between(base, end).into_iter().chain([base]))
+            .map(|seal| seal.rank())
+            .collect()
+    }
+
+    /// Deletes what is no better than `seal`, but for what is guarded or `stays`.
+    fn delete_replaced(&mut self, cx: &mut Context, seal: &Seal, checkpoint: bool, stays: impl Fn(Rank) -> bool) {
+        let left = self.left_branches(cx, seal);
+        self.journal.kept_under = (!left.is_empty()).then(|| cx.anchors.id());
         let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
         // A file that cannot be opened may join the older ones up to a head that this peer has yet to hear of.
-        let unlisted = self.checks.unlisted.filter(|_| !has_fresh_head(cx, &seal));
-        let is_guarded = |it: &Rank| self.may_have_been_saved(*it) || Some(it.epoch) < unlisted;
+        let unlisted = self.checks.unlisted.filter(|_| !has_fresh_head(cx, seal));
+        let is_guarded =
+            |it: &Rank| self.may_have_been_saved(*it) || Some(it.epoch) < unlisted || left.contains(it) || stays(*it);
         let guarded: Vec<Rank> = self.stored.keys().copied().filter(is_guarded).collect();
         let found = self.journal.updates.iter().filter(|(_, it)| it.was_found && unlisted.is_some());
-        let kept: Vec<Rank> = found.map(|(&rank, _)| rank).collect();
+        let kept: Vec<Rank> = found.map(|(&rank, _)| rank).chain(left).collect();
         self.delete(cx, |cx, old| {
             let is_replaced = !old.checkpoint || checkpoint && !old.is_savable();
-            is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, &seal)
+            is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, seal)
         });
-        self.journal.delete(cx, |cx, update| !kept.contains(&update.rank()) && merit(cx, update) <= merit(cx, &seal));
-        self.note_journaled(cx, &seal);
+        let is_kept = |update: Rank| kept.contains(&update) || stays(update);
+        self.journal.delete(cx, |cx, update| !is_kept(update.rank()) && merit(cx, update) <= merit(cx, seal));
     }
 
     pub(super) fn on_update_stored(&mut self, cx: &mut Context, job: JobId, succeeded: bool) {

@@ -264,6 +264,7 @@ impl Checkpoints {
                 self.delete_spent_bases(cx);
             }
         }
+        self.review_left_branches(cx, replica.tip(), is_full);
         self.advance_checks(cx, replica.tip());
         self.plan_resuming(cx, replica);
         if self.loading.is_none() {

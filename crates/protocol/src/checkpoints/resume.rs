@@ -1,6 +1,7 @@
 //! Going on from this peer's own disk: loading the best stored state, and replaying the journal's updates on it.
 //!
-//! That is done after a start, after a rollback, and when a wrong step has cost the peer its only state.
+//! That is done after a start, after a rollback, when a wrong step has cost the peer its only state, and when the disk has
+//! backed epochs that the peer's branch lacks.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -173,11 +174,15 @@ impl Checkpoints {
         }
         let needs = replica.is_held_back && !replica.has_lost_state() || replica.is_bereft();
         let merit = |seal: &Seal| cx.anchors.merit(seal);
-        let bases = self.stored.values().filter(|it| needs && !matches!(it.condition, Condition::Writing(_)));
+        // A running peer may have left a branch before it heard that epochs were backed there.
+        let lacks_backed = |seal: &Seal| cx.anchors.newest().lacks_lasting(seal);
+        let looks = needs || lacks_backed(replica.tip()) && replica.position().is_some();
+        let bases = self.stored.values().filter(|it| looks && !matches!(it.condition, Condition::Writing(_)));
         let ends = bases.flat_map(|base| {
             let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));
             replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
         });
+        let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_worth_it(cx, replica, end));
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
         let updates = |base, end| self.journal.between(base, end).into_iter();
         let retries = |base, end| {

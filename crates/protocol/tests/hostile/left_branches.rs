@@ -1,0 +1,134 @@
+//! Epochs are backed on one holder's word. It misses the anchors that say so, and takes a longer branch that lacks them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Seal, Work};
+
+use crate::RECOVERY;
+use crate::blackouts::lost_of;
+use crate::forger::kind;
+use crate::histories::{Paced, descends};
+use crate::known_issues::wait;
+use crate::sieges::NoVote;
+use crate::swarm::{Mishap, Steady, Swarm, charter};
+
+const HOLDER: usize = 2;
+/// It has no vote.
+const LONER: usize = 3;
+const OTHERS: [usize; 3] = [0, 1, 4];
+
+fn pass(swarm: &mut Swarm, seconds: u64) {
+    wait(swarm, Duration::from_secs(seconds));
+}
+
+fn part(swarm: &mut Swarm, sides: [u8; 5]) {
+    swarm.tamper = Box::new(move |it| (sides[it.from] == sides[it.to]).then_some(it));
+}
+
+/// The loner is cut off. The other voters back what only the holder has synced, and lose power. The loner's branch becomes
+/// the longest, and has the head of the holder's newest anchor. Gives the newest backed seal.
+fn backed_behind_the_holders_back(seed: u64) -> (Swarm, Seal) {
+    let passes = Arc::new(NoVote(&[LONER]));
+    let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
+        .with_passes(passes.clone());
+    (0..5).for_each(|index| swarm.disk(index).passes = Some(passes.clone()));
+    assert!(swarm.closes(20 + seed, RECOVERY));
+    swarm.meddle = Box::new(|at, work| {
+        let is_slow = OTHERS.contains(&at) && matches!(work, Work::Store { .. } | Work::StoreUpdate { .. });
+        is_slow.then_some(Mishap::Takes(10 * RECOVERY))
+    });
+    pass(&mut swarm, 30);
+    // Anchors are held up, so their head stays where the loner's branch begins.
+    swarm.tamper = Box::new(|it| {
+        ((it.from == LONER) == (it.to == LONER) && !kind(&it.message).starts_with("Anchoring")).then_some(it)
+    });
+    pass(&mut swarm, 14);
+    swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER) && it.to != HOLDER).then_some(it));
+    let fork = swarm.peer(HOLDER).anchors().newest().head;
+    let backed = |swarm: &Swarm| swarm.peer(0).snapshot().assurance.backed;
+    let is_backed = |swarm: &Swarm| backed(swarm).is_some_and(|it| it.closed > fork.closed + 3);
+    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}), "seed {seed}");
+    let told = swarm.history[&backed(&swarm).expect("it has run until then").seal].clone();
+
+    part(&mut swarm, [0, 1, 2, 3, 4]);
+    swarm.meddle = Box::new(|_, _| None);
+    OTHERS.into_iter().for_each(|index| swarm.cut_power(index));
+    swarm.set_trainer(HOLDER, Paced(Duration::from_secs(5)));
+    let tip = |swarm: &Swarm, index| swarm.peer(index).snapshot().tip.closed;
+    assert!(swarm.run(RECOVERY, |swarm| tip(swarm, LONER) > tip(swarm, HOLDER) + 5, |_, _| {}));
+    swarm.set_trainer(HOLDER, Steady);
+    (swarm, told)
+}
+
+fn meet_the_loner(swarm: &mut Swarm, told: &Seal, seconds: u64) {
+    part(swarm, [0, 1, 2, 2, 4]);
+    pass(swarm, seconds);
+    let held = swarm.peer(HOLDER).snapshot().held.expect("it has a state");
+    assert!(held.closed > told.closed && !descends(swarm, &held, told), "it has not taken the loner's branch");
+}
+
+fn lost_once_all_meet(swarm: &mut Swarm, told: &Seal) -> usize {
+    swarm.tamper = Box::new(Some);
+    let has_quorum = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(RECOVERY, has_quorum, |_, _| {}) && swarm.closes(2, RECOVERY));
+    lost_of(swarm, told)
+}
+
+#[test]
+fn a_restarted_holder_that_takes_a_longer_branch_keeps_the_epochs_that_were_backed_on_its_word() {
+    for (seed, restarts) in [(0, 1), (1, 1), (2, 3)] {
+        let (mut swarm, told) = backed_behind_the_holders_back(seed);
+        for _ in 0..restarts {
+            swarm.reboot(HOLDER);
+            meet_the_loner(&mut swarm, &told, 40);
+        }
+        let lost = lost_once_all_meet(&mut swarm, &told);
+        assert!(lost <= 1, "seed {seed}: {lost} backed epochs are lost");
+    }
+}
+
+#[test]
+fn so_does_one_that_is_only_cut_over_to_that_branch() {
+    for seed in 0..3 {
+        let (mut swarm, told) = backed_behind_the_holders_back(seed);
+        meet_the_loner(&mut swarm, &told, 40);
+        let lost = lost_once_all_meet(&mut swarm, &told);
+        assert!(lost <= 1, "seed {seed}: {lost} backed epochs are lost");
+    }
+}
+
+#[test]
+fn a_holder_that_leaves_branch_after_branch_keeps_few_and_only_until_a_quorum_is_back() {
+    let (mut swarm, told) = backed_behind_the_holders_back(0);
+    for _ in 0..8 {
+        meet_the_loner(&mut swarm, &told, 60);
+        part(&mut swarm, [0, 1, 2, 3, 4]);
+        swarm.set_trainer(HOLDER, Paced(Duration::from_millis(600)));
+        pass(&mut swarm, 60);
+        let disk = swarm.disk(HOLDER);
+        assert!(disk.states.len() <= 4 && disk.updates.len() <= 3 * 18, "{} {}", disk.states.len(), disk.updates.len());
+    }
+    assert_eq!(swarm.disk(HOLDER).states.len(), 3, "its own branch, and two that it has left");
+    assert!(lost_once_all_meet(&mut swarm, &told) <= 1);
+    pass(&mut swarm, 5);
+    assert_eq!(swarm.disk(HOLDER).states.len(), 1);
+}
+
+#[test]
+fn a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back() {
+    for room in [2, 3] {
+        let (mut swarm, told) = backed_behind_the_holders_back(0);
+        swarm.disk(HOLDER).room = Some(room);
+        for _ in 0..3 {
+            part(&mut swarm, [0, 1, 2, 2, 4]);
+            pass(&mut swarm, 60);
+            part(&mut swarm, [0, 1, 2, 3, 4]);
+            swarm.set_trainer(HOLDER, Paced(Duration::from_millis(600)));
+            pass(&mut swarm, 60);
+        }
+        assert_eq!(swarm.disk(HOLDER).states.len(), room);
+        assert!(lost_once_all_meet(&mut swarm, &told) <= 1);
+        assert!(swarm.closes(40, RECOVERY));
+    }
+}
