@@ -32,13 +32,15 @@ to be unscaled already. A `step` that raises now tells it otherwise: `test_after
 A fourth tester, at 4fb538e, sent about 450 interrupts at random to each of several loops. Only a loop that gave its own scaler a wrapper that forwards nothing, such as Accelerate's, took wrong steps: 18 in 914 interrupts.
 One that comes inside `GradScaler.step` and outside ours leaves the scaler believing that it has unscaled the next gradient. By reading, PyTorch's optimizers fare the same.
 
-Behind such a wrapper a hook now notes which of the scaler's records were there at the last backward pass (`_Unscalings`). A step that comes with one of those is dropped.
-So is the first step of each scaler, since nothing was noted before it. `test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code` and `test_and_if_it_came_before_the_wrapper_had_passed_the_step_on` failed before.
+`zero_grad` now notes which records the scaler has, and a step that comes with one of those is dropped (`_doubt_the_scaler`). So is the first step with any scaler, if it comes unscaled, since nothing was noted before it.
+`test_so_it_is_if_the_interrupt_came_in_the_wrappers_own_code` and `test_and_if_it_came_before_the_wrapper_had_passed_the_step_on` failed before.
 
-A fifth tester, at 9ee2906, got exact weights from nine loops with scalers. Only the one that makes a new scaler for every batch, named below, counted nothing.
+A first form of that, 9ee2906, took the note in a hook on the backward pass, and only behind such a wrapper. A fifth tester got exact weights from nine loops, but one that made a new scaler for every batch counted nothing.
+A sixth got scaled gradients saved with `autograd.grad`, and with no wrapper in a loop that calls `unscale_` only now and then. `test_a_loop_may_make_a_new_scaler_for_each_batch` and `test_and_if_it_came_after_the_loop_itself_had_unscaled` failed before.
 
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method and on the scaler's private records, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
 
-Behind a wrapper that forwards nothing, each parameter gets a hook, and each scaler loses its first batch. So a loop that makes a new scaler for every batch counts none, and is warned.
+A loop that calls `unscale_`, or has a wrapper that forwards nothing, may lose its first batch. One that calls `zero_grad` after `unscale_` and then sets gradients of its own counts none, and is warned.
+A loop that catches an interrupt must call the optimizer's `zero_grad`, as its guide says. The model's does not do.

@@ -90,7 +90,8 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
     precisions = {name: it.precision for name, it in telling.items()}
     with open(path, "w", encoding="utf-8") as file:
-        json.dump({"format": FORMAT, "rows": len(data), "parts": encoded, "precisions": precisions}, file)
+        noted = {"format": FORMAT, "rows": len(data), "whole_rows": True, "parts": encoded, "precisions": precisions}
+        json.dump(noted, file)
 
 
 def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
@@ -106,7 +107,7 @@ def check(fingerprint: str | None, data: Sized) -> None:
         return
     noted = json.loads(fingerprint)
     try:
-        ours = _read(data, {name.removesuffix(OTHER_WAY) for name in noted["parts"]})
+        ours = _read(data, {name.removesuffix(OTHER_WAY) for name in noted["parts"]}, "whole_rows" in noted)
     except _NotPlainError as error:
         advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
         return warnings.warn(f"the data set was not compared with the run's, as {error}: {advice}", stacklevel=3)
@@ -190,17 +191,18 @@ def _rows(count: int) -> list[int]:
     return [(at * count + place % count) // ROWS_READ for at, place in enumerate(places)]
 
 
-def _read(data: Sized, wanted: Container[str] | None = None) -> dict[str, _Part]:
+def _read(data: Sized, wanted: Container[str] | None = None, whole_rows: bool = True) -> dict[str, _Part]:
     """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
     rows = [dict(islice(_values(_row(data, at), "", depth=4), MOST_PARTS**2)) for at in _rows(len(data))]
+    if not whole_rows:
+        # An older fingerprint was made of each row's own first parts, with the empty ones last.
+        rows = [dict(sorted(row.items(), key=lambda it: _is_empty(it[1]))[:MOST_PARTS]) for row in rows]
     unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
     for name, kind in islice(unread.items(), 1):
         warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
     filled = Counter[str]()
     for row in rows:
-        filled.update(
-            {name: int(not isinstance(it, str) or it != "") for name, it in row.items() if name not in unread}
-        )
+        filled.update({name: int(not _is_empty(it)) for name, it in row.items() if name not in unread})
     if wanted is None:
         # The first, and those that most rows have, so that no Nones use up the room.
         wanted = {*islice(filled, MOST_PARTS), *dict(filled.most_common(MOST_PARTS))}
@@ -210,6 +212,10 @@ def _read(data: Sized, wanted: Container[str] | None = None) -> dict[str, _Part]
         ways = _without_shared_folders(values)
         parts.update(zip([name, name + OTHER_WAY], map(_part, ways), strict=False))
     return parts
+
+
+def _is_empty(value: object) -> bool:
+    return isinstance(value, str) and not value
 
 
 def _without_shared_folders(rows: list[Any]) -> list[list[Any]]:

@@ -4,6 +4,7 @@ import functools
 import inspect
 import math
 import operator
+import sys
 import warnings
 import weakref
 from collections.abc import Callable, Sequence, Sized
@@ -71,7 +72,9 @@ class Optimizer(Member, torch.optim.Optimizer):
     # `step` has two wrappers.
     _STEP_DEPTH = 3
     _grad_scale: torch.Tensor | None = None
-    _unscalings: "_Unscalings | None" = None
+    # The GradScaler of the last step, and what it had on record when the gradients were last cleared.
+    _scaler: torch.amp.GradScaler | None = None
+    _cleared_records: Sequence[object] = ()
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -122,6 +125,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         for plane, pairs in [(parameters, self._trained), (fixed, self._fixed if first else self._frozen * edited)]:
             for tensor, ours in pairs:
                 _copy(plane, tensor.offset, ours)
+        if first:
+            weights.set_extra_states(self._model, {tensor.name: ours for tensor, ours in self._fixed})
         self._versions = self._current_versions()
         self.zero_grad()
 
@@ -152,6 +157,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         sampler = Sampler(self._draw, self.zero_grad, check, len(data), batch_size, batches, ahead)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
+            replaced.is_replaced = True
             replaced.abandon()
         return self._sampler
 
@@ -228,6 +234,14 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._take_turn(reload=self._is_edited())
 
     def zero_grad(self, set_to_none: bool = True) -> None:
+        self = self._unwrapped()
+        if self._scaler is not None:
+            self._cleared_records = [it["found_inf_per_device"] for it in self._scaler._per_optimizer_states.values()]
+        # A loop may go on for long inside its handler, so each interrupt counts once.
+        interrupt = sys.exc_info()[1]
+        if isinstance(interrupt, KeyboardInterrupt) and self._sampler is not None and not hasattr(interrupt, "_heeded"):
+            self._sampler.spoil()
+            vars(interrupt)["_heeded"] = True
         super().zero_grad(set_to_none)
         for _, ours in self._frozen:
             ours.grad = None
@@ -263,15 +277,18 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _doubt_the_scaler(self) -> str | None:
         """Why the gradients may still be scaled, though a GradScaler believes that it has unscaled them.
 
-        Its `step` unscales them for a wrapper that forwards nothing. If an interrupt then ends that call, the scaler
-        takes the next batch's to be unscaled too.
+        If a batch is given up after it was unscaled, as on an interrupt, the scaler takes the next to be unscaled too.
+        Each unscaling leaves a new record there, so one that is older than the last `zero_grad` gives that away.
         """
         call = _scalers_call()
-        if call is None or getattr(call["optimizer"], "_step_supports_amp_scaling", False):
+        if call is None:
             return None
-        if self._unscalings is None:
-            self._unscalings = _Unscalings([ours for _, ours in self._trained])
-        return self._unscalings.doubt(call["self"], call["optimizer_state"])
+        is_first, self._scaler, state = self._scaler is None, call["self"], call["optimizer_state"]
+        if state["stage"].name == "READY":
+            return None
+        if is_first or any(state["found_inf_per_device"] is record for record in self._cleared_records):
+            return "zero_grad() came between the GradScaler's unscaling and the step"
+        return None
 
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
         if self._sampler is not None and samples is None:
@@ -317,31 +334,6 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups = [{**group, "lr": rate * group["rate_scale"]} for group in self.run.groups]
         for group, shown in zip(self.param_groups, self._shown_groups, strict=True):
             group.update(shown)
-
-
-class _Unscalings:
-    """Notices a backward pass that comes after a GradScaler has unscaled. Each unscaling leaves a new record there."""
-
-    def __init__(self, parameters: list[torch.Tensor]) -> None:
-        self._scaler: torch.amp.GradScaler | None = None
-        self._outdated: list[object] = []
-        for parameter in parameters:
-            # Only one that requires a gradient takes a hook, and the loop may turn that on later.
-            required = parameter.requires_grad
-            parameter.requires_grad_().register_post_accumulate_grad_hook(self._outdate)  # type: ignore[no-untyped-call]
-            parameter.requires_grad_(required)
-
-    def _outdate(self, _: torch.Tensor) -> None:
-        states = self._scaler._per_optimizer_states.values() if self._scaler else ()
-        self._outdated = [state["found_inf_per_device"] for state in states]
-
-    def doubt(self, scaler: torch.amp.GradScaler, state: dict[str, Any]) -> str | None:
-        known, self._scaler = self._scaler, scaler
-        if known is not scaler:
-            return "the GradScaler is new: make one before the loop, and keep it"
-        if any(state["found_inf_per_device"] is record for record in self._outdated):
-            return "backward() came after the GradScaler had unscaled the gradients"
-        return None
 
 
 def _scalers_call() -> dict[str, Any] | None:

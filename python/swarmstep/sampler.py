@@ -41,6 +41,7 @@ class Sampler:
         self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
         # How many passes in a row have lost their first step to one of those.
         self._rivalled = 0
+        self.is_replaced = False
         self._restart()
 
     def _restart(self) -> None:
@@ -65,6 +66,8 @@ class Sampler:
 
     def __iter__(self) -> Iterator[list[int]]:
         # A generator, so that only an iterator that is really used replaces the last: a DataLoader makes spare ones.
+        if self.is_replaced:
+            raise DataSetError("a later call of sampler() has replaced this one, so no step would name its rows")
         self.abandon()
         # With no DataLoader, an object that lasts as long as this generator stands for the iterator.
         drawn, mark = self._drawn, _Mark()

@@ -76,6 +76,15 @@ def _refuse(differences: list[str], run: Run) -> None:
         raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. Ask the organiser for its code")
 
 
+def set_extra_states(model: nn.Module, loaded: dict[str, torch.Tensor]) -> None:
+    """What a module's `get_extra_state` gave may be only a copy, so it is handed back once it is loaded."""
+    for name, module in model.named_modules():
+        key = f"{name}._extra_state".removeprefix(".").replace("_orig_mod.", "")
+        if key in loaded and type(module).set_extra_state is not nn.Module.set_extra_state:
+            with torch.no_grad():
+                module.set_extra_state(loaded[key].clone())
+
+
 def _named(model: nn.Module) -> dict[str, torch.Tensor]:
     """Its state dict, as it would be without torch.compile's wrappers."""
     state = model.state_dict(keep_vars=True)

@@ -302,6 +302,16 @@ def test_wide_rows_with_nones_may_have_their_keys_in_another_order(compare):
     compare(data, json.loads(json.dumps(data, sort_keys=True)))
 
 
+@pytest.mark.filterwarnings("ignore:only the first")
+def test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them(tmp_path):
+    data = [{"words": [f"{it}" for it in TOKENS[row, : 10 + row % 51].tolist()], "label": row} for row in range(ROWS)]
+    cut = [{key: it[key] for key in it if key == "words" or len(it["words"]) < 32} for it in data]
+    swarmstep.save_fingerprint(cut, tmp_path / "rows.json")
+    older = json.loads((tmp_path / "rows.json").read_text())
+    older.pop("whole_rows", None)
+    fingerprint.check(json.dumps(older), data)
+
+
 def test_a_dictionarys_keys_are_warned_of(compare):
     files = [f"{row * 7919}.png" for row in range(ROWS)]
     with pytest.warns(UserWarning, match="not compared"):

@@ -258,6 +258,72 @@ def test_and_if_it_came_before_the_wrapper_had_passed_the_step_on(office, interr
     assert_is_sgd(original, model, optimizer)
 
 
+@pytest.mark.parametrize("interrupted", [0, 3])
+def test_and_if_it_came_after_the_loop_itself_had_unscaled(office, interrupted):
+    original, model, optimizer, batches = begin(office)
+    scaler, count = torch.amp.GradScaler("cpu", init_scale=2.0**4), 0
+    while optimizer.epoch < 3:
+        scaler.scale(model(next(batches))).backward()
+        if count == interrupted:
+            scaler.unscale_(optimizer)
+            optimizer.skip()
+        else:
+            scaler.step(optimizer)
+            scaler.update()
+        count += 1
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_loop_may_make_a_new_scaler_for_each_batch(office):
+    original, model, optimizer, batches = begin(office)
+    wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step)
+    for _ in range(50):
+        scaler = torch.amp.GradScaler("cpu", init_scale=2.0**4)
+        scaler.scale(model(next(batches))).backward()
+        scaler.step(wrapper)
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_step_is_dropped_if_an_interrupt_has_cost_it_one_of_its_batches(office):
+    original, model, optimizer, batches = begin(office)
+    interrupts = [KeyboardInterrupt]
+    while optimizer.epoch < 3:
+        for _ in range(2):
+            try:
+                (model(next(batches)) / 2).backward()
+                if interrupts:
+                    raise interrupts.pop()
+            except KeyboardInterrupt:
+                optimizer.zero_grad()
+        optimizer.step(batches=2)
+    assert_is_sgd(original, model, optimizer)
+
+
+def test_a_sampler_that_has_been_replaced_gives_no_rows(office):
+    _, _, optimizer, _ = begin(office)
+    one, other = optimizer.sampler(DATA, 4), optimizer.sampler(DATA, 4)
+    with pytest.raises(swarmstep.DataSetError, match="replaced"):
+        next(zip(one, other, strict=True))
+
+
+class Noisy(nn.Linear):
+    def __init__(self, sigma):
+        super().__init__(1, 1)
+        self.sigma = sigma
+
+    def get_extra_state(self):
+        return torch.tensor(self.sigma)
+
+    def set_extra_state(self, state):
+        self.sigma = state.item()
+
+
+def test_a_modules_extra_state_is_loaded_though_it_gives_only_a_copy(office):
+    office.init(nn.Sequential(Noisy(0.5)))
+    office.first(model := nn.Sequential(Noisy(0.25)))
+    assert model[0].sigma == 0.5
+
+
 def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
     original, model, optimizer, batches = begin(office)
     scaler, wrapper = torch.amp.GradScaler("cpu", init_scale=2.0**12), Forwarding(optimizer)

@@ -10,7 +10,7 @@ use super::Flaw;
 
 /// As in python/swarmstep/fingerprint.py.
 const FORMAT: &str = "swarmstep fingerprint 1";
-/// That function writes about 360 kB at most.
+/// That function writes about 710 kB at most.
 const MAX_BYTES: usize = 1 << 20;
 
 #[derive(Deserialize)]
