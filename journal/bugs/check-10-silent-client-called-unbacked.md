@@ -22,7 +22,7 @@ A new epoch is not backed for about a second. So the rule wants a peer's last an
 ## Fix
 
 The client looks more often, and the limit stays. Once a batch has lasted a second, it reads `backed` every 0.3 s. Once a `step()` has, another thread reads the status as often, since only that may be read then.
-Such a look counts only if the status calls the client's own epoch backed. Quicker clients do and record what they did, so a loop that [never sees `backed`](late-17-backed-false-for-seconds.md) still fails.
+Such a look counts only if the status calls the client's own epoch backed, and the step ends within the calm: a review found that a swarm which hung late in a calm passed otherwise. Quicker clients do and record what they did, so a loop that [never sees `backed`](late-17-backed-false-for-seconds.md) still fails.
 
 ## Tests
 

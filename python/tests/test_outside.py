@@ -194,6 +194,23 @@ def test_a_client_that_waited_in_a_step_is_backed_only_if_its_status_said_so_in_
     assert ("calm_brings_all_into_step" in story.found()) == is_blamed
 
 
+@pytest.mark.parametrize("step_ends", [True, False])
+def test_a_status_excuses_no_step_that_outlasts_the_calm(step_ends):
+    """A swarm saves a checkpoint, and then stands still for 40 s at an epoch that only its statuses call backed."""
+    story = Story()
+    since = story.t
+    story.train(45)
+    story.train(1, backed=False)
+    for _ in range(40):
+        story.t += 1
+        for peer in PEERS:
+            story.write("long_step", peer=peer, state=story.seal["state"], backed=True)
+    story.calm(int(step_ends))
+    story.last("calm")["since"] = since
+    story.train(1)
+    assert ("calm_brings_all_into_step" in story.found()) != step_ends
+
+
 class SlowPeer:
     """Its first epoch is backed from the second read on. Its step lasts until its status has been read twice."""
 
@@ -201,7 +218,8 @@ class SlowPeer:
     parameters, run = np.zeros(ledger.COLUMNS, np.float32), SimpleNamespace(size=ledger.COLUMNS)
 
     def __init__(self, *_, **__):
-        self.reads, self.statuses, self.has_left = 0, [{"epoch": 1, "backed": False}], threading.Event()
+        self.reads, self.has_left = 0, threading.Event()
+        self.statuses = [{"epoch": 1, "backed": False}, {"epoch": 1, "backed": True}, {"epoch": 2, "backed": True}]
 
     @property
     def backed(self):
@@ -218,7 +236,6 @@ class SlowPeer:
         raise swarmstep.StoppedError
 
     def step(self, *_, **__):
-        self.statuses += [{"epoch": 1, "backed": True}, {"epoch": 2, "backed": True}]
         self.has_left.wait(20)
         raise swarmstep.StoppedError
 
