@@ -185,4 +185,5 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 6](check-06-false-alarms-with-disk-faults.md) | three false alarms in storms with disk faults | fixed |
 | [CHECK 7](check-07-votes-of-a-quitting-peer.md) | the checker missed the restart of voters that had voted as they quit | fixed |
 | [CHECK 8](check-08-old-lock-finished-after-a-restart.md) | the checker took an anchor that was finished after a restart for a new one | fixed |
+| [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md) | the checker passed backed updates that restarted voters lost in no blackout | **narrowed** |
 | [CHECK 10](check-10-silent-client-called-unbacked.md) | the check from outside called a peer unbacked whose client had not looked for 3 s | fixed |

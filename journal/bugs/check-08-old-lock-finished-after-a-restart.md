@@ -31,7 +31,7 @@ And `anchors.rs` saw no stop between anchors 11 and 13: the order to quit came b
 
 ## Fix
 
-The signers of an anchor need not have the update if all peers were stopped at once, that anchor is the next after those made before, and no peer has stored, read back, applied or caught up to the update since.
+The signers of an anchor need not have the update if all peers were stopped in a blackout, that anchor is the next after those made before, and no peer has stored, read back, applied or caught up to the update since.
 
 A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since.
 
@@ -41,6 +41,13 @@ A head may go back if all who sign had signed the anchor before the last as they
 The voter is still blamed if a peer only slept, if one brought the update back, or if a second anchor had it.
 
 `a_head_may_go_back_after_voters_that_all_quit_have_restarted_and_finished_an_old_anchor`, there too, failed before, and has five cases that are still blamed. Both seeds pass, and play out as before.
+
+## Attacks
+
+A reviewer read both records, and agrees. Both runs are still reported as excused by `blackout_loss`, for what their harmed disks lost.
+
+The first rule was too loose. It also held for peers that were all killed in their sleep, which the checker takes for no blackout, so three backed updates on a sound disk could be lost in silence.
+It now needs a blackout, which is judged by itself. `an_old_anchor_hides_no_loss_of_backed_updates_that_a_sound_disk_had` failed before. The same record showed an older gap, [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md).
 
 ## Cost
 

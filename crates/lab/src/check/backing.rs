@@ -1,14 +1,14 @@
 //! Checks that an update which a user was told is backed stays in the history, while voters that had it run (promise 6).
 //!
-//! What voters may lose by being stopped is for [`blackouts`](super::blackouts) to judge.
+//! What a blackout may lose is for [`blackouts`](super::blackouts) to judge. Other restarts of voters are only an excuse.
 
 use std::collections::{HashMap, HashSet};
 
 use super::Promise::FreshAnswers;
-use super::{Findings, Forks};
+use super::{Excuse, Findings, Forks};
 use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
 
-pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: &mut Findings) {
+pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_s: &[f64], findings: &mut Findings) {
     let kept = Vec::from_iter(history.last().iter().map(|known| known.sealed.seal));
     let Some(&last) = kept.last() else { return };
     let mut seen: HashSet<Digest> = HashSet::from_iter(kept);
@@ -42,12 +42,13 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: 
         if had.is_some_and(|had| had.era != left.era) || forks.has(left.era, f64::MAX) {
             continue;
         }
+        let is_in_blackout = blackouts_s.iter().any(|t| (update.t..=left_s).contains(t));
         // An anchor that was locked before a blackout must be finished after it, though nobody has its head any more.
         let is_old_lock = |had: &Anchored| {
             let before = lost_at_s(lines, history, left_s, has_it).and_then(|t| history.anchors(f64::MIN..=t).last());
             before.is_some_and(|(_, before)| (had.era, had.number) <= (before.era, before.number + 1))
         };
-        if had.is_some_and(is_old_lock) {
+        if is_in_blackout && had.is_some_and(is_old_lock) {
             continue;
         }
         let has_run = |peer: &Name| !stops_s.get(peer).into_iter().flatten().any(|t| (update.t..=left_s).contains(t));
@@ -55,6 +56,10 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, findings: 
         if let Some(voter) = left.signers.iter().find(should_know) {
             let evidence = format!("called an update backed that was left at {left_s:.1} s, though voter {voter} ran");
             findings.blame(FreshAnswers, line, epoch, evidence);
+        } else if !is_in_blackout {
+            let evidence =
+                || format!("called an update backed that restarted voters left at {left_s:.1} s, in no blackout");
+            findings.let_off(Excuse::VotersRestarted, line, epoch, evidence);
         }
     }
 }

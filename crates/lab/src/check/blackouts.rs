@@ -84,11 +84,18 @@ struct Watch<'a> {
     disk_trouble_s: f64,
 }
 
-pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &Forks, findings: &mut Findings) {
+/// Gives the times at which blackouts began.
+pub(super) fn check<'a>(
+    lines: &'a [Line],
+    history: &'a History<'a>,
+    forks: &Forks,
+    findings: &mut Findings,
+) -> Vec<f64> {
     let (presence, told, robbed) = Default::default();
     let mut watch =
         Watch { lines, history, holdings: Holdings::new(history), presence, told, robbed, disk_trouble_s: f64::MIN };
     let (mut open, mut ended): (Vec<Blackout>, _) = (Vec::new(), Vec::new());
+    let mut began_s = Vec::new();
     for line in lines {
         let peer = line.peer.as_ref().and_then(|name| watch.holdings.peers.get(name));
         let was_running = peer.is_some_and(Holding::is_running);
@@ -99,6 +106,7 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
                 open.iter_mut().for_each(|blackout| blackout.stop_sleeper(&watch, line));
                 if was_running && !watch.holdings.peers.values().any(Holding::is_running) {
                     open.push(watch.begin(line.t));
+                    began_s.push(line.t);
                 }
             }
             Entry::Online => open.iter_mut().for_each(|blackout| _ = blackout.first_return_s.get_or_insert(line.t)),
@@ -132,6 +140,7 @@ pub(super) fn check<'a>(lines: &'a [Line], history: &'a History<'a>, forks: &For
             });
         }
     }
+    began_s
 }
 
 impl<'a> Watch<'a> {

@@ -40,6 +40,8 @@ pub enum Excuse {
     VotersNotReplaced,
     /// A blackout has lost more than one epoch, which only absent or harmed disks had.
     BlackoutLoss,
+    /// An update that was told as backed is lost with no blackout, after the voters that had it were stopped.
+    VotersRestarted,
 }
 
 impl Excuse {
@@ -49,6 +51,7 @@ impl Excuse {
             Self::NewcomerShutOut => Some("LATE 1"),
             Self::VotersNotReplaced => Some("HANG 4"),
             Self::BlackoutLoss | Self::CannotMark | Self::CopyJustLost => Some("CHECK 2"),
+            Self::VotersRestarted => Some("CHECK 9"),
             _ => None,
         }
     }

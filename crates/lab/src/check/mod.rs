@@ -106,8 +106,8 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     checkpoints::check(lines, &history, &gaps, &mut findings);
     descent::check(lines, &history, &saves, &mut findings);
     answers::check(lines, &history, &gaps, &saves, &mut findings);
-    backing::check(lines, &history, &forks, &mut findings);
-    blackouts::check(lines, &history, &forks, &mut findings);
+    let blackouts_s = blackouts::check(lines, &history, &forks, &mut findings);
+    backing::check(lines, &history, &forks, &blackouts_s, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     (findings.violations, findings.excuses.into_values().collect())
 }

@@ -440,6 +440,57 @@ fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update
     assert!(!is_blamed(Exit::Kill, None, 1));
 }
 
+/// Voter u is off while three updates are told as backed and p journals them. After `stop` they all go on without those.
+fn three_backed_updates_lost(stop: impl Fn(&mut Script), last_with_them: &[&str]) -> Script {
+    let (mut script, rest) = (five(), &FIVE[..4]);
+    script.add(51.0, "u", Entry::Offline { how: Exit::Kill });
+    for (t, label, parent) in [(59.0, "b7", "a6"), (66.0, "b8", "b7"), (73.0, "b9", "b8")] {
+        script.close(t, label, parent, rest);
+    }
+    script.add(73.1, "p", Entry::Journaled { epoch: 9, seal: seal("b9") });
+    add_anchor(&mut script, 73.5, signed_by(rest, anchor(4, "b9", "a2", FIVE)));
+    script.add(74.0, "p", Entry::ToldBacked { epoch: 9, seal: seal("b9") });
+    stop(&mut script);
+    script.all(76.0, FIVE, Entry::Online);
+    add_anchor(&mut script, 77.0, signed_by(last_with_them, anchor(5, "b9", "a2", FIVE)));
+    add_anchor(&mut script, 78.0, anchor(6, "a6", "a2", FIVE));
+    let answer = skip(&mut script, 79.0, "c9", "a6", true);
+    add_anchor(&mut script, 79.5, anchor(7, "c9", "a2", FIVE));
+    script.all(80.0, FIVE, answer);
+    script.close(90.0, "c10", "a6", FIVE);
+    script.sealed("c10").parent = Some(seal("c9"));
+    script
+}
+
+/// That is no blackout, since no awake peer is stopped.
+fn kill_in_their_sleep(script: &mut Script) {
+    script.all(74.5, &FIVE[..4], Entry::Offline { how: Exit::Sleep });
+    script.all(75.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
+}
+
+#[test]
+fn an_old_anchor_hides_no_loss_of_backed_updates_that_a_sound_disk_had() {
+    let kill = |script: &mut Script| script.all(75.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
+    assert_broken(&three_backed_updates_lost(kill, FIVE), FreshAnswers, Some("p"), "though p was back in time");
+    assert_broken(&three_backed_updates_lost(kill_in_their_sleep, FIVE), FreshAnswers, Some("p"), "though voter u ran");
+}
+
+#[test]
+fn backed_updates_that_restarted_voters_give_up_in_no_blackout_are_not_lost_in_silence() {
+    let (violations, excused) = examine(&three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]).record());
+    assert!(
+        violations.is_empty() && excused.iter().any(|it| it.excuse == Excuse::VotersRestarted),
+        "{violations:?} {excused:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue CHECK 9")]
+fn a_record_fails_if_restarted_voters_give_up_backed_updates_that_a_sound_disk_had() {
+    let record = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]).record();
+    assert!(!check(&record).is_empty(), "known issue CHECK 9: it passes");
+}
+
 #[test]
 fn a_backed_answer_needs_an_anchor_of_the_last_minute() {
     let mut script = five();
