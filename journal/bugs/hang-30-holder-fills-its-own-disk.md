@@ -52,6 +52,9 @@ They deleted it in one run in which that command's terminal was blocked, which w
 **A quota** need not show in the free space, so older checkpoints still filled it. Now a disk whose last try for room ran into a quota is reported to have room only for the states that it has (`crates/node/src/disk/room.rs`).
 No other error counts. The test is `a_disk_that_is_over_its_quota_has_no_room…`, in that file. Four real trainers whose writes failed with EDQUOT from six states on stopped at epoch 20 before, and now pass 110 in 100 s. A real quota was not tried.
 
+A tester, at c20566d, ran an imitated quota with trainers, helpers, large updates, kills and a blackout, and the newest saved checkpoint was never deleted. But where another program filled the disks of two voters of four to the last byte, neither could write its vote file.
+With no fresh anchor they deleted nothing, and the saving stopped until 64 kB were freed. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md)'s case of two fifths of the disks. A reserve file might end it, and has not been tried.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.

@@ -32,6 +32,10 @@ In `crates/node/src/driver/tests.rs`, `a_donor_gives_up_a_state_that_it_cannot_r
 The tester's case was written anew, and hung before. Now all three are in step within 20 s, with the fault still there: that peer downloads the next state.
 With the backed epochs only in that file, three voters and five waited while the reads failed, for 45 s and for over two minutes, and then went on with every epoch.
 
+## Attacks
+
+A second tester, at c20566d, tried failing and flapping reads, a rotted file, and an only copy that could not be read, with three and five voters. Nothing was lost, and all were in step in 6 to 18 s if another disk had the state.
+
 ## Cost
 
 None in formats or messages. The first failed read still closes one connection. If no later state comes, the peer stops after a minute of failed reads, or at once if the file is damaged, as in HANG 35.

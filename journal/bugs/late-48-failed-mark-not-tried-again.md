@@ -55,6 +55,10 @@ In `crates/lab/tests/full_disks.rs`:
 - `a_peer_that_fell_behind_on_a_full_disk_catches_up_from_a_busy_server_once_it_has_room` was the expected failure. It allows the peer a minute.
 - `but_no_seal_waits_for_it_while_its_disk_stays_full`. Its plays each close 17 epochs, as before. It fails, with 16, if a peer names its lag while its mark fails.
 
+## Attacks
+
+A tester, at c20566d, really filled a disk beside a thin server, for 80 s or three times 25 s. The peer was in step 18 to 25 s later. 0e61a4b was as quick, so the bug itself has not been shown on real processes.
+
 ## Cost
 
 Seals wait while the peer catches up: the test's plays close 16 epochs in place of 17. A disk that fills again and again can cost that each time.

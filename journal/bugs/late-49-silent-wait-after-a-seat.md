@@ -36,6 +36,10 @@ Letting the guests that signed the anchor skip their minute too would end the wa
 `peers_that_were_seated_in_an_anchored_round_say_why_they_wait_after_its_last_running_peer_has_restarted`, now in `crates/lab/tests/first_answers.rs`, was the expected failure.
 The seed passes. Its trace is the same as at 0e61a4b but for the waits that are named.
 
+## Attacks
+
+A tester, at c20566d, restarted the last of eleven peers at four timings, and every waiting peer said `voters`. So did 0e61a4b, so the bug itself has not been shown on real processes.
+
 ## Cost
 
 None is known.

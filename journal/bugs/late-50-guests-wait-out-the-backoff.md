@@ -24,6 +24,10 @@ It doubles as the other does, so a round still soon lasts until its seal. The re
 `a_round_that_its_guests_have_anchored_seats_them_however_often_its_epoch_was_begun_again` is in `crates/lab/tests/first_answers.rs`. At 0e61a4b all six plays of its scenario broke promise 4, with first answers 80 to 84 s after the healing.
 Now those come after 8 to 19 s. The seed passes, with 6 s.
 
+## Attacks
+
+A tester, at c20566d, gave eleven real peers eight restarts in one epoch and then a three-way cut. The first answer came 7 and 17 s after the healing, against 84 s at 0e61a4b.
+
 ## Cost
 
 Such a round loses the uploads that it has begun, where it might have gone on to its seal. An epoch in which the cut and its healing come five times over would wait as before.

@@ -36,6 +36,8 @@ Now a peer does without files from before the floor only if its own disk has the
 `nobody_waits_for_a_file_from_before_the_floor_though_backed_updates_are_gone` failed before. The third tester's loss is `a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it`, which fails with 929f8dd's rule.
 Its first draft left the holder no state at all, and lost four backed updates under the old rule and the new: nobody waits for a copy of the floor that is still being written, though a journal would replay on it. No disk could give those epochs at the start, as in [LOST 19](lost-19-backed-epochs-given-up.md).
 
+A fourth tester, at c20566d, replayed both losses on five processes in 17 runs, with slow or failing writes, an unreadable floor or later update, and restarts. No backed epoch was lost. Where those were on no disk the swarm went on in 10 s, while 0e61a4b still waited after 80 s.
+
 ## Cost
 
 If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file would not help. The voters wait with it, and `recover` gets no state from it. It shows `disk` meanwhile.

@@ -84,6 +84,9 @@ An eighth, at 0e61a4b, compared about 40 pairs of data sets, and found three thi
 - A loader whose own data set was longer than the list given to `sampler` counted up to 62 rows of 256 twice: `test_a_loader_whose_own_data_set_has_another_length_is_refused`.
 - A dictionary's keys were left out in silence, and are now warned of: `test_a_dictionarys_keys_are_warned_of`.
 
+A ninth, at c20566d, found that the first of those changes refused the organiser's own rows under a fingerprint of 0e61a4b, if they had over 32 parts. New fingerprints now say `whole_rows`, and older ones are read as they were made:
+`test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them` failed before. An older program can still refuse such rows under a new fingerprint.
+
 ## What is left
 
 One row can still have different ids at two peers, and count twice in an epoch:
