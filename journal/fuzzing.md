@@ -308,7 +308,7 @@ One more stalled for good at 0e61a4b. It passes at 0c8a5b6, by chance.
 
 | seed | added | the checker said | cause | now |
 | --- | --- | --- | --- | --- |
-| 120000278 | none | has not caught up, at 60.0 s | Voters who had missed an update needed a witness, and all whom they could reach had been wiped: [HANG 37](bugs/hang-37-wiped-servers-keep-the-guard-up.md) | open |
+| 120000278 | none | has not caught up, at 60.0 s | Voters who had missed an update needed a witness, and all whom they could reach had been wiped: [HANG 37](bugs/hang-37-wiped-servers-keep-the-guard-up.md) | mended |
 
 One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
 

@@ -321,21 +321,3 @@ fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
     });
     assert!(is_even, "known issue LIMIT 10: the load of lookups is uneven");
 }
-
-/// The sleepers miss an update that the servers then lose. The others are no quorum without them, and cannot be dialled.
-#[test]
-#[should_panic(expected = "known issue HANG 37")]
-fn a_swarm_goes_on_after_all_its_dialable_peers_are_wiped_while_an_update_spreads() {
-    let run = "target_samples = 1200, padding_mb = 0.5, checkpoint_every = 1";
-    let undialable = |name, count| class(name, count, 0).replace(" }", ", reachable = false }");
-    let classes = [class("server", 3, 0), undialable("quick", 4), undialable("slow", 6)];
-    let goes_on = plays(run, &classes, "", 60).enumerate().take(4).all(|(index, calm)| {
-        let play = |events: &str, duration_s| plays(run, &classes, events, duration_s).nth(index).expect("same seeds");
-        let (sealed_s, ..) = told(&calm, "server").find(|told| told.1 == 3).expect("it gets so far");
-        let sleep = format!("{{ at_s = {}, do = 'sleep', class = 'slow', share = 1.0, for_s = 4 }}", sealed_s - 0.3);
-        let (applied_s, ..) = told(&play(&sleep, 60), "quick").filter(|told| told.1 == 3).last().expect("they have it");
-        let wipe = format!("{{ at_s = {}, do = 'wipe', class = 'server', share = 1.0, for_s = 1 }}", applied_s + 0.01);
-        told(&play(&format!("{sleep}, {wipe}"), 200), "slow").any(|(_, epoch, _)| epoch > 4)
-    });
-    assert!(goes_on, "known issue HANG 37: everybody is back, and in over two minutes no epoch closes");
-}

@@ -1,4 +1,4 @@
-//! A peer that leaves just as an epoch closes, in the simulator.
+//! A peer that leaves or is wiped just as an epoch closes, in the simulator.
 
 use swarmstep_lab::record::{Digest, Entry, Line};
 use swarmstep_lab::scenario::Scenario;
@@ -48,4 +48,21 @@ fn a_trainer_that_leaves_as_it_applies_an_epoch_leaves_that_epoch_to_the_other()
         told(&played, stayer).any(|(_, _, seal)| seal == last)
     });
     assert!(is_left, "the other never gets the leaver's last state");
+}
+
+/// The sleepers miss an update that the servers then lose. The others are no quorum without them, and cannot be dialled.
+#[test]
+fn a_swarm_goes_on_after_all_its_dialable_peers_are_wiped_while_an_update_spreads() {
+    let run = "target_samples = 1200, padding_mb = 0.5, checkpoint_every = 1";
+    let undialable = |name, count| class(name, count, 0).replace(" }", ", reachable = false }");
+    let classes = [class("server", 3, 0), undialable("quick", 4), undialable("slow", 6)];
+    let goes_on = plays(run, &classes, "", 60).enumerate().take(4).all(|(index, calm)| {
+        let play = |events: &str, duration_s| plays(run, &classes, events, duration_s).nth(index).expect("same seeds");
+        let (sealed_s, ..) = told(&calm, "server").find(|told| told.1 == 3).expect("it gets so far");
+        let sleep = format!("{{ at_s = {}, do = 'sleep', class = 'slow', share = 1.0, for_s = 4 }}", sealed_s - 0.3);
+        let (applied_s, ..) = told(&play(&sleep, 60), "quick").filter(|told| told.1 == 3).last().expect("they have it");
+        let wipe = format!("{{ at_s = {}, do = 'wipe', class = 'server', share = 1.0, for_s = 1 }}", applied_s + 0.01);
+        told(&play(&format!("{sleep}, {wipe}"), 200), "slow").any(|(_, epoch, _)| epoch > 4)
+    });
+    assert!(goes_on, "everybody is back, and in over two minutes no epoch closes");
 }

@@ -217,6 +217,18 @@ impl Witnesses {
     }
 }
 
+impl Testimony {
+    /// Whether a voter that cannot vote, and would say this, names its witnessed `state` to `asker` all the same.
+    ///
+    /// Its guard of one says that a witness can be had, and an asker that cannot be dialled may reach no other. It names
+    /// the state to nobody else, since whoever hears it counts it towards a quorum. Least of all to another that cannot
+    /// vote: its guard, and with that this answer, must end when those who can are no quorum.
+    pub(crate) fn passes_on(&self, state: Rank, asker: &Self) -> bool {
+        let lacks_it = |held: Rank| held.branch != state.branch || held.epoch < state.epoch;
+        self.guard == Guard::One && asker.address.is_none() && asker.held.is_some_and(lacks_it)
+    }
+}
+
 /// The voters other than this peer, unless they are revoked.
 fn others(cx: &Context) -> impl Iterator<Item = &Voter> {
     let counts = |voter: &&Voter| voter.peer != cx.me.id.key && !cx.passes.knows_revoked(voter.invitation);

@@ -130,7 +130,7 @@ pub struct Testimony {
     pub address: Option<SocketAddr>,
     /// Its newest anchor.
     pub newest: AnchorId,
-    /// The seal whose state it holds, if it has checked that and could vote.
+    /// The seal whose state it holds, if it has checked that, and either could vote or must stand in for those who can.
     pub held: Option<Rank>,
     /// The guard that it has seen the reason for.
     pub guard: Guard,

@@ -90,7 +90,8 @@ impl Peer {
                 Witnesses::on_testimony(&mut self.cx, from, theirs);
                 if theirs.answer {
                     let own = self.testimony();
-                    self.cx.send_anchoring(from.into(), AnchorMessage::Testimony(own));
+                    let held = own.held.or_else(|| self.replica.witnessed().filter(|&it| own.passes_on(it, &theirs)));
+                    self.cx.send_anchoring(from.into(), AnchorMessage::Testimony(Testimony { held, ..own }));
                 }
             }
         }

@@ -1,7 +1,9 @@
 //! One member makes itself a round's only decider, seals weights of its choice, and keeps at it for longer than an anchor
 //! stays fresh. No honest peer may adopt them, and the rule that sees to that must not keep the voters from going on.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -211,6 +213,30 @@ impl Siege {
         self.swarm.tamper = Box::new(|sent| Some(sent).filter(|sent| !is_vote(sent)));
     }
 
+    /// Stops the anchors, and wipes the only honest peers that can be dialled. Counts how often those then name a state.
+    fn wipe_servers(&mut self) -> Rc<Cell<usize>> {
+        const SERVERS: [usize; 3] = [0, 1, 2];
+        let is_hidden = |index: usize| index != MEMBER && !SERVERS.contains(&index);
+        let named = Rc::new(Cell::new(0));
+        let count = named.clone();
+        self.swarm.tamper = Box::new(move |sent| {
+            let is_testimony = kind(&sent.message) == "Anchoring.Testimony";
+            if is_testimony && SERVERS.contains(&sent.from) {
+                let names = !json!(sent.message)["Anchoring"]["Testimony"]["held"].is_null();
+                count.set(count.get() + usize::from(names));
+            }
+            // The others still know where each of them used to listen.
+            let is_lost = is_vote(&sent) || is_testimony && is_hidden(sent.from) && is_hidden(sent.to);
+            (!is_lost).then_some(sent)
+        });
+        victims().filter(|&index| is_hidden(index)).for_each(|index| self.swarm.hide(index));
+        for server in SERVERS {
+            self.swarm.restart(server, None);
+            wait(&mut self.swarm, ms(1500));
+        }
+        named
+    }
+
     /// Claims to be the host of `to`, and musters it into a round of its own. Gives the seal that it could make there.
     fn lure(&mut self, to: usize, update: f32, state: f32) -> Body {
         self.term += 1000;
@@ -342,6 +368,23 @@ fn a_member_without_a_vote_cannot_impose_its_weights_even_on_voters_that_it_has_
         siege.stop_anchors();
         siege.scatter();
     });
+}
+
+#[test]
+fn a_voter_cannot_impose_its_weights_through_wiped_servers() {
+    withstands(Forgery::NoParent, &[], |siege| drop(siege.wipe_servers()));
+}
+
+#[test]
+fn a_member_without_a_vote_cannot_impose_its_weights_through_wiped_servers_that_stand_in_as_witnesses() {
+    for seed in 0..3 {
+        let mut siege = Siege::new(seed, &[MEMBER]);
+        let named = siege.wipe_servers();
+        siege.scatter();
+        assert!(!siege.succeeds(Forgery::NoParent), "seed {seed}: an honest peer has adopted a member's weights");
+        assert!(named.get() > 0, "seed {seed}: no server has stood in");
+        siege.assert_recovers();
+    }
 }
 
 /// Keeps the others' addresses out of the rosters, as the member can once it has sent a false roll.
