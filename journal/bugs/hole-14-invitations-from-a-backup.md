@@ -29,6 +29,7 @@ So `original` also says how many lines the list had, and a folder with fewer cou
 
 A later tester revoked `organiser`, the name with which the folder itself calls on the swarm. A backup then gave no order, even with `--force`. Now `recover` and `rollback` note that revocation
 as `invite` does, and begin again with the next invitation. They do so only in their first survey, before anything is signed.
+The next tester found that they listed that invitation with a vote, so that `invite organiser` gave it one unasked. They now call with one that has no vote and is not listed. The last line of the test failed before.
 
 ## Tests
 

@@ -221,7 +221,7 @@ impl Options {
         // Each further turn takes a revocation that the key has signed.
         loop {
             let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
-            let invitation = office.as_ref().map(|office| office.own_invitation(&self.peers)).transpose()?;
+            let invitation = office.as_ref().map(|office| office.passing_invitation(&self.peers)).transpose()?;
             let own = invitation.as_ref().map(|invitation| invitation.volunteer().key);
             let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
             eprintln!("Asking the swarm what it has.");
@@ -235,7 +235,7 @@ impl Options {
             };
             // Another command may have noted that revocation meanwhile.
             let office = Office::open(&self.dir)?;
-            if office.own_invitation(&self.peers)?.volunteer().key == own {
+            if office.passing_invitation(&self.peers)?.volunteer().key == own {
                 eprintln!("The swarm has a revocation of {name} that this folder lacked.");
                 office.catch_up_with_revocation(name)?;
             }

@@ -187,4 +187,6 @@ fn a_backup_gives_orders_though_the_organisers_own_invitation_has_been_revoked_s
     let said = run.succeed(&format!("rollback --to {floor} --dir one --yes --force --peer {}", ada.place));
     assert!(said.contains("a revocation of organiser that this folder lacked"), "{said}");
     run.attempt(&format!("recover --dir other --yes --peer {}", ada.place)).assert_refused("give --force");
+    // The folder cannot know whether that name has been invited again, or with a vote.
+    run.attempt(&format!("invite organiser --dir other --peer {}", ada.place)).assert_refused("--vote or --no-vote");
 }
