@@ -436,7 +436,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_and_a_machines_own_folder…` allowed a warning in cd24b8d (WRONG 1) | No | **Looser**, a reviewer found. The code is mended, and the test is back as it was. That commit's test of other folders, which demanded a warning, now demands a warning or a refusal |
 | A voter that signed the last anchor as it quit, and has been started since, counts as stopped when a head goes back (CHECK 7) | Yes: it said that no voter had stopped when all four had | Yes, checked. The record shows all four told to quit, signing two anchors as they left, and restarted before the next. The new rule adds only such a voter, and excuses only the next anchor. The checks of floors, quorums and forks are unchanged |
 | Two expected failures of LOST 18 become tests: `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` and `a_user_is_told_what_was_saved_late_…` | No. They are mended, and demand what they did | Yes, by reading: each loses only `should_panic` and its message |
-| `versions.rs` takes format 5 for a later one, and no longer 4 (LOST 28) | No. Format 4 is now this program's own | not yet |
+| `versions.rs` takes format 5 for a later one, and no longer 4 (LOST 28) | No. Format 4 is now this program's own | Yes: as strict as before. Format 5 is now the nearest later one, and the commands and checks are the same |
 | The outside client goes on reading `backed` in a batch of over a second, and its status in a `step()` of over a second. `calm_brings_all_into_step` takes either as a sign of backing (CHECK 10). Its 3 s are unchanged | Yes: it wanted a backed answer in the last 3 s from clients that had not looked in that time | The old rule was wrong: it failed sound runs with long steps. But the change also let a swarm pass that hung late in a calm. The reviewer made a status count only if its step ends within the calm, with a test |
 | The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | The old verdict was wrong: the record shows the voter off since before that update, one backed update lost in a blackout, and all five disks that had it harmed. The run is still excused by name. But the rule was **looser**: three backed updates on a sound disk could be lost in silence, if all peers were killed in their sleep. The reviewer made it need a blackout, and added a test. Nobody else has checked that |
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | Yes, checked. The record shows the sole voter restarted between anchors 11 and 12, on put-back states, and the lost epoch told to nobody. The kill of any one voter at that moment was already let pass, so the rule asks more than that. What it lets pass of backed updates is judged as a blackout, or else excused by name ([CHECK 9](bugs/check-09-backed-updates-lost-in-no-blackout.md)) |

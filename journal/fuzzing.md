@@ -304,11 +304,13 @@ Two more broke promise 4 at 0e61a4b. Both bugs are older than 0c8a5b6, where the
 | 110000591 | none | waits for quorum, at 68.8 s | An epoch had been begun again so often that a round of 11 went on to its seal with 41 guests: [LATE 50](bugs/late-50-guests-wait-out-the-backoff.md) | mended |
 | 110001135 | none | waits for seat, at 60.1 s | [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) again | open |
 
-One more stalled for good at 0e61a4b. It passes at 0c8a5b6, by chance.
+Three more stalled for good at 0e61a4b, of one cause. The first passes at 0c8a5b6, by chance.
 
 | seed | added | the checker said | cause | now |
 | --- | --- | --- | --- | --- |
 | 120000278 | none | has not caught up, at 60.0 s | Voters who had missed an update needed a witness, and all whom they could reach had been wiped: [HANG 37](bugs/hang-37-wiped-servers-keep-the-guard-up.md) | mended |
+| 120000316 | none | waits for votes, at 60.8 s | [HANG 37](bugs/hang-37-wiped-servers-keep-the-guard-up.md) again: its three dialable peers were wiped, and no anchor was made in 41 minutes | mended |
+| 120001423 | none | waits for seat, at 60.0 s | [HANG 37](bugs/hang-37-wiped-servers-keep-the-guard-up.md) again, also with three | mended |
 
 One seed was said to break promise 5. It fails in the same way at 0c8a5b6.
 

@@ -35,6 +35,8 @@ And in a run that was training it once ended the saving, and gave only the gener
 A peer's answer does not tell such a lock from one on a handover, so the list is never known to be the last. Nor is it when the only voter is revoked.
 Now a copy states nothing as a fact. If the list may be old and has no quorum left, `revoke` says that **THE SAVING MAY HAVE ENDED**, and how to find out.
 
+A tester, at 034e984, revoked one of three voters under training nine times, from the original and a copy, with that voter running, paused or dead. The original always said that nothing more is saved, and a copy only that the saving may have ended.
+
 ## Tests
 
 `two_of_five_voters_can_be_revoked_in_a_row` and `revoke_says_so_if_it_has_ended_the_saving`, in `crates/cli/tests/organiser/revocations.rs`. Both failed before.

@@ -30,6 +30,11 @@ In `crates/node/src/disk/tests/votes.rs`, these failed before:
 - `one_that_holds_it_already_is_closed_at_the_first_start_that_can_write_and_keeps_its_vote`
 - `a_folder_with_an_intact_record_of_an_unknown_kind_is_refused`
 
+## Attacks
+
+A second tester, at 034e984, tried kills at the charter's rename and at the log's write, failing syncs, full and read-only disks, torn log tails, a deleted charter, a claimed copy, and upgrades from 0c8a5b6 and 0e61a4b. The run saved on each time, and both older programs refused the folders unchanged.
+A folder of 0e61a4b that first starts on a full disk warns, and is protected only from its next start or order.
+
 ## Cost
 
 A folder that has taken an order cannot go back to an older program. One that took it at a commit between the two fixes is safe only once this program has started on it.

@@ -35,7 +35,7 @@ A run without `rows` can be trained only by loops with data of their own.
 With a fingerprint, each sampler reads 32 rows once. The charter grows by 5.5 kB for each part of a row, up to 64, and as much again for a text with slashes. That is version 18 of the wire.
 A charter without one keeps its bytes and its id, so folders stay at format 3. An older program takes a charter that has one for unsigned.
 
-A DataLoader's data set must be as long as the run's, even if its first rows are the right ones: `Subset` cuts it. A loop with a `Dataset` of its own must hand over the tensor or list behind it, or it is warned and not compared. `save_fingerprint` raises for such a data set.
+A DataLoader's data set must be as long as the run's, even if its first rows are the right ones, or its length counts batches: `Subset` sets it. A loop with a `Dataset` of its own must hand over the tensor or list behind it, or it is warned and not compared. `save_fingerprint` raises for such a data set.
 Rows that a peer has changed much beforehand, or has spread over other folders, cannot be told from other contents. That peer is refused, and told to give `sampler` the rows as they were.
 
 ## Attacks

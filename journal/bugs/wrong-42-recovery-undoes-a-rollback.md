@@ -1,6 +1,6 @@
 # WRONG 42: `recover` undid a rollback, and said the opposite
 
-**Fixed.** It says that the rollback would be undone, and refuses without `--force`.
+**Fixed.** It says that the rollback may be undone, and refuses without `--force`.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ An undone state counts as below the floor. `recover` took every such state for o
 
 ## Fix
 
-A draft's stakes say if its state is from before the last rollback, and is not known to lead to the floor (`crates/protocol/src/visit/visitor/orders.rs`). `recover` then prints **THE ROLLBACK IS UNDONE**, and what to do instead.
+A draft's stakes say if its state is from before the last rollback, and is not known to lead to the floor (`crates/protocol/src/visit/visitor/orders.rs`). `recover` then prints **THE ROLLBACK MAY BE UNDONE**, and what to do instead.
 It calls the rollback's checkpoint given up only if the state is known not to descend from it.
 
 `--force` still signs. If the holder is gone for good, that state may be all that is left of the run.
@@ -22,6 +22,10 @@ It calls the rollback's checkpoint given up only if the state is known not to de
 
 `a_recovery_from_a_state_that_a_rollback_has_undone_says_so_and_not_that_it_lacks_the_target`, in `crates/protocol/src/visit/tests/in_time.rs`, failed before.
 In the tester's case, run again, `recover` gave the new warning and not the false one, and refused. Forced, it brought the undone updates back, as it had said.
+
+## Attacks
+
+A second tester, at 034e984, also left `recover` only a sleeper from before or after the target. It named every undone state. But once the swarm had restarted, it said the same of an ancestor of the target, which an anchor cannot tell from a side branch. So the warning now says "may". No test reads its words.
 
 ## Cost
 

@@ -18,6 +18,10 @@ It counts the voters too (`crates/protocol/src/visit/visitor/choice.rs`), and `e
 
 `export_does_not_advise_waiting_for_a_save_that_too_few_voters_cannot_make`, in `crates/cli/tests/organiser/export.rs`, failed before.
 
+## Attacks
+
+A second tester, at 034e984, ran `export` with one, two and three voters beside peers that may not vote. The count and the advice were right.
+
 ## Cost
 
 In a run's first seconds, before its peers have become voters, `export` gives that advice although waiting would do.

@@ -21,6 +21,10 @@ A number has no ids, so nothing stopped a quick peer whose lane had wrapped. Ids
 
 In `python/tests/test_peer.py`, `test_one_batch_may_not_be_handed_in_as_two`, `test_batches_may_come_from_an_iterator` and `test_a_loop_that_draws_its_rows_may_not_give_only_their_number` failed before.
 
+## Attacks
+
+A second tester, at c20566d, ran the three cases again, and got 122 exact epochs under kills, pauses and 422 interrupts. By reading, a copy of a batch beside its original is still dropped in silence, and a loop that draws ahead can still give a number for every other batch.
+
 ## Cost
 
 A loop that mixes drawn rows with data of its own must hand in or skip what it has drawn before it gives a number.

@@ -349,8 +349,9 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
     }
     if stakes.undoes_rollback {
         println!(
-            "  THE ROLLBACK IS UNDONE: that state has training that the last rollback undid, and this would bring it back \
-             and save it. Wait for a holder of the checkpoint of epoch {floor}, or use `swarmstep rollback` to go to another."
+            "  THE ROLLBACK MAY BE UNDONE: that state was made before the last rollback. If it has training that the rollback \
+             undid, this brings it back and saves it. \
+             Wait for a holder of the checkpoint of epoch {floor}, or use `swarmstep rollback` to go to another."
         );
     }
     if let Some(saved) = stakes.given_up {

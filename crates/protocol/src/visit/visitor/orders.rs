@@ -86,7 +86,7 @@ pub struct Draft {
 pub struct Stakes {
     /// The newest that it is known to give up. For a rollback, those of the anchored history do not count.
     pub given_up: Option<Epoch>,
-    /// Whether it is a recovery from a state that the last rollback has undone.
+    /// Whether it is a recovery from a state that the last rollback may have undone.
     pub undoes_rollback: bool,
     /// Whether some peer has another log of anchors, whose history it ends.
     pub has_conflict: bool,
