@@ -123,6 +123,19 @@ The tests are in `visit/tests/late_floor.rs`, from `it_outlasts_an_anchor_that_c
 `two_voters_call_it_saved_after_many_restarts_with_no_state_and_a_further_recovery` plays the story with whole peers. It was also played once on real processes: after 16 restarts and a further `recover`, nothing was said to be given up, and the checkpoint was still saved and exported.
 No message, file, vote, tier or deletion has changed.
 
+### A fresh anchor whose head nobody has
+
+**That had made a new bug**, which a tester found at c20566d, in two runs of two. During the download of `recover --force`, the two holders of the late checkpoint came back, made an anchor, and were killed.
+An anchor stays fresh for 24 s, so the draft named its head, which nobody in reach had, and took the checkpoint to be kept by it. It was given up with no word of that.
+The same draft had always named an epoch that the run did not go on from, and had not said which backed epochs were lost.
+
+- A draft names a fresh anchor's head, or counts on it, only while a peer in reach has it. That peer must have the newest anchor or a fresh one, since it ranks its state by its own.
+- Otherwise it names the verified state, and says what that lacks. If that state does not have the fresh anchor's floor, it names the floor, and so gives up nothing that is saved there.
+- An order is not handed over if its head has gone out of reach during the prompt.
+
+`a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_names_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before.
+No message, file, vote or tier has changed.
+
 ## Tests
 
 `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the tests whose names begin with

@@ -310,6 +310,52 @@ fn a_recovery_does_not_go_on_from_a_state_that_a_quorum_has_left_behind_during_t
     assert_eq!((order.floor.rank, order.head), (saved, saved));
 }
 
+/// The recovery that is drafted among `peers`, who were all like `before` while its state was downloaded.
+pub(super) fn draft_after(before: Script, peers: Vec<Script>) -> Draft {
+    let mut scene = Scene::new(vec![before; peers.len()]);
+    scene.draft(Wish::Best);
+    scene.peers = peers;
+    scene.pass(3);
+    scene.visitor.draft().unwrap()
+}
+
+/// A peer at epoch `tip` that has a fresh anchor, by which epoch 1 is saved and epoch 4 is backed.
+fn told_of_backing(tip: usize) -> Script {
+    let (mut log, head) = (anchors(&[1]), history()[4].rank());
+    let (id, last) = (AnchorId { era: 0, number: 3 }, AnchorBody::clone(&log[1].body));
+    let body = AnchorBody { id, head, backed: head, synced: head, lasting: head, ..last };
+    log.push(certified(body, &Voters::new((0..3).map(voter))));
+    Script { anchors: log, is_fresh: true, ..honest(tip, &[2]) }
+}
+
+#[test]
+fn a_recovery_names_no_head_that_nobody_in_reach_has_and_says_what_it_lacks_though_the_anchor_is_fresh() {
+    // The second peer has only the head of an older anchor.
+    for peers in [vec![told_of_backing(2)], vec![told_of_backing(2), honest(2, &[])]] {
+        let draft = draft_after(honest(2, &[]), peers);
+        assert_eq!((draft.order.head, draft.lacks_backed), (history()[2].rank(), Some(Epoch(4))));
+    }
+}
+
+#[test]
+fn it_keeps_that_anchors_floor_though_the_verified_state_is_before_it() {
+    let (order, saved) = (draft_after(honest(2, &[]), vec![at_work(&[1, 3], 2); 3]).order, history()[3].rank());
+    assert_eq!((order.floor.rank, order.head), (saved, saved));
+}
+
+#[test]
+fn a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 3]);
+    let draft = scene.draft(Wish::Best);
+    scene.peers = vec![told_of_backing(2), told_of_backing(2), told_of_backing(4)];
+    scene.pass(3);
+    let renewed = scene.visitor.renewed(&draft);
+    assert!(scene.still_holds(&renewed) && renewed.order.head == history()[4].rank());
+    scene.peers[2].conduct = Conduct::Dead;
+    scene.pass(14);
+    assert!(!scene.still_holds(&renewed));
+}
+
 /// A recovery that names epoch 1 as its floor, and this head.
 pub(super) fn recovery(head: &Seal) -> Anchor {
     let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;

@@ -1,6 +1,6 @@
 //! What is called saved after a recovery whose floor is epoch 1, if epoch 3 was saved before it came.
 
-use super::in_time::{Scene, knowing_late_floor, overruled, recovery};
+use super::in_time::{Scene, draft_after, knowing_late_floor, overruled, recovery};
 use super::*;
 
 /// A peer that saw the receipts for epoch 3.
@@ -270,6 +270,17 @@ fn a_further_recovery_after_many_musters_gives_it_up_only_if_its_state_lacks_a_h
     assert_eq!(given_up(vec![Script { seals: loner().seals, stored: Vec::new(), ..peer.clone() }; 3]), Some(Epoch(3)));
     // One that has not seen the anchor cannot say that its head has the checkpoint, and no other's word counts for it.
     assert_eq!(given_up(vec![peer.clone(), peer, witness(honest(4, &[1, 3]))]), Some(Epoch(3)));
+}
+
+/// A peer that has just heard the anchor for the last of these seals, and is at epoch 2.
+fn left_behind(seals: &[Seal]) -> Script {
+    Script { is_fresh: true, seals: seals[..=2].into(), stored: Vec::new(), ..witness_at(seals) }
+}
+
+#[test]
+fn a_fresh_anchor_whose_head_nobody_in_reach_has_does_not_keep_it() {
+    let draft = draft_after(unaware(honest(2, &[])), vec![left_behind(&mustered(5)); 3]);
+    assert_eq!((draft.stakes.given_up, draft.order.head), (Some(Epoch(3)), history()[2].rank()));
 }
 
 /// Whether the peer still has it after that recovery and its first anchor, with `between` done to it between the two.

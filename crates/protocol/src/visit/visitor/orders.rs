@@ -171,8 +171,10 @@ impl Visitor {
         let newest = log.newest();
         let (floor, head) = match self.wish? {
             Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
-            _ if self.survey.is_fresh() => (newest.floor, Some(head_beside_quorum(newest, seal))),
+            _ if self.has_fresh_head() => (newest.floor, Some(head_beside_quorum(newest, seal))),
             _ if newest.tier(seal) > Tier::BelowFloor => (newest.floor, Some(seal.rank())),
+            // The holders of a fresh anchor's floor were there a moment ago, so it is not given up.
+            _ if self.survey.is_fresh() => (newest.floor, Some(newest.floor.rank)),
             _ => (seal.checkpoint(), Some(seal.rank())),
         };
         let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
@@ -182,7 +184,7 @@ impl Visitor {
         let voters = Some(Voters::chosen(&candidates)).filter(|voters| !voters.list().is_empty())?;
         let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
         // Epoch numbers do not show that, as a stale branch skips to the run's.
-        let is_lacking = head.is_some() && !self.survey.is_fresh() && newest.lacks_lasting(seal);
+        let is_lacking = head.is_some() && !self.has_fresh_head() && newest.lacks_lasting(seal);
         let mut draft = Draft {
             order: newest.overruled(&self.charter, order),
             state: seal.rank(),
@@ -231,8 +233,16 @@ impl Visitor {
 
     /// Whether a quorum was at work at the time of a draft and still is, with its head in reach.
     fn goes_on(&self, draft: &Draft) -> bool {
-        let has_state = self.survey.holdings().any(|(_, it)| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead));
-        draft.is_at_work && self.survey.is_fresh() && has_state
+        draft.is_at_work && self.has_fresh_head()
+    }
+
+    /// Whether there is a fresh anchor, and a state with its head in reach. It stays fresh for a while after its voters have gone.
+    fn has_fresh_head(&self) -> bool {
+        let newest = self.survey.anchors.id();
+        // A peer ranks its state by its own anchor.
+        let informed = self.survey.holdings().map(|(_, it)| it);
+        let mut informed = informed.filter(|it| it.anchor == newest || it.is_fresh && it.anchor.era == newest.era);
+        self.survey.is_fresh() && informed.any(|it| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead))
     }
 
     /// What the order of a draft, whose state is that of `seal`, would give up by all that is known now.
@@ -262,7 +272,8 @@ impl Visitor {
         // The lineage may have forgotten one that was saved late. A peer's word for its descent settles only its own claim.
         let is_carried = |descent: Descent| {
             !order.is_rollback()
-                && (descent.leads_to(order.head) || order.head == seal.rank() && descent.is_behind(seal))
+                && (self.goes_on(draft) && descent.leads_to(order.head)
+                    || order.head == seal.rank() && descent.is_behind(seal))
         };
         let claimed = survey.claims().filter(|claim| !claim.descent.is_some_and(is_carried)).map(|claim| claim.saved);
         let claimed = claimed.filter(|saved| !self.is_anchored(saved) && is_lost(saved));
@@ -301,7 +312,8 @@ impl Visitor {
         // Beside one that is at work, only a draft that has been renewed has all that is backed.
         let has_news = newest.id > draft.overruled.id && (!is_at_work || newest.lasting != draft.overruled.lasting);
         let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || has_news);
-        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind;
+        let has_head = [draft.state, draft.order.floor.rank].contains(&draft.order.head) || self.goes_on(draft);
+        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind && has_head;
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
 
