@@ -1,6 +1,6 @@
 # LOST 27: a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs
 
-**Fixed.** A holder keeps the journals of up to two branches that it has left, and replays one if it hears that epochs were backed there.
+**Narrowed.** A holder keeps the journals of up to two branches that it has left, and replays one if it hears that epochs were backed there.
 
 ## How it showed
 
@@ -32,4 +32,9 @@ The tester's case lost nothing in six runs on real processes. In three the holde
 
 None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it tells no epochs until a quorum is back.
 
-The bound has a price too, which no run has shown. A holder that hears no new anchor while it leaves three branches keeps the first two, though epochs may have been backed on the third.
+## What is left
+
+A holder that hears no new anchor while it leaves three branches keeps the first two, though epochs may have been backed on the third. They are lost if nobody else has them then.
+The expected failure is `a_holder_that_hears_no_anchor_keeps_the_third_branch_that_it_leaves`, in `crates/protocol/src/checkpoints/tests.rs`. It shows the deletion. No run has shown the loss.
+
+The holder cannot tell which branch was backed, so another choice or a higher bound would only move the gap. With no bound, a peer that has no quorum would fill its disk.

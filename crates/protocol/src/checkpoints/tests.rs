@@ -268,6 +268,25 @@ fn a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floo
 }
 
 #[test]
+#[should_panic(expected = "known issue LOST 27")]
+fn a_holder_that_hears_no_anchor_keeps_the_third_branch_that_it_leaves() {
+    let seals = history(10);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 0));
+    // Each branch is longer than the one before.
+    let ends = [1, 2, 3, 4].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
+    for (left, end) in ends.iter().enumerate() {
+        assert_eq!(checkpoints.stored.len(), left, "it has kept every branch so far");
+        let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
+        checkpoints.stored.insert(end.rank(), base);
+        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
+        checkpoints.rebase(&mut cx, replica.held().unwrap());
+    }
+    let is_kept = checkpoints.stored.contains_key(&ends[2].rank());
+    assert!(is_kept, "known issue LOST 27: epochs may have been backed there on its word");
+}
+
+#[test]
 fn a_full_guest_deletes_its_base_once_the_saved_floor_has_passed_its_journal_and_only_while_it_is_in_touch() {
     let seals = history(30);
     for (floor, holders, is_in_touch, stays) in
