@@ -55,6 +55,9 @@ No other error counts. The test is `a_disk_that_is_over_its_quota_has_no_room…
 A tester, at c20566d, ran an imitated quota with trainers, helpers, large updates, kills and a blackout, and the newest saved checkpoint was never deleted. But where another program filled the disks of two voters of four to the last byte, neither could write its vote file.
 With no fresh anchor they deleted nothing, and the saving stopped until 64 kB were freed. That is [HANG 4](hang-04-voters-leave-in-a-long-epoch.md)'s case of two fifths of the disks. A reserve file might end it, and has not been tried.
 
+A tester at c20566d imitated a file system that cannot be asked for room ahead, as NFS before 4.2. There the try for room wrote one byte, which fitted, so the quota was never found, and `saved` stayed at 18 for good.
+Now the try writes as many random bytes as a state has, which costs such a disk one more write after each that failed. `a_file_system_that_cannot_be_asked_for_room_…` failed before. The tester's case now saves epoch 135.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.

@@ -14,6 +14,9 @@ use super::file;
 use super::states::{STATES_FOLDER, state_files};
 use super::updates::UPDATES_FOLDER;
 
+/// How much a try for room writes at a time.
+const BLOCK_BYTES: usize = 1 << 16;
+
 pub(crate) struct Room {
     folder: PathBuf,
     state_bytes: u64,
@@ -68,18 +71,29 @@ impl Room {
     }
 }
 
-/// Claims room in `folder` for a file that has no name, and writes and syncs its first byte.
+/// Claims room in `folder` for a file that has no name, and writes and syncs that file.
 fn try_writing(folder: &Path, bytes: u64) -> io::Result<()> {
     file::restore_folder(folder)?;
     let mut file = tempfile::tempfile_in(folder)?;
-    // Not every file system can be asked for room ahead.
-    if let Err(error) = file.allocate(bytes)
-        && matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
-    {
-        return Err(error);
-    }
-    file.write_all(&[0])?;
+    let allocated = file.allocate(bytes);
+    take_room(&mut file, bytes, allocated)?;
     file.sync_data()
+}
+
+/// Writes one byte if the room was `allocated`, and all of them if the file system cannot be asked for room ahead.
+fn take_room(file: &mut impl Write, bytes: u64, allocated: io::Result<()>) -> io::Result<()> {
+    match allocated.as_ref().map_err(io::Error::kind) {
+        Ok(()) => file.write_all(&[0]),
+        Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge) => allocated,
+        Err(_) => {
+            let mut block = vec![0; BLOCK_BYTES];
+            (0..bytes).step_by(BLOCK_BYTES).try_for_each(|written| {
+                // Zeros would take no room where files are compressed.
+                rand::fill(&mut block[..]);
+                file.write_all(&block[..(bytes - written).min(BLOCK_BYTES as u64) as usize])
+            })
+        }
+    }
 }
 
 #[cfg(test)]
@@ -99,5 +113,12 @@ mod tests {
         assert!(room.capacity() > Some(1000));
         assert!(room.check_by(|_, _| Err(ErrorKind::QuotaExceeded.into())).is_err());
         assert!(room.check().is_ok() && room.capacity() > Some(1000));
+    }
+
+    #[test]
+    fn a_file_system_that_cannot_be_asked_for_room_has_it_only_if_that_many_bytes_can_be_written() {
+        let fits = |room, allocated| take_room(&mut &mut vec![0; room][..], 100_000, allocated).is_ok();
+        assert_eq!([99_999, 100_000].map(|room| fits(room, Err(ErrorKind::Unsupported.into()))), [false, true]);
+        assert!(fits(1, Ok(())) && !fits(100_000, Err(ErrorKind::QuotaExceeded.into())));
     }
 }
