@@ -133,7 +133,7 @@ The same draft had always named an epoch that the run did not go on from, and ha
 - Otherwise it names the verified state, and says what that lacks. If that state does not have the fresh anchor's floor, it names the floor, and so gives up nothing that is saved there.
 - An order is not handed over if its head has gone out of reach during the prompt.
 
-`a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_names_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before.
+`a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_names_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before. In two runs of the tester's script the draft then named the right epoch and both losses.
 No message, file, vote or tier has changed.
 
 ## Tests
