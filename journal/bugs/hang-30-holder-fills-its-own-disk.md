@@ -76,3 +76,7 @@ Training goes on among those who have room, unbacked, until the full disks are g
 
 Two rules were thought through, and neither was built. A full holder could delete its oldest unsaved checkpoint, but others may be saving that just then, which would widen [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md#what-is-left).
 Or a holder with no quorum could stop storing checkpoints while there is still room for its journal's base and one more state. That looks sound, but the protocol would have to be told how much room there is.
+
+**Disks that are full to the last byte** have no room for a new vote file. If the other voters are no quorum there is no fresh anchor, so nobody gives up older checkpoints, and nothing is backed or saved.
+That is the case of two voters of four [above](#attacks). Nothing is lost.
+The expected failure is `so_do_two_of_four` in `room.rs`. A reserve file would not help under a lowered quota, and deleting by a stale anchor could take the target of a rollback that the holder has missed.

@@ -152,3 +152,31 @@ fn saving_goes_on_though_three_of_five_voters_have_filled_up_on_the_branch_that_
     swarm.tamper = Box::new(Some);
     assert!(goes_on(&mut swarm), "known issue HANG 30: only two voters have room for the winning branch");
 }
+
+/// Whether so many of four voters give up an older checkpoint, once another program has left them no room even for a vote.
+fn make_room_for_votes(full: usize) -> bool {
+    let mut swarm = Swarm::of(0, charter(), 4, |_| Box::new(Steady)).with_history(u64::MAX);
+    (0..4).for_each(|index| swarm.disk(index).room = Some(100));
+    assert!(swarm.run(10 * MINUTE, |swarm| swarm.peers().all(|peer| saved(peer) > 130), |_, _| {}));
+    swarm.meddle =
+        Box::new(move |peer, work| (peer < full && matches!(work, Work::Votes { .. })).then_some(Mishap::Gives(None)));
+    // An anchor that is still fresh would let them delete.
+    (0..full).for_each(|index| swarm.disk(index).is_full = true);
+    pass(&mut swarm, MINUTE / 2);
+    let kept = Vec::from_iter((0..full).map(|index| swarm.disk(index).states.len()));
+    assert!(kept.iter().all(|&kept| kept >= 3), "{kept:?}");
+    (0..full).for_each(|index| swarm.disk(index).room = Some(kept[index]));
+    pass(&mut swarm, 2 * MINUTE);
+    (0..full).all(|index| swarm.disk(index).states.len() < kept[index])
+}
+
+#[test]
+fn a_voter_that_has_no_room_for_its_vote_gives_up_older_checkpoints() {
+    assert!(make_room_for_votes(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 30")]
+fn so_do_two_of_four() {
+    assert!(make_room_for_votes(2), "known issue HANG 30: no votes, so no fresh anchor, so nothing is deleted");
+}
