@@ -1,6 +1,6 @@
 # LOST 27: a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs
 
-**Narrowed.** A holder keeps the journals of up to two branches that it has left, and replays one if it hears that epochs were backed there.
+**Narrowed.** A holder keeps the journals of up to two branches that it has left, while it has room, and replays one if it hears that epochs were backed there.
 
 ## How it showed
 
@@ -19,8 +19,15 @@ And a running peer never looked at its disk again.
 
 - A new state does not replace the journal of another branch, until it has the head of a fresh anchor which that branch lacks (`left_branches` in `crates/protocol/src/checkpoints/journal.rs`).
 - Two such branches are kept at most. They are those that agree best with the newest anchor, and of these the shortest, which the holder left first.
-- They go with the first anchor that rules them out, since [a disk that they have filled](hang-30-holder-fills-its-own-disk.md) would store no next state.
+- They go with the first anchor that rules them out. A holder whose mark fails, as on [a full disk](hang-30-holder-fills-its-own-disk.md), waits for none: it keeps only the best journal that it has (`keep_one_journal`), also after a start.
 - A running peer whose branch lacks more than one backed update replays its journal if that has them (`plan_resuming` in `checkpoints/resume.rs`). The newest anchor [chooses the branch](lost-24-journal-replays-a-dead-branch.md), as after a start.
+
+### The first fix made a hang
+
+At bec331a a full holder kept a left branch until a fresh anchor ruled it out. A tester gave two of five voters room for 1.7 more states, and cut them off for 40 s. They kept both branches for good, and nothing was backed again.
+The anchor's head was looked for in the stored state, which is mostly older, and not in the tip. A restarted holder did not look at all. And a voter that has just started makes no anchor with one that has lost its seat.
+
+`a_swarm_is_backed_again_after_a_cut_…` and the two tests after it in `left_branches.rs` failed before.
 
 ## Tests
 
@@ -30,7 +37,7 @@ The tester's case lost nothing in six runs on real processes. In three the holde
 
 ## Cost
 
-None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it tells no epochs until a quorum is back.
+None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it gives them up.
 
 ## What is left
 
@@ -38,3 +45,6 @@ A holder that hears no new anchor while it leaves three branches keeps the first
 The expected failure is `a_holder_that_hears_no_anchor_keeps_the_third_branch_that_it_leaves`, in `crates/protocol/src/checkpoints/tests.rs`. It shows the deletion. No run has shown the loss.
 
 The holder cannot tell which branch was backed, so another choice or a higher bound would only move the gap. With no bound, a peer that has no quorum would fill its disk.
+
+**A holder whose disk is full** gives up its left branches, and with them the epochs that only it had. So does one whose mark fails or hangs for another reason. Keeping them was tried, and made the hang above.
+The expected failure is `a_holder_whose_disk_a_left_branch_has_filled_keeps_the_epochs_that_were_backed_on_its_word`, in `left_branches.rs`.

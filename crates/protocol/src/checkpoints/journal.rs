@@ -25,7 +25,8 @@ const MAX_UPDATES: u64 = 16;
 const MAX_BACKLOG: usize = 3;
 /// A gap in the journal is closed no sooner than this after a write has failed or was left out.
 const MEND_AFTER: Duration = Duration::from_secs(10);
-/// The journals of so many branches that a holder has left are kept until the voters have decided against them.
+/// The journals of so many branches that a holder has left are kept until the voters have decided against them,
+/// or its disk is full.
 const MAX_LEFT_BRANCHES: usize = 2;
 
 struct Entry {
@@ -205,26 +206,45 @@ impl Checkpoints {
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
-        self.delete_replaced(cx, &seal, checkpoint, |_| false);
+        self.delete_replaced(cx, &seal, checkpoint, self.left_branches(cx, &seal), |_| false);
         self.note_journaled(cx, &seal);
     }
 
-    /// Deletes the journals of left branches as soon as an anchor allows. A disk that they fill would store no next state.
+    /// Deletes the journals of left branches as soon as an anchor allows, or the disk is full.
     pub(super) fn review_left_branches(&mut self, cx: &mut Context, tip: &Seal, is_full: bool) {
-        let is_due = self.journal.kept_under.is_some_and(|anchor| anchor != cx.anchors.id());
-        if !is_due || self.is_reading() || !has_fresh_head(cx, tip) {
+        if self.is_reading() {
+            return;
+        }
+        if is_full && !self.is_writing() {
+            self.keep_one_journal(cx);
+        }
+        if self.journal.kept_under.is_none_or(|anchor| anchor == cx.anchors.id()) || !has_fresh_head(cx, tip) {
             return;
         }
         let base = self.journal.base.filter(|&base| tip.has_behind_it(base)).and_then(|base| self.stored.get(&base));
         if let Some(base) = base.filter(|base| base.condition == Condition::Verified) {
             let (seal, checkpoint) = (base.seal.clone(), base.checkpoint);
-            self.delete_replaced(cx, &seal, checkpoint, |_| false);
-        } else if is_full {
-            // It has no room for a state of `tip`'s branch, so the other branches must go first.
-            self.delete_replaced(cx, tip, false, |it| tip.has_behind_it(it) || !tip.lineage.reaches_back_to(it.epoch));
-            if let Some(base) = self.journal.base.filter(|base| !self.stored.contains_key(base)) {
-                self.journal.on_lost(base);
-            }
+            // The base is mostly older than the head, and would rule nothing out.
+            self.delete_replaced(cx, &seal, checkpoint, self.left_branches(cx, tip), |_| false);
+        }
+    }
+
+    /// Gives up every branch but the best on the disk. No anchor is waited for, since the quorum may need this peer's seat.
+    fn keep_one_journal(&mut self, cx: &mut Context) {
+        let ways = || {
+            let bases = self.stored.values();
+            bases.flat_map(|base| self.journal.after(&base.seal).chain([&base.seal]).map(move |end| (base, end)))
+        };
+        let best = ways().max_by_key(|(base, end)| (cx.anchors.merit(end), base.seal.rank()));
+        let Some((base, end)) = best.filter(|(base, _)| base.condition == Condition::Verified) else { return };
+        if !ways().any(|(_, other)| are_apart(end, other)) {
+            return;
+        }
+        let kept = Vec::from_iter(self.journal.after(&base.seal).chain([&base.seal]).map(|seal| seal.rank()));
+        let (end, checkpoint) = (end.clone(), base.checkpoint);
+        self.delete_replaced(cx, &end, checkpoint, Vec::new(), |it| kept.contains(&it));
+        if let Some(base) = self.journal.base.filter(|base| !self.stored.contains_key(base)) {
+            self.journal.on_lost(base);
         }
     }
 
@@ -232,9 +252,8 @@ impl Checkpoints {
     /// disk's word, by anchors that this peer has missed. Only a fresh anchor for `ours` and against them rules that out.
     fn left_branches(&self, cx: &Context, ours: &Seal) -> Vec<Rank> {
         let bases = self.stored.values().filter(|it| !matches!(it.condition, Condition::Writing(_))).map(|it| &it.seal);
-        let is_apart = |it: &&Seal| !ours.has_behind_it(it.rank()) && !it.has_behind_it(ours.rank());
         let ends = bases.flat_map(|base| self.journal.after(base).chain([base]).map(move |end| (base, end)));
-        let ways = Vec::from_iter(ends.filter(|(_, end)| is_apart(end)));
+        let ways = Vec::from_iter(ends.filter(|(_, end)| are_apart(ours, end)));
         let is_last = |end: &Seal| !ways.iter().any(|(_, it)| it.epoch > end.epoch && it.has_behind_it(end.rank()));
         let is_ruled_out = |end: &Seal| {
             cx.anchors.tier(end) == Tier::BelowFloor || has_fresh_head(cx, ours) && cx.anchors.lacks_head(end)
@@ -251,9 +270,15 @@ impl Checkpoints {
             .collect()
     }
 
-    /// Deletes what is no better than `seal`, but for what is guarded or `stays`.
-    fn delete_replaced(&mut self, cx: &mut Context, seal: &Seal, checkpoint: bool, stays: impl Fn(Rank) -> bool) {
-        let left = self.left_branches(cx, seal);
+    /// Deletes what is no better than `seal`, but for what is guarded, is on a `left` branch or `stays`.
+    fn delete_replaced(
+        &mut self,
+        cx: &mut Context,
+        seal: &Seal,
+        checkpoint: bool,
+        left: Vec<Rank>,
+        stays: impl Fn(Rank) -> bool,
+    ) {
         self.journal.kept_under = (!left.is_empty()).then(|| cx.anchors.id());
         let merit = |cx: &Context, seal: &Seal| cx.anchors.merit(seal);
         // A file that cannot be opened may join the older ones up to a head that this peer has yet to hear of.
@@ -290,4 +315,8 @@ impl Checkpoints {
         let end = self.journal.sound_after(base).max_by_key(|seal| cx.anchors.merit(seal)).unwrap_or(base);
         cx.note(Note::Journaled { epoch: end.epoch, seal: end.hash() });
     }
+}
+
+fn are_apart(one: &Seal, other: &Seal) -> bool {
+    !one.has_behind_it(other.rank()) && !other.has_behind_it(one.rank())
 }
