@@ -247,6 +247,22 @@ fn a_stored_state_is_listed_loaded_and_deleted() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "known issue HANG 38")]
+fn a_deleted_state_gives_its_room_back_though_a_chunk_of_it_stays_in_memory() {
+    let (home, charter) = (tempdir().unwrap(), charter("ours"));
+    let (seal, folder) = (Seal::genesis(&charter), open(home.path()).unwrap());
+    folder.states.store(&charter.model, &seal, pages(), false).unwrap();
+    // A step hands the chunks of frozen tensors on as they are.
+    let frozen = folder.states.open_state(&charter.model, &seal).unwrap().remove(0);
+    frozen.recall().unwrap();
+    folder.states.delete(seal.hash()).unwrap();
+    let states = home.path().canonicalize().unwrap().join(states::STATES_FOLDER);
+    let mut open_files = fs::read_dir("/proc/self/fd").unwrap().filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+    assert!(!open_files.any(|file| file.starts_with(&states)), "known issue HANG 38: the file is still open");
+}
+
+#[test]
 fn a_damaged_body_fails_to_load_and_a_damaged_header_is_cleared_away() {
     let (home, charter) = (tempdir().unwrap(), charter("ours"));
     let seal = Seal::genesis(&charter);
