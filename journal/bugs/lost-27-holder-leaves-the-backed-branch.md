@@ -27,7 +27,7 @@ And a running peer never looked at its disk again.
 At bec331a a full holder kept a left branch until a fresh anchor ruled it out. A tester gave two of five voters room for 1.7 more states, and cut them off for 40 s. They kept both branches for good, and nothing was backed again.
 The anchor's head was looked for in the stored state, which is mostly older, and not in the tip. A restarted holder did not look at all. And a voter that has just started makes no anchor with one that has lost its seat.
 
-`a_swarm_is_backed_again_after_a_cut_…` and the two tests after it in `left_branches.rs` failed before.
+`a_swarm_is_backed_again_after_a_cut_…` and the two tests after it in `left_branches.rs` failed before. In the tester's three cases on real processes, all are now backed again within 12 s.
 
 ## Tests
 
