@@ -46,7 +46,10 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
         // An anchor that was locked before a blackout must be finished after it, though nobody has its head any more.
         let is_old_lock = |had: &Anchored| {
             let before = lost_at_s(lines, history, left_s, has_it).and_then(|t| history.anchors(f64::MIN..=t).last());
-            before.is_some_and(|(_, before)| (had.era, had.number) <= (before.era, before.number + 1))
+            before.is_some_and(|(before_s, before)| {
+                let is_cut_short = blackouts_s.iter().any(|t| (*before_s..=left_s).contains(t));
+                is_cut_short && (had.era, had.number) <= (before.era, before.number + 1)
+            })
         };
         if is_in_blackout && had.is_some_and(is_old_lock) {
             continue;
