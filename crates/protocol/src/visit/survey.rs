@@ -38,6 +38,8 @@ struct Source {
     address: Option<SocketAddr>,
     heard: Time,
     holdings: Option<Holdings>,
+    /// Whether those named an older anchor than the visitor had when they came.
+    was_behind: bool,
     /// Whether its newest anchor has been compared with the visitor's log, and until then what is being asked for.
     is_compared: bool,
     ask_after: Option<AnchorId>,
@@ -127,6 +129,11 @@ impl Survey {
     /// The same, but for those who have said nothing since the survey was renewed. They may have been cut off just now.
     fn answers(&self) -> impl Iterator<Item = (PeerId, &Holdings)> {
         self.holdings().filter(|(peer, _)| self.sources[peer].has_answered)
+    }
+
+    /// What those peers have whose anchor was the newest when they last answered.
+    pub fn informed(&self) -> impl Iterator<Item = &Holdings> {
+        self.sources.values().filter(|source| !source.was_behind).filter_map(|source| source.holdings.as_ref())
     }
 
     /// Those who say that they have a state.
@@ -260,6 +267,7 @@ impl Survey {
                 address: contact.address,
                 heard: self.now,
                 holdings: None,
+                was_behind: false,
                 is_compared: false,
                 ask_after: None,
                 has_answered: false,
@@ -314,6 +322,7 @@ impl Survey {
         let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
         let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
         let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
+        source.was_behind = holdings.anchor < before;
         (source.holdings, source.has_answered) = (Some(holdings), true);
         if is_full && self.anchors.id() > before {
             let rival_at = self.long_log.as_ref().map_or(self.now + SILENCE, |log| log.rival_at);

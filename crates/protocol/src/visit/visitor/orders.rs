@@ -239,8 +239,8 @@ impl Visitor {
     /// Whether there is a fresh anchor, and a state with its head in reach. It stays fresh for a while after its voters have gone.
     fn has_fresh_head(&self) -> bool {
         let newest = self.survey.anchors.id();
-        // A peer ranks its state by its own anchor.
-        let informed = self.survey.holdings().map(|(_, it)| it);
+        // A peer ranks its state by its own anchor, which stays fresh for a while behind a cut.
+        let informed = self.survey.informed();
         let mut informed = informed.filter(|it| it.anchor == newest || it.is_fresh && it.anchor.era == newest.era);
         self.survey.is_fresh() && informed.any(|it| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead))
     }
