@@ -72,9 +72,11 @@ class Optimizer(Member, torch.optim.Optimizer):
     # `step` has two wrappers.
     _STEP_DEPTH = 3
     _grad_scale: torch.Tensor | None = None
-    # The GradScaler of the last step, and what it had on record when the gradients were last cleared.
-    _scaler: torch.amp.GradScaler | None = None
+    # The GradScalers that have stepped, the latest last, and what they had on record when the gradients were cleared.
+    _scalers: Sequence[weakref.ref[torch.amp.GradScaler]] = ()
     _cleared_records: Sequence[object] = ()
+    # Since a scaler's last step.
+    _was_interrupted = False
 
     def __init__(self, model: nn.Module, invitation: Invitation = None, **settings: "Unpack[Settings]") -> None:
         if not isinstance(model, nn.Module):
@@ -121,12 +123,16 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         # Buffers are loaded once, and are the model's own from then on.
-        first, edited = not self._versions, self._is_edited()
-        for plane, pairs in [(parameters, self._trained), (fixed, self._fixed if first else self._frozen * edited)]:
-            for tensor, ours in pairs:
-                _copy(plane, tensor.offset, ours)
-        if first:
+        if not self._versions:
+            for tensor, ours in self._fixed:
+                _copy(fixed, tensor.offset, ours)
+            # Before the parameters, which a module may write to here.
             weights.set_extra_states(self._model, {tensor.name: ours for tensor, ours in self._fixed})
+        if self._is_edited():
+            for tensor, ours in self._frozen:
+                _copy(fixed, tensor.offset, ours)
+        for tensor, ours in self._trained:
+            _copy(parameters, tensor.offset, ours)
         self._versions = self._current_versions()
         self.zero_grad()
 
@@ -235,12 +241,14 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         self = self._unwrapped()
-        if self._scaler is not None:
-            self._cleared_records = [it["found_inf_per_device"] for it in self._scaler._per_optimizer_states.values()]
+        states = [state for it in self._scalers if (scaler := it()) for state in scaler._per_optimizer_states.values()]
+        self._cleared_records = [state["found_inf_per_device"] for state in states]
         # A loop may go on for long inside its handler, so each interrupt counts once.
         interrupt = sys.exc_info()[1]
-        if isinstance(interrupt, KeyboardInterrupt) and self._sampler is not None and not hasattr(interrupt, "_heeded"):
-            self._sampler.spoil()
+        if isinstance(interrupt, KeyboardInterrupt) and not hasattr(interrupt, "_heeded"):
+            self._was_interrupted = True
+            if self._sampler is not None:
+                self._sampler.spoil()
             vars(interrupt)["_heeded"] = True
         super().zero_grad(set_to_none)
         for _, ours in self._frozen:
@@ -283,10 +291,16 @@ class Optimizer(Member, torch.optim.Optimizer):
         call = _scalers_call()
         if call is None:
             return None
-        is_first, self._scaler, state = self._scaler is None, call["self"], call["optimizer_state"]
+        scaler, state, known = call["self"], call["optimizer_state"], [it() for it in self._scalers]
+        # Nothing was noted of a new one. It is believed only as heir to the last, as where each batch has its own.
+        is_heir = bool(known) and known[-1] is None and not self._was_interrupted
+        self._scalers = [weakref.ref(it) for it in known if it and it is not scaler] + [weakref.ref(scaler)]
+        self._was_interrupted = False
         if state["stage"].name == "READY":
             return None
-        if is_first or any(state["found_inf_per_device"] is record for record in self._cleared_records):
+        if scaler not in known and not is_heir:
+            return "the GradScaler is new: make one before the loop, and keep it"
+        if any(state["found_inf_per_device"] is record for record in self._cleared_records):
             return "zero_grad() came between the GradScaler's unscaling and the step"
         return None
 

@@ -274,6 +274,30 @@ def test_and_if_it_came_after_the_loop_itself_had_unscaled(office, interrupted):
     assert_is_sgd(original, model, optimizer)
 
 
+@pytest.mark.parametrize("interrupted", [0, 1, 4, 5])
+@pytest.mark.parametrize("in_turn", [True, False])
+def test_and_if_the_last_step_was_another_scalers(office, in_turn, interrupted):
+    original, model, optimizer, batches = begin(office)
+    wrapper, scalers = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step), {}
+    for count in range(50):
+        key = count % 2 if in_turn else count // 4
+        if key not in scalers:
+            scalers = (scalers if in_turn else {}) | {key: torch.amp.GradScaler("cpu", init_scale=2.0**4)}
+        try:
+            scalers[key].scale(model(next(batches))).backward()
+            if count == interrupted:
+                scalers[key].unscale_(wrapper)
+                raise KeyboardInterrupt
+            scalers[key].step(wrapper)
+            scalers[key].update()
+        except KeyboardInterrupt:
+            optimizer.zero_grad()
+            optimizer.skip()
+        if count > interrupted + 2 and optimizer.epoch >= 3:
+            break
+    assert_is_sgd(original, model, optimizer)
+
+
 def test_a_loop_may_make_a_new_scaler_for_each_batch(office):
     original, model, optimizer, batches = begin(office)
     wrapper = SimpleNamespace(param_groups=optimizer.param_groups, step=optimizer.step)
@@ -281,6 +305,8 @@ def test_a_loop_may_make_a_new_scaler_for_each_batch(office):
         scaler = torch.amp.GradScaler("cpu", init_scale=2.0**4)
         scaler.scale(model(next(batches))).backward()
         scaler.step(wrapper)
+        if optimizer.epoch >= 3:
+            break
     assert_is_sgd(original, model, optimizer)
 
 
@@ -322,6 +348,17 @@ def test_a_modules_extra_state_is_loaded_though_it_gives_only_a_copy(office):
     office.init(nn.Sequential(Noisy(0.5)))
     office.first(model := nn.Sequential(Noisy(0.25)))
     assert model[0].sigma == 0.5
+
+
+class Pruned(Noisy):
+    def set_extra_state(self, state):
+        self.weight.zero_()
+
+
+def test_the_parameters_are_the_runs_though_set_extra_state_writes_to_them(office):
+    office.init(original := Pruned(0.5))
+    office.first(model := Pruned(0.5))
+    assert torch.equal(model.weight, original.weight)
 
 
 def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
