@@ -442,6 +442,11 @@ fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update
 
 /// Voter u is off while three updates are told as backed and p journals them. After `stop` they all go on without those.
 fn three_backed_updates_lost(stop: impl Fn(&mut Script), last_with_them: &[&str]) -> Script {
+    three_backed_updates_lost_after(4, stop, last_with_them)
+}
+
+/// The same, where `stop` makes the anchors after the fourth, up to `last`.
+fn three_backed_updates_lost_after(last: u64, stop: impl Fn(&mut Script), last_with_them: &[&str]) -> Script {
     let (mut script, rest) = (five(), &FIVE[..4]);
     script.add(51.0, "u", Entry::Offline { how: Exit::Kill });
     for (t, label, parent) in [(59.0, "b7", "a6"), (66.0, "b8", "b7"), (73.0, "b9", "b8")] {
@@ -452,10 +457,10 @@ fn three_backed_updates_lost(stop: impl Fn(&mut Script), last_with_them: &[&str]
     script.add(74.0, "p", Entry::ToldBacked { epoch: 9, seal: seal("b9") });
     stop(&mut script);
     script.all(76.0, FIVE, Entry::Online);
-    add_anchor(&mut script, 77.0, signed_by(last_with_them, anchor(5, "b9", "a2", FIVE)));
-    add_anchor(&mut script, 78.0, anchor(6, "a6", "a2", FIVE));
+    add_anchor(&mut script, 77.0, signed_by(last_with_them, anchor(last + 1, "b9", "a2", FIVE)));
+    add_anchor(&mut script, 78.0, anchor(last + 2, "a6", "a2", FIVE));
     let answer = skip(&mut script, 79.0, "c9", "a6", true);
-    add_anchor(&mut script, 79.5, anchor(7, "c9", "a2", FIVE));
+    add_anchor(&mut script, 79.5, anchor(last + 3, "c9", "a2", FIVE));
     script.all(80.0, FIVE, answer);
     script.close(90.0, "c10", "a6", FIVE);
     script.sealed("c10").parent = Some(seal("c9"));
@@ -473,6 +478,19 @@ fn an_old_anchor_hides_no_loss_of_backed_updates_that_a_sound_disk_had() {
     let kill = |script: &mut Script| script.all(75.0, &FIVE[..4], Entry::Offline { how: Exit::Kill });
     assert_broken(&three_backed_updates_lost(kill, FIVE), FreshAnswers, Some("p"), "though p was back in time");
     assert_broken(&three_backed_updates_lost(kill_in_their_sleep, FIVE), FreshAnswers, Some("p"), "though voter u ran");
+}
+
+#[test]
+fn nor_does_an_earlier_blackout_that_lost_nothing() {
+    let stop = |script: &mut Script| {
+        let rest = &FIVE[..4];
+        script.all(74.05, rest, Entry::Offline { how: Exit::Kill });
+        script.all(74.1, rest, Entry::Online);
+        add_anchor(script, 74.2, signed_by(rest, anchor(5, "b9", "a2", FIVE)));
+        script.all(74.3, rest, Entry::CaughtUp { epoch: 9, seal: seal("b9"), state: state("b9"), backed: true });
+        kill_in_their_sleep(script);
+    };
+    assert_broken(&three_backed_updates_lost_after(5, stop, FIVE), FreshAnswers, Some("p"), "though voter u ran");
 }
 
 #[test]
