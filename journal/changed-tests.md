@@ -438,6 +438,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Two expected failures of LOST 18 become tests: `it_outlasts_an_anchor_that_comes_while_the_peer_has_no_state` and `a_user_is_told_what_was_saved_late_…` | No. They are mended, and demand what they did | Yes, by reading: each loses only `should_panic` and its message |
 | `versions.rs` takes format 5 for a later one, and no longer 4 (LOST 28) | No. Format 4 is now this program's own | Yes: as strict as before. Format 5 is now the nearest later one, and the commands and checks are the same |
 | The outside client goes on reading `backed` in a batch of over a second, and its status in a `step()` of over a second. `calm_brings_all_into_step` takes either as a sign of backing (CHECK 10). Its 3 s are unchanged | Yes: it wanted a backed answer in the last 3 s from clients that had not looked in that time | The old rule was wrong: it failed sound runs with long steps. But the change also let a swarm pass that hung late in a calm. The reviewer made a status count only if its step ends within the calm, with a test |
-| The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | The old verdict was wrong: the record shows the voter off since before that update, one backed update lost in a blackout, and all five disks that had it harmed. The run is still excused by name. But the rule was **looser**: three backed updates on a sound disk could be lost in silence, if all peers were killed in their sleep. The reviewer made it need a blackout, and added a test. Nobody else has checked that |
+| The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | The old verdict was wrong: the record shows the voter off since before that update, one backed update lost in a blackout, and all five disks that had it harmed. The run is still excused by name. But the rule was **looser**: three backed updates on a sound disk could be lost in silence, if all peers were killed in their sleep. The reviewer made it need a blackout, and added a test. A second reviewer found that no looser than before, and closed one more gap: an earlier, harmless blackout |
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | Yes, checked. The record shows the sole voter restarted between anchors 11 and 12, on put-back states, and the lost epoch told to nobody. The kill of any one voter at that moment was already let pass, so the rule asks more than that. What it lets pass of backed updates is judged as a blackout, or else excused by name ([CHECK 9](bugs/check-09-backed-updates-lost-in-no-blackout.md)) |
 | `a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back` no longer wants the disk to stay full, and its limit on lost epochs is an expected failure of its own, with the same faults (LOST 27) | In part: a disk that stays full until a quorum is back can keep that quorum away for good. Its limit on lost epochs was right, and is no longer met | not yet |

@@ -44,3 +44,5 @@ At 38d02fb `make planted` found all five again, after 1,050, 5, 223, 88 and 5 se
 
 After the fixes of the [known bugs](bugs/), seeds 1049, 4, 77, 87 and 4 found the five, and each passed without its bug. That hunt used one
 development build with the five lines behind a switch, and not `make planted` itself.
+
+At c20566d `make planted` itself found all five, after 1,050, 2, 467, 88 and 5 seeds.

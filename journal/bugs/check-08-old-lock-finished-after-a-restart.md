@@ -49,6 +49,9 @@ A reviewer read both records, and agrees. Both runs are still reported as excuse
 The first rule was too loose. It also held for peers that were all killed in their sleep, which the checker takes for no blackout, so three backed updates on a sound disk could be lost in silence.
 It now needs a blackout, which is judged by itself. `an_old_anchor_hides_no_loss_of_backed_updates_that_a_sound_disk_had` failed before. The same record showed an older gap, [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md).
 
+A second reviewer found that the first rule took any earlier blackout, even a harmless one, and so hid the loss of three backed updates. The blackout must now follow the last anchor before the restart.
+`nor_does_an_earlier_blackout_that_lost_nothing` has that record, which passed in silence before. Seed 110000658 still passes. By reading, such a blackout can still keep [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md)'s excuse from being named.
+
 ## Cost
 
 The checker [lets these two cases pass](../changed-tests.md). The peers and the simulator are unchanged.

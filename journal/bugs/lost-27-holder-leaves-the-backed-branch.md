@@ -35,6 +35,10 @@ In `crates/protocol/tests/hostile/left_branches.rs`, `a_restarted_holder_that_ta
 `a_holder_that_leaves_branch_after_branch_keeps_few_and_only_until_a_quorum_is_back` checks the bound, and `a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back` has room for two and for three states.
 The tester's case lost nothing in six runs on real processes. In three the holder took the longer branch, and then replayed the backed one. No model has the journals of left branches.
 
+## Attacks
+
+A second tester, at bec331a, ran three storms and five runs in which the quick voter slept and woke beside a longer fork. Nothing saved was lost, nor more than the one allowed backed epoch, and no epoch went down. No rollback was tried.
+
 ## Cost
 
 None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it gives them up.

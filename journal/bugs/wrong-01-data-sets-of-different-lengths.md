@@ -87,6 +87,8 @@ An eighth, at 0e61a4b, compared about 40 pairs of data sets, and found three thi
 A ninth, at c20566d, found that the first of those changes refused the organiser's own rows under a fingerprint of 0e61a4b, if they had over 32 parts. New fingerprints now say `whole_rows`, and older ones are read as they were made:
 `test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them` failed before. An older program can still refuse such rows under a new fingerprint.
 
+A tenth, at cc7b9a9, trained under five such older fingerprints, and none was refused or warned of.
+
 ## What is left
 
 One row can still have different ids at two peers, and count twice in an epoch:

@@ -38,9 +38,12 @@ One that comes inside `GradScaler.step` and outside ours leaves the scaler belie
 A first form of that, 9ee2906, took the note in a hook on the backward pass, and only behind such a wrapper. A fifth tester got exact weights from nine loops, but one that made a new scaler for every batch counted nothing.
 A sixth got scaled gradients saved with `autograd.grad`, and with no wrapper in a loop that calls `unscale_` only now and then. `test_a_loop_may_make_a_new_scaler_for_each_batch` and `test_and_if_it_came_after_the_loop_itself_had_unscaled` failed before.
 
+A seventh, at cc7b9a9, found no wrong epoch in those loops, and the expected weights with clipping, two optimizers, Accelerate, Lightning and `transformers`. But only the last scaler was noted, so loops with several took 23 wrong steps in 1,534 interrupts.
+Now every living scaler is. A new one is believed only if the last is gone and no interrupt has come since: `test_and_if_the_last_step_was_another_scalers` failed before. Those loops then took none in 2,186.
+
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method and on the scaler's private records, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
 
-A loop that calls `unscale_`, or has a wrapper that forwards nothing, may lose its first batch. One that calls `zero_grad` after `unscale_` and then sets gradients of its own counts none, and is warned.
+A loop that calls `unscale_`, or has a wrapper that forwards nothing, may lose each scaler's first batch. One that calls `zero_grad` after `unscale_` and then sets gradients of its own counts none, and is warned.
 A loop that catches an interrupt must call the optimizer's `zero_grad`, as its guide says. The model's does not do.

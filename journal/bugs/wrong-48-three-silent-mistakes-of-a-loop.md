@@ -23,6 +23,11 @@ A replaced sampler raises `DataSetError`. After the first load, `set_extra_state
 In `python/tests/test_optimizer.py`, `test_a_sampler_that_has_been_replaced_gives_no_rows`, `test_a_modules_extra_state_is_loaded_though_it_gives_only_a_copy` and
 `test_a_step_is_dropped_if_an_interrupt_has_cost_it_one_of_its_batches` failed before.
 
+## Attacks
+
+A second tester, at cc7b9a9, kept accumulation right through 301 interrupts, and had extra state load in compiled and shared modules. It was not loaded inside `checkpoint_wrapper`, and a `set_extra_state` that wrote to parameters left the peer with other weights than the run's.
+`test_so_it_is_behind_a_wrapper_that_hides_its_name` and `test_the_parameters_are_the_runs_though_set_extra_state_writes_to_them` failed before. Extra state that is not one tensor is no part of a run, and stays each peer's own.
+
 ## Cost
 
 One step for each interrupt. A loop that clears a gradient at any other time, and still hands in its batch, names rows that it has not trained on, as in [WRONG 3](wrong-03-miscounted-batch.md).

@@ -79,7 +79,8 @@ def _refuse(differences: list[str], run: Run) -> None:
 def set_extra_states(model: nn.Module, loaded: dict[str, torch.Tensor]) -> None:
     """What a module's `get_extra_state` gave may be only a copy, so it is handed back once it is loaded."""
     for name, module in model.named_modules():
-        key = f"{name}._extra_state".removeprefix(".").replace("_orig_mod.", "")
+        key = f"{name}._extra_state".removeprefix(".")
+        key = key.replace("_orig_mod.", "").replace("_checkpoint_wrapped_module.", "")
         if key in loaded and type(module).set_extra_state is not nn.Module.set_extra_state:
             with torch.no_grad():
                 module.set_extra_state(loaded[key].clone())

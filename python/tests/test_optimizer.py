@@ -11,6 +11,7 @@ import torch
 from runs import command, wait_until
 from safetensors.torch import load_file
 from torch import nn
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 from torch.utils.data import DataLoader
 
 DATA = torch.randint(10, (256, 3), generator=torch.Generator().manual_seed(0))
@@ -348,6 +349,12 @@ def test_a_modules_extra_state_is_loaded_though_it_gives_only_a_copy(office):
     office.init(nn.Sequential(Noisy(0.5)))
     office.first(model := nn.Sequential(Noisy(0.25)))
     assert model[0].sigma == 0.5
+
+
+def test_so_it_is_behind_a_wrapper_that_hides_its_name(office):
+    office.init(nn.Sequential(Noisy(0.5)))
+    office.first(nn.Sequential(checkpoint_wrapper(inner := Noisy(0.25))))
+    assert inner.sigma == 0.5
 
 
 class Pruned(Noisy):
