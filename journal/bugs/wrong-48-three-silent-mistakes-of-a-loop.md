@@ -27,6 +27,7 @@ In `python/tests/test_optimizer.py`, `test_a_sampler_that_has_been_replaced_give
 
 A second tester, at cc7b9a9, kept accumulation right through 301 interrupts, and had extra state load in compiled and shared modules. It was not loaded inside `checkpoint_wrapper`, and a `set_extra_state` that wrote to parameters left the peer with other weights than the run's.
 `test_so_it_is_behind_a_wrapper_that_hides_its_name` and `test_the_parameters_are_the_runs_though_set_extra_state_writes_to_them` failed before. Extra state that is not one tensor is no part of a run, and stays each peer's own.
+A third, at 88a36c4, found that `set_extra_state` now read the peer's own random weights. The first load writes the parameters both before and after it, and that test's last line failed before.
 
 ## Cost
 

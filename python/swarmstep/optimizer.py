@@ -124,9 +124,10 @@ class Optimizer(Member, torch.optim.Optimizer):
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         # Buffers are loaded once, and are the model's own from then on.
         if not self._versions:
-            for tensor, ours in self._fixed:
-                _copy(fixed, tensor.offset, ours)
-            # Before the parameters, which a module may write to here.
+            for plane, pairs in [(parameters, self._trained), (fixed, self._fixed)]:
+                for tensor, ours in pairs:
+                    _copy(plane, tensor.offset, ours)
+            # A module may read its parameters here, or write to them. So they are loaded before and after.
             weights.set_extra_states(self._model, {tensor.name: ours for tensor, ours in self._fixed})
         if self._is_edited():
             for tensor, ours in self._frozen:

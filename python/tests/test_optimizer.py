@@ -359,6 +359,7 @@ def test_so_it_is_behind_a_wrapper_that_hides_its_name(office):
 
 class Pruned(Noisy):
     def set_extra_state(self, state):
+        self.seen = self.weight.clone()
         self.weight.zero_()
 
 
@@ -366,6 +367,7 @@ def test_the_parameters_are_the_runs_though_set_extra_state_writes_to_them(offic
     office.init(original := Pruned(0.5))
     office.first(model := Pruned(0.5))
     assert torch.equal(model.weight, original.weight)
+    assert torch.equal(model.seen, original.weight)
 
 
 def test_a_scale_that_an_interrupt_has_left_on_a_wrapper_is_not_divided_by(office):
