@@ -441,3 +441,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The signers of the first anchor after all peers were stopped need not have a backed update, if no peer has had it since (CHECK 8) | Yes: it said that a voter ran with an update that was sealed while it was off, and was on no disk when it came back | The old verdict was wrong: the record shows the voter off since before that update, one backed update lost in a blackout, and all five disks that had it harmed. The run is still excused by name. But the rule was **looser**: three backed updates on a sound disk could be lost in silence, if all peers were killed in their sleep. The reviewer made it need a blackout, and added a test. A second reviewer found that no looser than before, and closed one more gap: an earlier, harmless blackout |
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | Yes, checked. The record shows the sole voter restarted between anchors 11 and 12, on put-back states, and the lost epoch told to nobody. The kill of any one voter at that moment was already let pass, so the rule asks more than that. What it lets pass of backed updates is judged as a blackout, or else excused by name ([CHECK 9](bugs/check-09-backed-updates-lost-in-no-blackout.md)) |
 | `a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back` no longer wants the disk to stay full, and its limit on lost epochs is an expected failure of its own, with the same faults (LOST 27) | In part: a disk that stays full until a quorum is back can keep that quorum away for good. Its limit on lost epochs was right, and is no longer met | not yet |
+| The tests of the seals' log call `append_all` with one seal, where they called `append` | No. That function, which only tests used, was removed | Yes: every assertion and input is unchanged |
+| Two tests of a recovery beside a fresh anchor whose head nobody has no longer want the verified state as the order's head (LOST 18) | Yes: that head lost backed epochs whose holders came back. They demand the same warnings | not yet |

@@ -58,6 +58,8 @@ With no fresh anchor they deleted nothing, and the saving stopped until 64 kB we
 A tester at c20566d imitated a file system that cannot be asked for room ahead, as NFS before 4.2. There the try for room wrote one byte, which fitted, so the quota was never found, and `saved` stayed at 18 for good.
 Now the try writes as many random bytes as a state has, which costs such a disk one more write after each that failed. `a_file_system_that_cannot_be_asked_for_room_…` failed before. The tester's case now saves epoch 135.
 
+At db6553c a tester saw such a disk save on to epoch 117, and to 108 with kills and a blackout. In that last run three peers ended up each counting one online, which was not traced.
+
 ## Cost
 
 None in formats or messages. A full peer may delete the last state on its disk, and then downloads one after its next start.

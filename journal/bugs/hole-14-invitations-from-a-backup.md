@@ -36,6 +36,10 @@ The next tester found that they listed that invitation with a vote, so that `inv
 The tests in `crates/cli/tests/invitations.rs` whose names begin with `a_backup`; `a_list_of_volunteers_that_is_old_or_missing_is_noticed` and `a_backup_gives_orders_though_the_organisers_own_invitation_has_been_revoked_since` in
 `crates/cli/tests/organiser/backups.rs`.
 
+## Attacks
+
+At db6553c a tester gave orders among peers of 0e61a4b, with `organiser` invited without a vote, and from a backup that had missed three revocations of it. All worked.
+
 ## Cost
 
 The option `--vote`. A copy cannot tell a misspelt name from a forgotten one. A folder from whose list a line was deleted by hand must be claimed.

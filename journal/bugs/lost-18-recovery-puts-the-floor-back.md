@@ -129,12 +129,15 @@ No message, file, vote, tier or deletion has changed.
 An anchor stays fresh for 24 s, so the draft named its head, which nobody in reach had, and took the checkpoint to be kept by it. It was given up with no word of that.
 The same draft had always named an epoch that the run did not go on from, and had not said which backed epochs were lost.
 
-- A draft names a fresh anchor's head, or counts on it, only while a peer in reach has it. That peer must have the newest anchor or a fresh one, since it ranks its state by its own.
-- Otherwise it names the verified state, and says what that lacks. If that state does not have the fresh anchor's floor, it names the floor, and so gives up nothing that is saved there.
+- A draft counts on a fresh anchor's head only while a peer in reach has it. That peer's anchor must have been the newest when it answered, since it ranks its state by its own.
+- Otherwise it says that nobody has the head, and what the verified state lacks. It still names that head and floor, so that the new voters wait a minute for their holders.
 - An order is not handed over if its head has gone out of reach during the prompt.
 
-`a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_names_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before. In two runs of the tester's script the draft then named the right epoch and both losses.
+`a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_counts_on_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before. In two runs of the tester's script the draft then named the right epoch and both losses.
 No message, file, vote or tier has changed.
+
+The first form of this named the verified state instead. At db6553c the next tester then lost 7 of 24 backed updates whose holders came back after 8 s, and had a cut-off peer's older anchor vouch for a head that nobody had.
+That tester mended both, and both cases then passed. Twenty forced recoveries beside a working quorum, with peers killed or paused, lost no backed update.
 
 ## Tests
 

@@ -276,6 +276,12 @@ impl Options {
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes());
         match visit.deliver(order, patience)? {
+            Delivery::InEffect if draft.is_head_away => {
+                println!(
+                    "In effect: the new voters have made an anchor, with epoch {epoch} only if a holder came back."
+                );
+                Ok(ExitCode::SUCCESS)
+            }
             Delivery::InEffect => {
                 println!("In effect: the new voters have made an anchor, and the run goes on from epoch {epoch}.");
                 Ok(ExitCode::SUCCESS)
@@ -347,6 +353,13 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
              whatever its epoch. Its newest is that of epoch {floor}."
         );
     }
+    if draft.is_head_away {
+        println!(
+            "  NO PEER IN REACH HAS THAT STATE. The new voters wait a minute for it, and then go on from the best that \
+             they have, unless that lacks the checkpoint of epoch {floor}. What follows is said of the state of epoch {}.",
+            draft.state.epoch
+        );
+    }
     if stakes.undoes_rollback {
         println!(
             "  THE ROLLBACK MAY BE UNDONE: that state was made before the last rollback. If it has training that the rollback \
@@ -374,7 +387,8 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: those who answered know of none after epoch \
              {floor}, but cannot rule it out. If the other voters are only switched off or cut off, wait for them."
         );
-    } else if !order.is_rollback() && !stakes.is_loss() && warning.is_none() && floor > Epoch(0) {
+    } else if !order.is_rollback() && !draft.is_head_away && !stakes.is_loss() && warning.is_none() && floor > Epoch(0)
+    {
         match undoes_order {
             Some(_) if stakes.is_complete => println!(
                 "  Nothing that is known to be saved is lost: that state descends from the checkpoint of epoch {floor}."

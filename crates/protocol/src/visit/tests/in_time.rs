@@ -329,12 +329,13 @@ fn told_of_backing(tip: usize) -> Script {
 }
 
 #[test]
-fn a_recovery_names_no_head_that_nobody_in_reach_has_and_says_what_it_lacks_though_the_anchor_is_fresh() {
+fn a_recovery_counts_on_no_head_that_nobody_in_reach_has_and_says_what_it_lacks_though_the_anchor_is_fresh() {
     // The second peer has only the head of an older anchor, which may still be fresh too.
     for second in [None, Some(honest(2, &[])), Some(at_work(&[1], 2))] {
         let peers = [told_of_backing(2)].into_iter().chain(second).collect();
         let draft = draft_after(honest(2, &[]), peers);
-        assert_eq!((draft.order.head, draft.lacks_backed), (history()[2].rank(), Some(Epoch(4))));
+        assert_eq!((draft.is_head_away, draft.lacks_backed), (true, Some(Epoch(4))));
+        assert_eq!(draft.order.head, history()[4].rank(), "its holders may be back in time");
     }
 }
 

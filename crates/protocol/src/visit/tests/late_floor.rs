@@ -280,7 +280,7 @@ fn left_behind(seals: &[Seal]) -> Script {
 #[test]
 fn a_fresh_anchor_whose_head_nobody_in_reach_has_does_not_keep_it() {
     let draft = draft_after(unaware(honest(2, &[])), vec![left_behind(&mustered(5)); 3]);
-    assert_eq!((draft.stakes.given_up, draft.order.head), (Some(Epoch(3)), history()[2].rank()));
+    assert_eq!((draft.stakes.given_up, draft.is_head_away), (Some(Epoch(3)), true));
 }
 
 /// Whether the peer still has it after that recovery and its first anchor, with `between` done to it between the two.

@@ -75,6 +75,8 @@ pub struct Draft {
     pub quorum: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
+    /// Whether the order names a head that nobody in reach has. Its voters wait for that, but nothing else counts on it.
+    pub is_head_away: bool,
     /// The newest backed epoch, if this is a recovery whose state lacks more than one backed update.
     pub lacks_backed: Option<Epoch>,
     /// What it does to saved checkpoints.
@@ -171,10 +173,9 @@ impl Visitor {
         let newest = log.newest();
         let (floor, head) = match self.wish? {
             Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
-            _ if self.has_fresh_head() => (newest.floor, Some(head_beside_quorum(newest, seal))),
+            // The holders of a fresh anchor's floor and head were there a moment ago, and may be back in time.
+            _ if self.survey.is_fresh() => (newest.floor, Some(head_beside_quorum(newest, seal))),
             _ if newest.tier(seal) > Tier::BelowFloor => (newest.floor, Some(seal.rank())),
-            // The holders of a fresh anchor's floor were there a moment ago, so it is not given up.
-            _ if self.survey.is_fresh() => (newest.floor, Some(newest.floor.rank)),
             _ => (seal.checkpoint(), Some(seal.rank())),
         };
         let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
@@ -193,6 +194,7 @@ impl Visitor {
             voters: log.voters().list().len(),
             quorum: log.voters().quorum(),
             is_at_work: self.survey.is_fresh(),
+            is_head_away: head.is_some_and(|head| head != seal.rank()) && !self.has_fresh_head(),
             lacks_backed: is_lacking.then_some(newest.lasting.epoch),
             stakes: Stakes::default(),
         };
@@ -228,7 +230,8 @@ impl Visitor {
         };
         let head = Some(head_beside_quorum(newest, &download.seal));
         let order = Order { era: old.id.era, floor: newest.floor, head, reached: old.reached, voters };
-        Draft { order: newest.overruled(&self.charter, order), overruled: newest.clone(), ..draft.clone() }
+        let order = newest.overruled(&self.charter, order);
+        Draft { order, overruled: newest.clone(), is_head_away: false, ..draft.clone() }
     }
 
     /// Whether a quorum was at work at the time of a draft and still is, with its head in reach.
@@ -312,7 +315,7 @@ impl Visitor {
         // Beside one that is at work, only a draft that has been renewed has all that is backed.
         let has_news = newest.id > draft.overruled.id && (!is_at_work || newest.lasting != draft.overruled.lasting);
         let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || has_news);
-        let has_head = [draft.state, draft.order.floor.rank].contains(&draft.order.head) || self.goes_on(draft);
+        let has_head = draft.order.head == draft.state || draft.is_head_away || self.goes_on(draft);
         let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind && has_head;
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
