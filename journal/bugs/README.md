@@ -134,7 +134,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [HANG 33](hang-33-voters-drawn-to-a-branch-without-witnesses.md) | after a short cut, voters were drawn again and again to a branch whose state they refuse | fixed |
 | [HANG 35](hang-35-failed-read-ends-the-peer.md) | a failed read just before its first answer ended the peer | fixed |
 | [HANG 36](hang-36-unreadable-state-still-offered.md) | one voter's unreadable state file keeps a restarted swarm of three waiting | fixed |
-| [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | fixed |
+| [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md) | if all dialable peers are wiped while an update spreads, the swarm can stop for good | **narrowed** |
 | [HANG 38](hang-38-deleted-state-stays-open.md) | a restarted peer with frozen tensors keeps a deleted state file open, and can fill a small disk | **open** |
 
 ## Other broken promises
