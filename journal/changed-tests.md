@@ -443,3 +443,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back` no longer wants the disk to stay full, and its limit on lost epochs is an expected failure of its own, with the same faults (LOST 27) | In part: a disk that stays full until a quorum is back can keep that quorum away for good. Its limit on lost epochs was right, and is no longer met | not yet |
 | The tests of the seals' log call `append_all` with one seal, where they called `append` | No. That function, which only tests used, was removed | Yes: every assertion and input is unchanged |
 | Two tests of a recovery beside a fresh anchor whose head nobody has no longer want the verified state as the order's head (LOST 18) | Yes: that head lost backed epochs whose holders came back. They demand the same warnings | not yet |
+| `test_a_loop_may_make_a_new_scaler_for_each_batch` stops at epoch 3, with the same tolerance and at most the same 50 batches (88a36c4) | Yes: over 12 epochs at a learning rate of 1, rounding reached 1.1e-5 and 1.4e-5 in 2 runs of 16, where 1e-5 is allowed | Yes, checked. It fails if every batch is dropped, since no epoch is then counted. It fails by 19 if every batch is left scaled, and by 4 if only those of its last epoch are. It now uses fewer scalers, but each after the second takes the same path |
