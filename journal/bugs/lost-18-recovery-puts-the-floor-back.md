@@ -129,7 +129,7 @@ No message, file, vote, tier or deletion has changed.
 An anchor stays fresh for 24 s, so the draft named its head, which nobody in reach had, and took the checkpoint to be kept by it. It was given up with no word of that.
 The same draft had always named an epoch that the run did not go on from, and had not said which backed epochs were lost.
 
-- A draft counts on a fresh anchor's head only while a peer in reach has it. That peer's anchor must have been the newest when it answered, since it ranks its state by its own.
+- A draft counts on a fresh anchor's head only while a peer in reach has it. That peer's anchor must have been no older than the visitor's when it was asked, since it ranks its state by its own.
 - Otherwise it says that nobody has the head, and what the verified state lacks. It still names that head and floor, so that the new voters wait a minute for their holders.
 - An order is not handed over if its head has gone out of reach during the prompt.
 
@@ -138,6 +138,7 @@ No message, file, vote or tier has changed.
 
 The first form of this named the verified state instead. At db6553c the next tester then lost 7 of 24 backed updates whose holders came back after 8 s, and had a cut-off peer's older anchor vouch for a head that nobody had.
 That tester mended both, and both cases then passed. Twenty forced recoveries beside a working quorum, with peers killed or paused, lost no backed update.
+It went by the visitor's anchor when an answer came, and not when it was asked for. So with two anchors a second and voters 1.2 s away, a further tester saw `recover --force` stop in 9 runs of 13, some with false warnings.
 
 ## Tests
 

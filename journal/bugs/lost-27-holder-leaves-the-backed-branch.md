@@ -39,6 +39,12 @@ The tester's case lost nothing in six runs on real processes. In three the holde
 
 A second tester, at bec331a, ran three storms and five runs in which the quick voter slept and woke beside a longer fork. Nothing saved was lost, nor more than the one allowed backed epoch, and no epoch went down. No rollback was tried.
 
+A third, at 88a36c4, found that the rule for full disks deleted two journals which c20566d kept, in three runs of three each. With that tester's mends both stayed, in two runs of two.
+
+- A full holder's journal of the anchored branch fell behind, and so ranked below a longer branch that had lost. The tip's journal now stays if the tip outranks the best on the disk: `a_full_holder_keeps_its_journal_of_the_anchored_branch_…` failed before.
+- A holder took a longer branch while a file could not be opened, and deleted the backed one once it could. Six backed epochs were lost. Such a holder now waits for a fresh anchor, though only until it restarts:
+  `a_full_holder_keeps_the_branch_that_it_left_while_a_file_could_not_be_opened` failed before.
+
 ## Cost
 
 None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it gives them up.

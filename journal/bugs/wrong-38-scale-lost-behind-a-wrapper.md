@@ -41,9 +41,11 @@ A sixth got scaled gradients saved with `autograd.grad`, and with no wrapper in 
 A seventh, at cc7b9a9, found no wrong epoch in those loops, and the expected weights with clipping, two optimizers, Accelerate, Lightning and `transformers`. But only the last scaler was noted, so loops with several took 23 wrong steps in 1,534 interrupts.
 Now every living scaler is. A new one is believed only if the last is gone and no interrupt has come since: `test_and_if_the_last_step_was_another_scalers` failed before. Those loops then took none in 2,186.
 
+An eighth, at 88a36c4, got 112 right epochs and no wrong one from such loops under 1,500 interrupts, and the right weights from twelve sound loops.
+
 ## Cost
 
 A walk up the stack in each step. It rests on two names in that method and on the scaler's private records, which the tests hold. As with PyTorch's fused optimizers, a wrapper that clips gradients sees them scaled unless the loop has called `unscale_`.
 
-A loop that calls `unscale_`, or has a wrapper that forwards nothing, may lose each scaler's first batch. One that calls `zero_grad` after `unscale_` and then sets gradients of its own counts none, and is warned.
+A loop that calls `unscale_`, or has a wrapper that forwards nothing, may lose each scaler's first batch, and so every batch if it makes a new scaler for each while the last is still alive. One that calls `zero_grad` after `unscale_` and then sets gradients of its own counts none, and is warned.
 A loop that catches an interrupt must call the optimizer's `zero_grad`, as its guide says. The model's does not do.

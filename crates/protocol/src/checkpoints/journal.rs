@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_tensor::Stage;
 
 use super::resume::has_fresh_head;
-use super::{Checkpoints, Condition};
+use super::{Checkpoints, Condition, Stored};
 use crate::action::{Action, JobId, Work};
 use crate::anchor::{AnchorId, Tier};
 use crate::branch::Rank;
@@ -48,6 +48,8 @@ pub(super) struct Journal {
     took: Duration,
     /// The anchor under which the journal of a branch that this peer has left was last kept, while one is.
     kept_under: Option<AnchorId>,
+    /// Whether the last state was stored while a file could not be opened, so that the peer chose its branch without that.
+    is_blind: bool,
 }
 
 impl Journal {
@@ -206,6 +208,7 @@ impl Checkpoints {
         if self.journal.base.is_none_or(|base| base != rank && !self.journal.after(&seal).any(|it| it.rank() == base)) {
             return;
         }
+        self.journal.is_blind = self.checks.unlisted.is_some();
         self.delete_replaced(cx, &seal, checkpoint, self.left_branches(cx, &seal), |_| false);
         self.note_journaled(cx, &seal);
     }
@@ -215,8 +218,9 @@ impl Checkpoints {
         if self.is_reading() {
             return;
         }
-        if is_full && !self.is_writing() {
-            self.keep_one_journal(cx);
+        self.journal.is_blind &= !has_fresh_head(cx, tip);
+        if is_full && !self.is_writing() && !self.journal.is_blind {
+            self.keep_one_journal(cx, tip);
         }
         if self.journal.kept_under.is_none_or(|anchor| anchor == cx.anchors.id()) || !has_fresh_head(cx, tip) {
             return;
@@ -230,19 +234,25 @@ impl Checkpoints {
     }
 
     /// Gives up every branch but the best on the disk. No anchor is waited for, since the quorum may need this peer's seat.
-    fn keep_one_journal(&mut self, cx: &mut Context) {
+    fn keep_one_journal(&mut self, cx: &mut Context, tip: &Seal) {
         let ways = || {
             let bases = self.stored.values();
             bases.flat_map(|base| self.journal.after(&base.seal).chain([&base.seal]).map(move |end| (base, end)))
         };
-        let best = ways().max_by_key(|(base, end)| (cx.anchors.merit(end), base.seal.rank()));
-        let Some((base, end)) = best.filter(|(base, _)| base.condition == Condition::Verified) else { return };
-        if !ways().any(|(_, other)| are_apart(end, other)) {
+        let worth = |&(base, end): &(&Stored, &Seal)| (cx.anchors.merit(end), base.seal.rank());
+        let Some(best) = ways().max_by_key(worth) else { return };
+        // A journal that has fallen behind the anchors ranks no higher than a branch that they have decided against.
+        let is_beaten = cx.anchors.tier(tip) > cx.anchors.tier(best.1);
+        let ours = ways().filter(|(_, end)| is_beaten && tip.has_behind_it(end.rank()) && are_apart(end, best.1));
+        let ours = ours.max_by_key(worth);
+        let (base, end) = ours.unwrap_or(best);
+        if base.condition != Condition::Verified || !ways().any(|(_, other)| are_apart(end, other)) {
             return;
         }
         let kept = Vec::from_iter(self.journal.after(&base.seal).chain([&base.seal]).map(|seal| seal.rank()));
-        let (end, checkpoint) = (end.clone(), base.checkpoint);
-        self.delete_replaced(cx, &end, checkpoint, Vec::new(), |it| kept.contains(&it));
+        let (limit, end, checkpoint) = (if ours.is_some() { tip } else { end }.clone(), end.rank(), base.checkpoint);
+        let stays = |it: Rank| kept.contains(&it) || it > end && limit.has_behind_it(it);
+        self.delete_replaced(cx, &limit, checkpoint, Vec::new(), stays);
         if let Some(base) = self.journal.base.filter(|base| !self.stored.contains_key(base)) {
             self.journal.on_lost(base);
         }

@@ -38,8 +38,12 @@ fn anchored(floors: &[&Seal], holders: usize) -> Context {
 
 /// The next anchor names `floor`, and so many of its voters hold that.
 fn save(cx: &mut Context, floor: &Seal, holders: usize) {
+    anchor(cx, floor, floor, holders);
+}
+
+fn anchor(cx: &mut Context, head: &Seal, floor: &Seal, holders: usize) {
     let voters = cx.anchors.voters().clone();
-    let (body, ballot) = (cx.anchors.next(floor, RoundId::default(), floor.checkpoint(), None), Ballot(1));
+    let (body, ballot) = (cx.anchors.next(head, RoundId::default(), floor.checkpoint(), None), Ballot(1));
     let vote = |(place, voter): (usize, &Voter)| {
         Some(Cast::sign(&FakeSigner(voter.peer), Phase::Precommit, ballot, body.hash(), false, place < holders).vote)
     };
@@ -284,6 +288,39 @@ fn a_holder_that_hears_no_anchor_keeps_the_third_branch_that_it_leaves() {
     }
     let is_kept = checkpoints.stored.contains_key(&ends[2].rank());
     assert!(is_kept, "known issue LOST 27: epochs may have been backed there on its word");
+}
+
+#[test]
+fn a_full_holder_keeps_the_branch_that_it_left_while_a_file_could_not_be_opened() {
+    let seals = history(10);
+    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding([], 0));
+    let [left, longer] = [1, 2].map(|tens| branches(&seals[10], 10 * tens..11 * tens).pop().unwrap());
+    checkpoints.checks.unlisted = Some(left.epoch);
+    for end in [&left, &longer] {
+        let base = Stored { seal: end.clone(), checkpoint: false, condition: Condition::Verified };
+        checkpoints.stored.insert(end.rank(), base);
+        let mut replica = Replica::new(seals[0].clone(), Mark::new(Epoch(0)));
+        replica.resume(&mut cx, end.clone(), chunks(-1.0).into());
+        checkpoints.rebase(&mut cx, replica.held().unwrap());
+    }
+    checkpoints.checks.unlisted = None;
+    checkpoints.review_left_branches(&mut cx, &longer, true);
+    assert!(checkpoints.stored.contains_key(&left.rank()));
+}
+
+#[test]
+fn a_full_holder_keeps_its_journal_of_the_anchored_branch_beside_a_longer_one_that_has_lost() {
+    let seals = history(40);
+    let (mut cx, lost) = (anchored(&[&seals[10]], 3), branches(&seals[10], 1..3).pop().unwrap());
+    for head in [&seals[35], &seals[38]] {
+        anchor(&mut cx, head, &seals[10], 3);
+    }
+    let mut checkpoints = holding([&lost], 0);
+    let base = Stored { seal: seals[12].clone(), checkpoint: false, condition: Condition::Verified };
+    checkpoints.stored.insert(seals[12].rank(), base);
+    checkpoints.journal = Journal::written(seals[13..=20].iter().cloned());
+    checkpoints.review_left_branches(&mut cx, &seals[40], true);
+    assert_eq!(checkpoints.synced(&seals[40]), Some(seals[20].rank()));
 }
 
 #[test]

@@ -38,8 +38,10 @@ struct Source {
     address: Option<SocketAddr>,
     heard: Time,
     holdings: Option<Holdings>,
-    /// Whether those named an older anchor than the visitor had when they came.
+    /// Whether those named an older anchor than the visitor had when it asked.
     was_behind: bool,
+    /// The visitor's newest anchor when it last asked.
+    known_when_asked: AnchorId,
     /// Whether its newest anchor has been compared with the visitor's log, and until then what is being asked for.
     is_compared: bool,
     ask_after: Option<AnchorId>,
@@ -131,7 +133,7 @@ impl Survey {
         self.holdings().filter(|(peer, _)| self.sources[peer].has_answered)
     }
 
-    /// What those peers have whose anchor was the newest when they last answered.
+    /// What those peers have whose anchor was no older than the visitor's when they were last asked.
     pub fn informed(&self) -> impl Iterator<Item = &Holdings> {
         self.sources.values().filter(|source| !source.was_behind).filter_map(|source| source.holdings.as_ref())
     }
@@ -268,6 +270,7 @@ impl Survey {
                 heard: self.now,
                 holdings: None,
                 was_behind: false,
+                known_when_asked: self.anchors.id(),
                 is_compared: false,
                 ask_after: None,
                 has_answered: false,
@@ -322,7 +325,7 @@ impl Survey {
         let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
         let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
         let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
-        source.was_behind = holdings.anchor < before;
+        source.was_behind = holdings.anchor < source.known_when_asked;
         (source.holdings, source.has_answered) = (Some(holdings), true);
         if is_full && self.anchors.id() > before {
             let rival_at = self.long_log.as_ref().map_or(self.now + SILENCE, |log| log.rival_at);
@@ -433,7 +436,7 @@ impl Survey {
             _ => true,
         };
         self.sources.entry(peer).and_modify(|source| {
-            source.asked_at = Some(now);
+            (source.asked_at, source.known_when_asked) = (Some(now), ours);
             if wants_anchors {
                 source.asked_for_anchors_at = now;
             }

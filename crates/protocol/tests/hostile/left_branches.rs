@@ -140,10 +140,15 @@ fn a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back() 
 #[test]
 #[should_panic(expected = "known issue LOST 27")]
 fn a_holder_whose_disk_a_left_branch_has_filled_keeps_the_epochs_that_were_backed_on_its_word() {
-    for room in [2, 3] {
-        let (_, lost) = lost_with_room_for(room);
-        assert!(lost <= 1, "known issue LOST 27: {lost} backed epochs are lost with room for {room} states");
-    }
+    let (_, lost) = lost_with_room_for(2);
+    assert!(lost <= 1, "known issue LOST 27: {lost} backed epochs are lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue LOST 27")]
+fn so_does_one_with_room_for_three_states() {
+    let (_, lost) = lost_with_room_for(3);
+    assert!(lost <= 1, "known issue LOST 27: {lost} backed epochs are lost");
 }
 
 /// The voters who are `small` have room for two states. They train slowly behind a cut, and so will leave their branch.
