@@ -463,3 +463,25 @@ Four of the nine failed as first judged, all by faults of the tester's. In two t
 that of the step after. One did not allow for a checkpoint that was saved while a rollback was being signed. Those two rules were corrected, and the same records judged again. In the last run the driver took a peer that was still leaving for stopped. Four planted violations were all caught.
 
 Not checked: B3, B4, B12, B21, D6, D43, D52's power cuts, D56, D58, D60, D61, and L11 to L14.
+
+## At 88a36c4
+
+On 2027-01-06, on a release build, by another who wrote none of the code, and who changed no rule. The client and one rule have had [CHECK 10](bugs/check-10-silent-client-called-unbacked.md)'s fix since 0e61a4b.
+All of `after-fixes` was played with seed 7601: each once, eight at a time, at a load average of 41 to 116. Later commits were not checked, among them 3841ce3, which changes `recover`, and two that change how `Optimizer` loads extra state.
+**Of 33 runs 29 held and 4 failed, all on known bugs. No check for lost data, a lower epoch or a wrong update failed.** The checker judged 89,015 answers and 522 saved checkpoints, and recomputed all 4,506 updates,
+through 567 kills, 593 pauses, 52 blackouts and 30 old or empty disks.
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `blinks` | WRONG 9 | After pauses of 0.53 to 1.36 s, twelve backed answers are one or two epochs below what is saved. All are in the final history, and each peer had the checkpoint within 0.24 s |
+| `two-old-disks-of-four` | WRONG 9 | Before any disk was replaced, a peer was paused for 0.11 s while its disk was copied. In mid-batch it then told epoch 19 as backed, 0.14 s after another had been told that 20 was saved. It told 20 within 0.01 s. The case's other checks held |
+| `one-empty-disk-of-three`, `early-quitter` | HANG 4 | As at 1182215 |
+
+- **Nine more cases, each played once with seed 7602, all held,** and all 1,230 updates were recomputed: `first-peer-restored-in-blackout`, `first-peer-twice`, `one-old-disk-of-three`, `disks-fill-in-turn`, `fork-recovered`,
+  `many-musters`, `lora`, `blackout-unsaved` and `stragglers`, which had failed on CHECK 10.
+- **What the rules excused.** The second checker of 0e61a4b, with no allowances, read all 42 records. The blackout of `sleeper-and-last-update` lost one backed epoch, `rollback` undid 24 backed updates, 20 of them saved, and the order in
+  `recovered-too-soon` gave up 38 saved ones, with a warning (L9). Two exports behind a cut were older than what was saved, and said that they might be. In 10 runs of `after-fixes`, 181 epoch numbers were each told with more than one state (L10).
+- **Backed is not newest, as before.** In `after-fixes`, the runs with those two orders aside, 515 backed answers lacked a checkpoint that another peer had been told was saved, 1.9 s before at most. In 490 the peer had not been paused in the last 5 s.
+- **Of the 55 runs of the scripts of `make bugs`, 54 passed.** `hang_04_emptied_voter.py` shows [what is left of HANG 4](bugs/hang-04-voters-leave-in-a-long-epoch.md#what-is-left).
+
+The other 41 cases, `crowd-churn` among them, and the new load of 0e61a4b were not played again. What was not checked there was not checked here.

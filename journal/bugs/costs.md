@@ -1,7 +1,7 @@
 # What the fixes have cost in all
 
 Each bug's page has its own cost. These are the rates, in epochs an hour, from one run each of `swarmstep lab sim scenarios/NAME.toml`.
-No run broke a promise. They have not been repeated on real processes.
+No run broke a promise. [Real processes](#on-real-processes) are below.
 
 | scenario | b89677d | 986dcec |
 | --- | --- | --- |
@@ -22,7 +22,23 @@ With the fixes of LOST 15 to 19, LATE 3 and LATE 14 too, village makes 181.9 and
 
 At 929f8dd, with the fixes up to LOST 26 and LATE 46, village makes 182.5 and death-mid-round 255.8, in one run each.
 
-The wire version is 18. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
+At 88a36c4 open-lexicon makes 171.4 in the simulator, against 177.0 at b89677d, in one run. Its median epoch takes 20.4 s, and one took 32.1 s. The fall was not traced.
+
+## On real processes
+
+One run each of `swarmstep lab run scenarios/NAME.toml`, the two commits in turn on an otherwise idle machine of 32 cores. No run broke a promise. In stampede and five-donors the machine set the pace.
+
+| scenario | peers | later commit | epochs an hour: b89677d, later | median time to catch up, s: b89677d, later |
+| --- | --- | --- | --- | --- |
+| village | 200 | 0e61a4b | 181.1, 181.2 | 2.6, 11.0 |
+| stampede | 1,000 | 0e61a4b | 280.9, 280.3 | 3.3, 16.8 |
+| five-donors | 205 | 0e61a4b | 231.1, 231.4 | 7.6, 7.5 |
+
+So the rates have held, and a peer's first answer comes 8 to 14 s later, since it now [waits until it is backed](wrong-06-answers-before-catching-up.md).
+
+## Formats
+
+A folder that has taken an order is [in format 4](lost-28-older-program-erases-an-order.md), which older programs refuse. The wire version is 18. Seals, anchors, vote files and the charter's file have changed, so **a run of b89677d or cc74701 cannot be carried on**: its folders are
 refused untouched. Export its model with the old version, and begin a new run from that.
 
 ## Fuzzing
@@ -32,5 +48,10 @@ refused untouched. Export its model with the old version, and begin a new run fr
 | 20000000..20005000 | `--add empty-folders,old-disks` | 1,000 at ec55e38, 2,500 at 089e2c2, 1,500 at 9f2ad9a | 1, by [WRONG 6](wrong-06-answers-before-catching-up.md). In 33,629 saves no sound disk deleted a saved checkpoint too soon |
 | 50000000..50002000 | | 986dcec | 0 |
 | 100000000..100007600 | in runs of 400, every third with all five kinds of disk fault | from 6e6d27b to af60f9c | 6: five were late or named no wait, and one was a false alarm of the checker ([the seeds](../fuzzing.md)) |
+| 110000000..110002400 | | 0e61a4b | 4: two were late, and two were false alarms of the checker |
+| 120000000..120008000 | in runs of 400, every third with all five kinds | from 0e61a4b to db6553c | 3, all by [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md), before its fix |
+| 130000000..130002000 | | 88a36c4 | 0 |
+| 140000000..140002000 | | 3841ce3 | 3, all against promise 4 ([the seeds](../fuzzing.md)) |
+| 150000000..150001500 | the last 500 with all five kinds | the protocol as it is now | 0 |
 
 Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.
