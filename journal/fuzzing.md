@@ -327,6 +327,14 @@ At 0e61a4b the checker again blamed what the rules allow. Nothing saved was lost
 | 110000658 | none | called an update backed that was left at 193.0 s, though voter far0-6 ran | A blackout and harmed disks took that one backed update from everybody. The voter had never had it, and only helped to finish an anchor that was locked before: [CHECK 8](bugs/check-08-old-lock-finished-after-a-restart.md) | mended |
 | 110001707 | none | an anchor's head goes back, though no voter has stopped, at 18.2 s | The sole voter made one anchor as it quit and locked the next, which it finished after its restart, on an old disk: [CHECK 8](bugs/check-08-old-lock-finished-after-a-restart.md). It fails in the same way at 0c8a5b6 | mended |
 
+These broke promise 4 at 3841ce3, and fail in the same way at 0e61a4b. They are all that failed of the 2,000 plain seeds of 140000000..140002000.
+
+| seed | added | the checker said | cause | now |
+| --- | --- | --- | --- | --- |
+| 140000006 | none | waits for seat, at 66.2 s | A round's only owner had told no epoch, and refused every part: [LATE 52](bugs/late-52-round-with-an-owner-that-refuses.md). Traced in part | open |
+| 140001062 | none | waits for state, at 307.0 s | The lab's organiser rolled back to a checkpoint that was being deleted, and then named the first state, which nobody had: [LATE 53](bugs/late-53-labs-rollback-to-a-deleted-checkpoint.md) | open |
+| 140001355 | none | has not caught up, at 60.3 s | Three wiped peers shared a sole server's thin uplink, and a seal came just before the anchor: [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) again | open |
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

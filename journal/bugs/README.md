@@ -174,6 +174,8 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 48](late-48-failed-mark-not-tried-again.md) | a peer that fell behind on a full disk could stay behind once it had room | **narrowed** |
 | [LATE 49](late-49-silent-wait-after-a-seat.md) | a peer that had a seat in an anchored round could wait a minute without saying why | fixed |
 | [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
+| [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | **open** |
+| [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | **open** |
 
 ## The checks themselves
 

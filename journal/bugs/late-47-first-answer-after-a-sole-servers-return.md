@@ -31,6 +31,14 @@ Seed 110001135 at 0e61a4b is the same bug, and fails at 0c8a5b6 too. The only di
 | 52 | a quorum has that update, and makes the anchor |
 | 56 to 63 | the three get the update, last of all, and answer. The last is 3 s late |
 
+Seed 140001355 at 3841ce3 and at 0e61a4b ends in the same way, though its server stays up. That is the only dialable peer of five, on 9 Mbit/s. Three of the others are wiped, and start together.
+
+| seconds after they started | what happened |
+| --- | --- |
+| 1 to 46 | they fetch the newest state and the saved checkpoint over the server's uplink, while two more epochs are sealed |
+| 46 | the next seal comes just after the last of them has caught up, and half a second before the first anchor |
+| 59 to 62 | they get its update, and answer. The last is 2 s late |
+
 ## Fix
 
 None was tried. The pause before a tip is tried again bounds what a member gains by claiming a state that it lacks. Answering from before the newest update would bring back [WRONG 6](wrong-06-answers-before-catching-up.md).
@@ -38,7 +46,7 @@ The server could serve first those who have yet to answer, but that would hold u
 
 ## Tests
 
-`restarted_peers_answer_within_a_minute_of_their_only_servers_return`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+`restarted_peers_answer_within_a_minute_of_their_only_servers_return`, in `crates/lab/tests/known_issues.rs`, is expected to fail. So is `wiped_peers_answer_within_a_minute_though_their_only_servers_uplink_is_thin`, which plays seed 140001355.
 
 ## What is left
 

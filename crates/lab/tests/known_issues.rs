@@ -321,3 +321,30 @@ fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
     });
     assert!(is_even, "known issue LIMIT 10: the load of lookups is uneven");
 }
+
+/// What the checker says of a fuzz seed, or nothing if it passes.
+fn failure_of(seed: u64) -> String {
+    let (_, failure) = swarmstep_lab::fuzz::Case::draw(seed).play();
+    failure.map(|failure| failure.to_string()).unwrap_or_default()
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 52")]
+fn a_round_whose_proposer_quit_during_the_vote_ends_within_a_minute() {
+    let failure = failure_of(140_000_006);
+    assert!(!failure.contains("waits for seat without cause"), "known issue LATE 52: {failure}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 53")]
+fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery() {
+    let failure = failure_of(140_001_062);
+    assert!(!failure.contains("waits for state without cause"), "known issue LATE 53: {failure}");
+}
+
+#[test]
+#[should_panic(expected = "known issue LATE 47")]
+fn wiped_peers_answer_within_a_minute_though_their_only_servers_uplink_is_thin() {
+    let failure = failure_of(140_001_355);
+    assert!(!failure.contains("has not caught up while"), "known issue LATE 47: {failure}");
+}

@@ -1,0 +1,39 @@
+# LATE 52: a round can stall for minutes on an owner that refuses every part
+
+**Open.** The swarm goes on by itself. Nothing is lost, and no answer is wrong.
+
+## How it showed
+
+The fuzzer found it, with seed 140000006 at 3841ce3: "waits for seat without cause", 66 s after the last churn. It fails in the same way at 0e61a4b.
+Of 59 peers nine can be dialled, and many of those had just restarted and had yet to tell an epoch.
+
+| seconds after the launch | what happened |
+| --- | --- |
+| 159.2 | The round's proposer asks for votes on epoch 33, and quits with a second of the five deciders. The other three have all restarted, and never get the whole update |
+| 159.4 | One of the three, which is also the group's host, is made the owner of all chunks. It refuses every part from then on, and is not replaced |
+| 207 to 228 | Those three and half of the swarm sleep, and wake. This is the last churn |
+| 228 to 306 | The round calls itself working with 58 peers, and its close is forecast a second later with each second. Anchors are made every 8 s. Nine servers go on waiting for a first answer |
+| 306.6 | A peer musters. The nine answer within a second, and epoch 33 is sealed 2 s later |
+
+## Cause
+
+The table is from the trace. The reasons are read from the code, and no experiment has confirmed them.
+
+- A peer that has told no epoch takes no parts (`on_chunk` in `peer/inbox.rs`).
+- The host does not begin the round again to seat its guests, since it is still waiting to vote on the old proposal (`is_engaged` in `round/decider.rs`).
+- A stalled upload is expected to stall for as long again, so the round is never about to close, and the 25 s allowed for that do not run.
+
+We did not trace why that peer was made the owner, why no undialable member stood in for it, or which timeout ended the round.
+
+## Fix
+
+None was tried.
+
+## Tests
+
+`a_round_whose_proposer_quit_during_the_vote_ends_within_a_minute`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+It only plays the seed, so a change to the protocol may make it pass by chance. It then needs a scenario aimed at the cause.
+
+## What is left
+
+All of it. The round lasted 147 s, and 79 s of those came after the last churn.
