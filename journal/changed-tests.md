@@ -442,5 +442,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | A head may go back if all who sign had signed the anchor before the last as they quit, and have been started since (CHECK 8) | Yes: it said that no voter had stopped when the only one had | Yes, checked. The record shows the sole voter restarted between anchors 11 and 12, on put-back states, and the lost epoch told to nobody. The kill of any one voter at that moment was already let pass, so the rule asks more than that. What it lets pass of backed updates is judged as a blackout, or else excused by name ([CHECK 9](bugs/check-09-backed-updates-lost-in-no-blackout.md)) |
 | `a_holder_whose_disk_a_left_branch_has_filled_goes_on_once_a_quorum_is_back` no longer wants the disk to stay full, and its limit on lost epochs is an expected failure of its own, with the same faults (LOST 27) | In part: a disk that stays full until a quorum is back can keep that quorum away for good. Its limit on lost epochs was right, and is no longer met | **Looser.** A sound limit on lost epochs is now an expected failure, which was the price of ending a hang. Nothing asserts any more that the disk has filled. At the reviewer's wish each room has an expected failure of its own |
 | The tests of the seals' log call `append_all` with one seal, where they called `append` | No. That function, which only tests used, was removed | Yes: every assertion and input is unchanged |
-| Two tests of a recovery beside a fresh anchor whose head nobody has no longer want the verified state as the order's head (LOST 18) | Yes: that head lost backed epochs whose holders came back. They demand the same warnings | not yet |
+| Two tests of a recovery beside a fresh anchor whose head nobody has no longer want the verified state as the order's head (LOST 18) | Yes: that head lost backed epochs whose holders came back. They demand the same warnings | Yes, by reading: as strict, with the same inputs and warnings. Only one of the two still pins the exact head |
 | `test_a_loop_may_make_a_new_scaler_for_each_batch` stops at epoch 3, with the same tolerance and at most the same 50 batches (88a36c4) | Yes: over 12 epochs at a learning rate of 1, rounding reached 1.1e-5 and 1.4e-5 in 2 runs of 16, where 1e-5 is allowed | Yes, checked. It fails if every batch is dropped, since no epoch is then counted. It fails by 19 if every batch is left scaled, and by 4 if only those of its last epoch are. It now uses fewer scalers, but each after the second takes the same path |

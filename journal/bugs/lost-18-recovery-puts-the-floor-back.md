@@ -130,7 +130,7 @@ An anchor stays fresh for 24 s, so the draft named its head, which nobody in rea
 The same draft had always named an epoch that the run did not go on from, and had not said which backed epochs were lost.
 
 - A draft counts on a fresh anchor's head only while a peer in reach has it. That peer's anchor must have been no older than the visitor's when it was asked, since it ranks its state by its own.
-- Otherwise it says that nobody has the head, and what the verified state lacks. It still names that head and floor, so that the new voters wait a minute for their holders.
+- Otherwise it says that nobody has the head, and what the verified state lacks. It still names that head and floor, so that the new voters wait for their holders, a minute at most. In four timed runs they went on after 20 to 22 s.
 - An order is not handed over if its head has gone out of reach during the prompt.
 
 `a_fresh_anchor_whose_head_nobody_in_reach_has_…`, `a_recovery_counts_on_no_head_that_nobody_in_reach_has_…` and `a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head` failed before. In two runs of the tester's script the draft then named the right epoch and both losses.

@@ -355,8 +355,8 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
     }
     if draft.is_head_away {
         println!(
-            "  NO PEER IN REACH HAS THAT STATE. The new voters wait a minute for it, and then go on from the best that \
-             they have, unless that lacks the checkpoint of epoch {floor}. What follows is said of the state of epoch {}.",
+            "  NO PEER IN REACH HAS THAT STATE. The new voters wait a minute for it at most, and then go on from the best \
+             that they have, unless that lacks the checkpoint of epoch {floor}. What follows is said of the state of epoch {}.",
             draft.state.epoch
         );
     }
