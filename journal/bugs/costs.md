@@ -26,15 +26,20 @@ At 88a36c4 open-lexicon makes 171.4 in the simulator, against 177.0 at b89677d, 
 
 ## On real processes
 
-One run each of `swarmstep lab run scenarios/NAME.toml`, the two commits in turn on an otherwise idle machine of 32 cores. No run broke a promise. In stampede and five-donors the machine set the pace.
+One run each of `swarmstep lab run scenarios/NAME.toml`, the two commits in turn on an otherwise idle machine of 32 cores. No run broke a promise. In stampede, five-donors and the older run of death-mid-round the machine set the pace.
 
 | scenario | peers | later commit | epochs an hour: b89677d, later | median time to catch up, s: b89677d, later |
 | --- | --- | --- | --- | --- |
 | village | 200 | 0e61a4b | 181.1, 181.2 | 2.6, 11.0 |
 | stampede | 1,000 | 0e61a4b | 280.9, 280.3 | 3.3, 16.8 |
 | five-donors | 205 | 0e61a4b | 231.1, 231.4 | 7.6, 7.5 |
+| village | 200 | db6553c | 181.0, 181.4 | 2.7, 11.0 |
+| stampede | 1,000 | db6553c | 280.0, 281.2 | 3.1, 16.8 |
+| death-mid-round | 128 | db6553c | 258.7, 234.1 | 2.3, 9.4 |
 
-So the rates have held, and a peer's first answer comes 8 to 14 s later, since it now [waits until it is backed](wrong-06-answers-before-catching-up.md).
+So three of the rates have held, and a peer's first answer mostly comes 7 to 14 s later, since it now [waits until it is backed](wrong-06-answers-before-catching-up.md).
+
+**Death-mid-round got worse, and that has not been traced.** Its median epoch is unchanged, but one took 46.7 s, against 18.9 s at most before. One peer peaked at 2,875 MB, against 512 MB, and the median peer at 417 MB, against 290.
 
 ## Formats
 

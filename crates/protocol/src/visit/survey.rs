@@ -135,7 +135,7 @@ impl Survey {
 
     /// What those peers have whose anchor was no older than the visitor's when they were last asked.
     pub fn informed(&self) -> impl Iterator<Item = &Holdings> {
-        self.sources.values().filter(|source| !source.was_behind).filter_map(|source| source.holdings.as_ref())
+        self.answers().filter(|(peer, _)| !self.sources[peer].was_behind).map(|(_, holdings)| holdings)
     }
 
     /// Those who say that they have a state.

@@ -17,6 +17,8 @@ pub(super) struct Scene {
     /// When the peers' newest anchor was made.
     anchored_at: Option<Time>,
     time_per_anchor: Duration,
+    /// How long the answers of the three voters take beyond that.
+    voters_delay: Duration,
     anchors_sent: u64,
     in_flight: Vec<(Time, PeerId, Message, Option<Payload>)>,
 }
@@ -32,7 +34,8 @@ impl Scene {
             disk: OwnDisk::default(),
         };
         let (visitor, now) = (Visitor::new(arrival, Time::default()), Time::default());
-        Self { anchored_at: None, visitor, peers, now, time_per_anchor: CABLE, anchors_sent: 0, in_flight: Vec::new() }
+        let (time_per_anchor, voters_delay, in_flight) = (CABLE, Duration::ZERO, Vec::new());
+        Self { anchored_at: None, visitor, peers, now, time_per_anchor, voters_delay, anchors_sent: 0, in_flight }
     }
 
     fn step(&mut self) {
@@ -71,7 +74,8 @@ impl Scene {
             {
                 catalogue.holdings.age = self.anchored_at.map(|at| (self.now - at).into());
             }
-            self.in_flight.push((free_at + self.time_per_anchor * anchors, peer, message, payload));
+            let delay = if index < 3 { self.voters_delay } else { Duration::ZERO };
+            self.in_flight.push((free_at + self.time_per_anchor * anchors + delay, peer, message, payload));
         }
     }
 
@@ -356,6 +360,22 @@ fn a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head() {
     scene.peers[2].conduct = Conduct::Dead;
     scene.pass(14);
     assert!(!scene.still_holds(&renewed));
+}
+
+#[test]
+fn a_recovery_counts_on_distant_voters_though_a_straggler_nearby_brings_each_anchor_first() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 4]);
+    scene.draft(Wish::Best);
+    (scene.peers, scene.voters_delay) = ([4, 4, 4, 2].map(told_of_backing).into(), ms(2400));
+    for _ in 0..10 {
+        let last = AnchorBody::clone(&scene.peers[0].anchors.last().unwrap().body);
+        let id = AnchorId { number: last.id.number + 1, ..last.id };
+        let next = certified(AnchorBody { id, ..last }, &Voters::new((0..3).map(voter)));
+        scene.peers.iter_mut().for_each(|peer| peer.anchors.push(next.clone()));
+        scene.pass(1);
+    }
+    let draft = scene.visitor.draft().unwrap();
+    assert_eq!((draft.order.head, draft.is_head_away, draft.lacks_backed), (history()[4].rank(), false, None));
 }
 
 /// A recovery that names epoch 1 as its floor, and this head.
