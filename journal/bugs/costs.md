@@ -57,6 +57,6 @@ refused untouched. Export its model with the old version, and begin a new run fr
 | 120000000..120008000 | in runs of 400, every third with all five kinds | from 0e61a4b to db6553c | 3, all by [HANG 37](hang-37-wiped-servers-keep-the-guard-up.md), before its fix |
 | 130000000..130002000 | | 88a36c4 | 0 |
 | 140000000..140002000 | | 3841ce3 | 3, all against promise 4 ([the seeds](../fuzzing.md)) |
-| 150000000..150001500 | the last 500 with all five kinds | the protocol as it is now | 0 |
+| 150000000..150001500 | the last 500 with all five kinds | 18c0948 | 0 |
 
 Many seeds pass only by an excuse that names an open bug ([CHECK 2](check-02-silent-excuses.md)): WRONG 6 excused 350 of the 5,000, and HANG 4 115.

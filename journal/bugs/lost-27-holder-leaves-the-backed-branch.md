@@ -45,6 +45,8 @@ A third, at 88a36c4, found that the rule for full disks deleted two journals whi
 - A holder took a longer branch while a file could not be opened, and deleted the backed one once it could. Six backed epochs were lost. Such a holder now waits for a fresh anchor, though only until it restarts:
   `a_full_holder_keeps_the_branch_that_it_left_while_a_file_could_not_be_opened` failed before.
 
+A fourth, at 18c0948, ran two of those cases again, and both held. By reading, a full holder that waits so, and whose seat the quorum needs, may stay full until it is restarted.
+
 ## Cost
 
 None in formats or messages. While it has no quorum, a holder may keep two more states with their updates. If those fill its disk, it gives them up.
