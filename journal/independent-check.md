@@ -485,3 +485,14 @@ through 567 kills, 593 pauses, 52 blackouts and 30 old or empty disks.
 - **Of the 55 runs of the scripts of `make bugs`, 54 passed.** `hang_04_emptied_voter.py` shows [what is left of HANG 4](bugs/hang-04-voters-leave-in-a-long-epoch.md#what-is-left).
 
 The other 41 cases, `crowd-churn` among them, and the new load of 0e61a4b were not played again. What was not checked there was not checked here.
+
+## At 18c0948 and 2d15504
+
+On 2027-01-06, on release builds, by two more who wrote none of the code, and who changed no rule. Each played every case of `after-fixes` once. **No check for lost data, a lower epoch or a wrong update failed.**
+
+| commit | seed | held, of 33 | answers | saved checkpoints | updates, all recomputed | WRONG 9 | HANG 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18c0948 | 7701 | 30 | 88,696 | 541 | 4,613 | `blinks` | `one-empty-disk-of-three`, `early-quitter` |
+| 2d15504 | 7801 | 29 | 87,091 | 520 | 4,484 | `blinks`, `home-storm` | the same two |
+
+The stale answers came after pauses of 0.46 to 1.30 s, and all are in the final history.

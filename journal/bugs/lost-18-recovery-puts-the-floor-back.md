@@ -140,7 +140,11 @@ The first form of this named the verified state instead. At db6553c the next tes
 That tester mended both, and both cases then passed. Twenty forced recoveries beside a working quorum, with peers killed or paused, lost no backed update.
 It went by the visitor's anchor when an answer came, and not when it was asked for. So with two anchors a second and voters 1.2 s away, a further tester saw `recover --force` stop in 9 runs of 13, some with false warnings.
 `a_recovery_counts_on_distant_voters_though_a_straggler_nearby_brings_each_anchor_first` has that case. The next tester had a cut-off peer's last answer vouch for the head through the second look, so that backed epochs were given up unsaid.
-Only answers to the current look count now. In two runs of that case the command then gave no order, though its draft still lacked the warnings. That last change has no test of its own, and has not been attacked.
+Only answers that come during the current look count now. In two runs of that case the command then gave no order, though its draft still lacked the warnings. That last change has no test of its own.
+
+**Part of that is left.** At 2d15504 a tester had the cut-off peer 1.4 s away each way, so that its answer to an earlier question came during the second look. In four runs of five `recover --force` gave up backed epochs
+without a warning, as 0e61a4b does. 3841ce3, which stopped too often, stopped there. Nothing saved was lost. The expected failure, `a_recovery_takes_no_answer_that_was_on_its_way_for_word_of_a_newer_head`, shows the draft.
+The second look could refuse answers to earlier questions. That has not been tried.
 
 ## Tests
 

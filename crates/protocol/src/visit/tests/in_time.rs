@@ -378,6 +378,17 @@ fn a_recovery_counts_on_distant_voters_though_a_straggler_nearby_brings_each_anc
     assert_eq!((draft.order.head, draft.is_head_away, draft.lacks_backed), (history()[4].rank(), false, None));
 }
 
+#[test]
+#[should_panic(expected = "known issue LOST 18")]
+fn a_recovery_takes_no_answer_that_was_on_its_way_for_word_of_a_newer_head() {
+    let mut scene = Scene::new(vec![at_work(&[1], 2); 4]);
+    scene.draft(Wish::Best);
+    (scene.peers[3], scene.voters_delay) = (told_of_backing(2), ms(2800));
+    let is_news = |draft: &Draft| draft.order.head == history()[4].rank();
+    let draft = scene.until(|visitor| visitor.draft().filter(is_news));
+    assert!(draft.is_head_away, "known issue LOST 18: it does not say that nobody has that head");
+}
+
 /// A recovery that names epoch 1 as its floor, and this head.
 pub(super) fn recovery(head: &Seal) -> Anchor {
     let order = Scene::new(vec![at_work(&[1], 2); 3]).draft(Wish::Best).order;
