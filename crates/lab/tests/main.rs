@@ -1,0 +1,30 @@
+//! Whole swarms in the simulator, one module for each subject.
+
+mod big_model;
+mod copies;
+mod crowd;
+mod first_answers;
+mod full_disks;
+mod fuzz;
+mod harsh_faults;
+mod idle;
+mod idle_quorum;
+mod known_issues;
+mod last_update;
+mod long_absences;
+mod mangled;
+mod meeting_again;
+mod old_disks;
+mod one_history;
+mod only_way_in;
+mod patches;
+mod resignations;
+mod round_endings;
+mod shared_invitations;
+mod short_uplinks;
+mod slow_links;
+mod sole_server;
+mod succession;
+mod two_histories;
+mod unanchored;
+mod wrong_steps;
