@@ -84,7 +84,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
             "  alone     a peer that starts and finds no quorum trains after a minute, on epochs that may be lost"
         )?;
     }
-    if charter.rows.is_some() && charter.fingerprint.is_none() {
+    if charter.rows.is_some() && charter.clauses.fingerprint.is_none() {
         writeln!(
             out,
             "Note: with no `fingerprint`, a volunteer who has other rows, or has them in another order, is not noticed."

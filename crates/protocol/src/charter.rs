@@ -1,8 +1,11 @@
 //! The rules of a run, which every peer must share.
 
-use serde::{Deserialize, Deserializer, Serialize};
+mod clauses;
+
+use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 
+pub use self::clauses::Clauses;
 use crate::ids::{Epoch, PeerKey, Samples};
 use crate::payload::{Manifest, Payload};
 
@@ -61,17 +64,10 @@ pub struct Charter {
     /// Whether a peer that starts and finds no quorum may train after a minute all the same, unconfirmed.
     // Off by default. The field of this name in crates/organiser/src/recipe/mod.rs says why, and when to turn it on.
     pub go_on_alone: bool,
-    /// What a few of the data set's rows are like. Only python/swarmstep/fingerprint.py looks into it.
-    ///
-    /// It is left out of the encoding if there is none, so that older runs keep their files and their ids. So it must
-    /// stay the last field, and a charter the last of whatever it is encoded in.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
-    pub fingerprint: Option<String>,
-}
-
-/// A damaged field reads as none too. The charter then has another id, which its organiser has not signed.
-fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<String>, D::Error> {
-    Ok(Option::deserialize(deserializer).unwrap_or_default())
+    /// The optional rules. They are left out of the encoding if there are none, so this must stay the last field, and
+    /// a charter the last of whatever it is encoded in.
+    #[serde(skip_serializing_if = "Clauses::are_default", deserialize_with = "Clauses::if_present")]
+    pub clauses: Clauses,
 }
 
 impl Charter {

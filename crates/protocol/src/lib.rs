@@ -54,7 +54,7 @@ pub use anchor::{
     Order, PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters,
 };
 pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
-pub use charter::{Charter, Staleness};
+pub use charter::{Charter, Clauses, Staleness};
 pub use contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use event::Event;
 pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples, SealName};

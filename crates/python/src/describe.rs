@@ -12,7 +12,7 @@ pub fn run(charter: &Charter) -> String {
         "target": charter.target.0,
         "staleness": u8::from(charter.staleness == Staleness::One),
         "rows": charter.rows,
-        "fingerprint": charter.fingerprint,
+        "fingerprint": charter.clauses.fingerprint,
         "tensors": layout(model.tensors().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
         "fixed": layout(model.fixed().iter().map(|fixed| (&fixed.name, &fixed.shape, None))),
         "tied": model.aliases(),

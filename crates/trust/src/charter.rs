@@ -12,8 +12,9 @@ use crate::key::{OrganiserKey, Secret, signed};
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
 const FORMAT_LINE: &[u8] = b"swarmstep format 3\n";
 /// Takes its place in a folder that holds an overruled anchor, which programs that know only format 3 cannot read.
-/// So the next format is 5.
 const RAISED_LINE: &[u8] = b"swarmstep format 4\n";
+/// Begins a charter with a list of clauses, which programs that know only formats 3 and 4 cannot read.
+const NEWEST_LINE: &[u8] = b"swarmstep format 5\n";
 const ANY_FORMAT: &[u8] = b"swarmstep format ";
 
 /// Which run, and whose. Every signature in this crate covers both, so none counts in another run.
@@ -68,12 +69,13 @@ impl SignedCharter {
     /// For a file or the wire.
     pub fn encode(&self) -> Vec<u8> {
         let signed = postcard::to_stdvec(&(self.run.organiser, self.signature, &self.charter));
-        [FORMAT_LINE, &signed.expect("plain data always encodes")].concat()
+        let line = if self.charter.clauses.need_format_5() { NEWEST_LINE } else { FORMAT_LINE };
+        [line, &signed.expect("plain data always encodes")].concat()
     }
 
     /// Reads what [`Self::encode`] wrote, and checks the signature.
     pub fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
-        match bytes.strip_prefix(FORMAT_LINE).or(bytes.strip_prefix(RAISED_LINE)) {
+        match [FORMAT_LINE, RAISED_LINE, NEWEST_LINE].into_iter().find_map(|line| bytes.strip_prefix(line)) {
             Some(signed) => Self::checked(signed).ok_or(CharterError::Unsigned),
             None if bytes.starts_with(ANY_FORMAT) || Self::checked(bytes).is_some() => Err(CharterError::Format),
             None => Err(CharterError::Unsigned),

@@ -31,7 +31,7 @@ fn organiser(secret: u8, run: &str) -> Organiser {
         gradient_limit: 1.0,
         founder: PeerKey([0; 32]),
         go_on_alone: false,
-        fingerprint: None,
+        clauses: Default::default(),
         codec: Codec::F32,
         rows: None,
     };
@@ -86,11 +86,13 @@ fn a_pass_admits_no_other_key_and_no_other_name() {
 #[test]
 fn a_fingerprint_is_signed_with_the_charter_and_a_charter_without_one_is_encoded_as_ever() {
     let plain = Charter { founder: PeerKey([7; 32]), go_on_alone: true, ..(**ours().charter().charter()).clone() };
-    let printed = Charter { fingerprint: Some("rows".into()), ..plain.clone() };
+    let mut printed = plain.clone();
+    printed.clauses.fingerprint = Some("rows".into());
     let [plain, printed] = [plain, printed].map(|charter| Organiser::with_secret([1; 32], charter).charter().clone());
     assert!(plain.encode().ends_with(&[7, 7, 1]));
     assert_eq!(SignedCharter::decode(&plain.encode()), Ok(plain.clone()));
     let bytes = printed.encode();
+    assert!(bytes.starts_with(b"swarmstep format 3\n") && bytes.ends_with(b"\x07\x01\x01\x04rows"));
     assert_eq!(SignedCharter::decode(&bytes), Ok(printed));
     for len in plain.encode().len()..bytes.len() {
         assert_eq!(SignedCharter::decode(&bytes[..len]), Err(CharterError::Unsigned));

@@ -71,7 +71,7 @@ impl Swarm {
             codec: Codec::F32,
             founder: disk::identity(&first).unwrap(),
             go_on_alone: false,
-            fingerprint: None,
+            clauses: Default::default(),
         };
         disk::make_founder(&first).unwrap();
         let organiser = Organiser::new(Arc::new(charter));

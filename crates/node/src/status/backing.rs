@@ -141,7 +141,7 @@ mod tests {
             codec: Codec::F32,
             founder: KEY,
             go_on_alone: false,
-            fingerprint: None,
+            clauses: Default::default(),
         }
     }
 

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-use swarmstep_protocol::{Charter, Manifest, PeerKey, Samples, Staleness};
+use swarmstep_protocol::{Charter, Clauses, Manifest, PeerKey, Samples, Staleness};
 use swarmstep_tensor::{Chunk, Model, StepsBefore};
 use swarmstep_tensor::{Codec, weights::Weights};
 use toml::Spanned;
@@ -139,7 +139,7 @@ impl Recipe {
             // `init` names the founder, whose key it makes.
             founder: PeerKey([0; 32]),
             go_on_alone: file.go_on_alone,
-            fingerprint,
+            clauses: Clauses { fingerprint },
         };
         if !charter.lets_newcomers_catch_up() {
             return Err(in_weights(Flaw::TooLargeForLamb));

@@ -30,7 +30,7 @@ fn charter(name: &str) -> Charter {
         codec: Codec::F32,
         founder: public_key([2; 32]),
         go_on_alone: false,
-        fingerprint: None,
+        clauses: Default::default(),
     }
 }
 

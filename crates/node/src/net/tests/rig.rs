@@ -41,7 +41,7 @@ pub fn organiser(run: &str) -> Organiser {
         codec: Codec::F32,
         founder: crate::disk::public_key([2; 32]),
         go_on_alone: false,
-        fingerprint: None,
+        clauses: Default::default(),
         rows: None,
     };
     Organiser::with_secret([1; 32], charter)

@@ -1,0 +1,72 @@
+//! The optional rules of a charter, stored so that a new kind of rule leaves the ids of older runs as they are.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// The rules that a run may leave out. The default of each is what a charter without it means.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Clauses {
+    /// What a few of the data set's rows are like. Only python/swarmstep/fingerprint.py looks into it.
+    pub fingerprint: Option<String>,
+}
+
+/// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
+#[derive(Serialize, Deserialize)]
+enum Clause {
+    Fingerprint(String),
+}
+
+/// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    Nothing,
+    Fingerprint(String),
+    List(Vec<Clause>),
+}
+
+impl Clauses {
+    /// Whether a charter with these needs folder format 5.
+    pub fn need_format_5(&self) -> bool {
+        matches!(Stored::from(self.clone()), Stored::List(_))
+    }
+
+    pub(super) fn are_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Reads them from the end of a charter, where there may be none. Damaged ones read as none too: the charter then
+    /// has another id, which its organiser has not signed.
+    pub(super) fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(deserializer).unwrap_or_default())
+    }
+}
+
+impl From<Clauses> for Stored {
+    fn from(clauses: Clauses) -> Self {
+        let Clauses { fingerprint } = clauses;
+        let mut list = Vec::new();
+        list.extend(fingerprint.map(Clause::Fingerprint));
+        match list.as_slice() {
+            [] => Self::Nothing,
+            [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
+            _ => Self::List(list),
+        }
+    }
+}
+
+impl From<Stored> for Clauses {
+    fn from(stored: Stored) -> Self {
+        let list = match stored {
+            Stored::Nothing => Vec::new(),
+            Stored::Fingerprint(text) => vec![Clause::Fingerprint(text)],
+            Stored::List(list) => list,
+        };
+        let mut clauses = Self::default();
+        for clause in list {
+            match clause {
+                Clause::Fingerprint(text) => clauses.fingerprint = Some(text),
+            }
+        }
+        clauses
+    }
+}
