@@ -13,7 +13,7 @@ use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
-pub(crate) const VERSION: u32 = 18;
+pub(crate) const VERSION: u32 = 19;
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 2048;
