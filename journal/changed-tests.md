@@ -444,3 +444,8 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The tests of the seals' log call `append_all` with one seal, where they called `append` | No. That function, which only tests used, was removed | Yes: every assertion and input is unchanged |
 | Two tests of a recovery beside a fresh anchor whose head nobody has no longer want the verified state as the order's head (LOST 18) | Yes: that head lost backed epochs whose holders came back. They demand the same warnings | Yes, by reading: as strict, with the same inputs and warnings. Only one of the two still pins the exact head |
 | `test_a_loop_may_make_a_new_scaler_for_each_batch` stops at epoch 3, with the same tolerance and at most the same 50 batches (88a36c4) | Yes: over 12 epochs at a learning rate of 1, rounding reached 1.1e-5 and 1.4e-5 in 2 runs of 16, where 1e-5 is allowed | Yes, checked. It fails if every batch is dropped, since no epoch is then counted. It fails by 19 if every batch is left scaled, and by 4 if only those of its last epoch are. It now uses fewer scalers, but each after the second takes the same path |
+
+## Since 5a969e5
+
+| change | why was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each, worst kind first. Most were found in a review of b89677d. A bug is *narrowed* if part of it is left. Whatever is left has a test that is
-expected to fail, and a line among [the known issues](../../README.md#known-issues). `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
+expected to fail, and a line among [the known issues](../../docs/limits.md). `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
 
 Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](costs.md) has the rates before and after.
 
