@@ -13,10 +13,11 @@ from typing import TYPE_CHECKING, Any, TypeVar, cast
 import torch
 from torch import nn
 
-from . import _core, fingerprint, weights
-from .errors import DataSetError, ModelMismatchError
+from . import _core, fingerprint
+from .errors import DataSetError
+from .local_model import LocalModel
 from .member import Invitation, Member, Settings
-from .records import Batch, Run, Values
+from .records import Batch, Run
 from .sampler import Sampler
 
 if TYPE_CHECKING:
@@ -85,7 +86,6 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._model = model
         self._dropped = 0
         self._sampler: Sampler | None = None
-        self._versions: list[tuple[int, int]] = []
         self._join(invitation, False, **settings)
 
     def _unwrapped(self) -> "Optimizer":
@@ -102,39 +102,15 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._own_last_turn = turn
 
     def _check(self, run: Run) -> None:
-        named = weights.match(self._model, run)
-        self._parameters = self._current_parameters()
-        self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
-        self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
-        self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
-        self._places = self._current_places()
-        if idle := [tensor.name for tensor, ours in self._frozen if ours.requires_grad]:
-            advice = "it will never change, so save the work with requires_grad_(False)"
-            others = f", like {len(idle) - 1} more," if len(idle) > 1 else ""
-            warnings.warn(f"{idle[0]}{others} is frozen in the run and not here: {advice}", stacklevel=4)
-        groups = [
-            {"params": [ours for tensor, ours in self._trained if tensor.group == index], **group}
-            for index, group in enumerate(run.groups)
-        ]
+        self._local = LocalModel(self._model, run)
+        groups = [{"params": self._local.parameters_of(index), **group} for index, group in enumerate(run.groups)]
         torch.optim.Optimizer.__init__(self, groups, {})
         # Schedulers that cycle the momentum look for this key.
         self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
-        # Buffers are loaded once, and are the model's own from then on.
-        if not self._versions:
-            for plane, pairs in [(parameters, self._trained), (fixed, self._fixed)]:
-                for tensor, ours in pairs:
-                    _copy(plane, tensor.offset, ours)
-            # A module may read its parameters here, or write to them. So they are loaded before and after.
-            weights.set_extra_states(self._model, {tensor.name: ours for tensor, ours in self._fixed})
-        if self._is_edited():
-            for tensor, ours in self._frozen:
-                _copy(fixed, tensor.offset, ours)
-        for tensor, ours in self._trained:
-            _copy(parameters, tensor.offset, ours)
-        self._versions = self._current_versions()
+        self._local.load(parameters, fixed)
         self.zero_grad()
 
     def _take_turn(self, reload: bool = False) -> None:
@@ -202,12 +178,12 @@ class Optimizer(Member, torch.optim.Optimizer):
                 raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
             with torch.enable_grad():
                 loss = closure()
-        self._check_parameters()
+        self._local.check()
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
         used = self._used(batches, samples)
         overflowed, scale = self._scaling()
-        parts = [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
-        edited = self._is_edited()
+        parts = self._local.gradient()
+        edited = self._local.is_edited()
         if edited:
             warnings.warn(
                 "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=4
@@ -233,12 +209,12 @@ class Optimizer(Member, torch.optim.Optimizer):
     @_leaving_nothing_behind
     def skip(self, batches: int = 1) -> None:
         """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
-        self._check_parameters()
+        self._local.check()
         if self._sampler is not None:
             self._sampler.take(batches)
         self.zero_grad()
         self._pass()
-        self._take_turn(reload=self._is_edited())
+        self._take_turn(reload=self._local.is_edited())
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         self = self._unwrapped()
@@ -252,8 +228,7 @@ class Optimizer(Member, torch.optim.Optimizer):
                 self._sampler.spoil()
             vars(interrupt)["_heeded"] = True
         super().zero_grad(set_to_none)
-        for _, ours in self._frozen:
-            ours.grad = None
+        self._local.clear_frozen_gradients()
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
         if hasattr(self, "_shown_groups"):
@@ -312,34 +287,6 @@ class Optimizer(Member, torch.optim.Optimizer):
             return operator.index(samples)
         raise DataSetError("step() must know the rows: either use optimizer.sampler(), or call step(samples=N)")
 
-    def _current_parameters(self) -> list[torch.Tensor]:
-        return sorted((ours for _, ours in self._model.named_parameters(remove_duplicate=False)), key=id)
-
-    def _check_parameters(self) -> None:
-        """A parameter that took another's place would never be loaded, and its gradients never be handed in."""
-        if list(map(id, self._current_parameters())) != list(map(id, self._parameters)):
-            raise ModelMismatchError(
-                "a parameter has been replaced, added or removed since the Optimizer was made, so the model is no "
-                "longer the run's: finish building it first, and load no weights into it afterwards"
-            )
-        # `.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours.
-        if (places := self._current_places()) != self._places:
-            weights.match_again(self._trained + self._frozen, self.run)
-            self._places = places
-
-    def _current_places(self) -> list[tuple[object, ...]]:
-        return [
-            (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
-            for _, ours in self._trained + self._frozen
-        ]
-
-    def _current_versions(self) -> list[tuple[int, int]]:
-        """PyTorch counts a parameter's changes, but not those through `.data` or NumPy, so the values are hashed."""
-        return [(ours._version, _core.fingerprint(_flat(ours))) for _, ours in self._trained + self._frozen]
-
-    def _is_edited(self) -> bool:
-        return self._current_versions() != self._versions
-
     def _show_groups(self) -> None:
         """Writes the settings of the step that `tag` names into `param_groups`, over any of the loop's own."""
         for group, shown in zip(self.param_groups, self._shown_groups, strict=False):
@@ -367,20 +314,3 @@ def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | No
     if not math.isfinite(loss or 0.0):
         return "the loss is not finite: check the data, and whether the run has diverged"
     return "the gradients overflow at every scale" if overflowed else None
-
-
-def _flat(tensor: torch.Tensor) -> Values:
-    """The same memory if it is dense f32 on the CPU, and otherwise a copy that is."""
-    dense = tensor.detach() if tensor.layout == torch.strided else tensor.detach().to_dense()
-    return dense.to("cpu", torch.float32).contiguous().view(-1).numpy()
-
-
-def _copy(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:
-    if tensor.device.type == "cpu" and tensor.dtype == torch.float32 and tensor.is_contiguous():
-        plane.read(offset, tensor.detach().view(-1).numpy())
-        # So that autograd refuses a graph that was built on the old values.
-        torch.autograd.graph.increment_version(tensor)
-    else:
-        staged = torch.empty(tensor.numel(), dtype=torch.float32, device="cpu")
-        plane.read(offset, staged.numpy())
-        tensor.detach().copy_(staged.view(tensor.shape))

@@ -8,7 +8,7 @@ import pytest
 import swarmstep
 import torch
 from runs import KnownIssue
-from swarmstep import optimizer as optimizer_module
+from swarmstep import local_model
 from torch import nn
 from torch.utils.data import DataLoader
 
@@ -325,7 +325,7 @@ def test_the_gradient_of_an_interrupted_step_is_not_handed_in_with_the_next_batc
         monkeypatch.undo()
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(optimizer_module, "_flat", be_interrupted)
+    monkeypatch.setattr(local_model, "_flat", be_interrupted)
     next(batches)
     model["second"].sum().backward()
     with pytest.raises(KeyboardInterrupt):
@@ -405,14 +405,14 @@ def test_a_parameter_that_is_changed_through_its_data_is_noticed(office, change,
 
 def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_names(office, monkeypatch):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
-    copy = optimizer_module._copy
+    copy = local_model._copy
 
     def copy_and_be_interrupted(*arguments):
         copy(*arguments)
         monkeypatch.undo()
         raise KeyboardInterrupt
 
-    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_interrupted)
+    monkeypatch.setattr(local_model, "_copy", copy_and_be_interrupted)
     (model["first"] + model["second"]).backward()
     with pytest.raises(KeyboardInterrupt):
         optimizer.step(samples=16)
@@ -421,14 +421,14 @@ def test_an_interrupt_in_the_middle_of_a_load_leaves_the_whole_state_that_epoch_
 
 def test_so_does_a_second_interrupt_in_the_same_load(office, monkeypatch):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
-    copy, interrupts = optimizer_module._copy, [KeyboardInterrupt] * 2
+    copy, interrupts = local_model._copy, [KeyboardInterrupt] * 2
 
     def copy_and_be_interrupted(*arguments):
         copy(*arguments)
         if interrupts:
             raise interrupts.pop()
 
-    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_interrupted)
+    monkeypatch.setattr(local_model, "_copy", copy_and_be_interrupted)
     (model["first"] + model["second"]).backward()
     with pytest.raises(KeyboardInterrupt):
         optimizer.step(samples=16)
@@ -438,7 +438,7 @@ def test_so_does_a_second_interrupt_in_the_same_load(office, monkeypatch):
 @pytest.mark.parametrize("raises", [True, False])
 def test_a_signals_handler_sees_only_whole_states_however_many_signals_come_in_a_load(office, monkeypatch, raises):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
-    copy, saved = optimizer_module._copy, []
+    copy, saved = local_model._copy, []
 
     def save(*_):
         saved.append((model["first"].item(), model["second"].item(), optimizer.epoch))
@@ -450,7 +450,7 @@ def test_a_signals_handler_sees_only_whole_states_however_many_signals_come_in_a
         signal.raise_signal(signal.SIGUSR1)
 
     office.cleanup.callback(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, save))
-    monkeypatch.setattr(optimizer_module, "_copy", copy_and_be_signalled)
+    monkeypatch.setattr(local_model, "_copy", copy_and_be_signalled)
     (model["first"] + model["second"]).backward()
     with pytest.raises(KeyboardInterrupt) if raises else nullcontext():
         optimizer.step(samples=16)
@@ -502,7 +502,7 @@ def test_a_step_that_is_interrupted_in_pytorchs_wrapper_clears_its_gradient(offi
 
 def test_an_interrupted_skip_clears_its_gradient(office, monkeypatch):
     model, optimizer = begin(office, two_layers(torch.zeros(1), torch.zeros(1)))
-    monkeypatch.setattr(optimizer, "_check_parameters", lambda: signal.default_int_handler(signal.SIGINT, None))
+    monkeypatch.setattr(optimizer._local, "check", lambda: signal.default_int_handler(signal.SIGINT, None))
     model["second"].sum().backward()
     with pytest.raises(KeyboardInterrupt):
         optimizer.skip()
