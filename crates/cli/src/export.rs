@@ -81,14 +81,8 @@ enum Problem {
     Visit(VisitError),
 }
 
-fn remedy(error: &VisitError) -> String {
-    let remedy = match error {
-        VisitError::LateFloor { seal, .. } => {
-            return format!(
-                "try again once the new voters have saved a checkpoint, or take it unconfirmed with --seal {seal}"
-            );
-        }
-        VisitError::BeforeLateFloor { .. } => "try again once they have saved a checkpoint, or leave out --epoch",
+fn remedy(error: &VisitError) -> &'static str {
+    match error {
         VisitError::NoAnswer => "name one with --peer HOST:PORT, or read a peer's disk with --dir DIR --offline",
         VisitError::TooFewPeers { .. } => "start more peers, or take the newest verified state with --newest",
         VisitError::TooFewVoters { .. } => {
@@ -103,8 +97,7 @@ fn remedy(error: &VisitError) -> String {
         VisitError::NoState | VisitError::LogOutOfReach => {
             "try again later, or name another peer with --peer HOST:PORT"
         }
-    };
-    remedy.into()
+    }
 }
 
 impl Command {
@@ -144,7 +137,7 @@ impl Command {
     }
 
     fn describe(&self, wish: Wish, fetched: Fetched) {
-        let Fetched { late_floor, is_late, has_conflict, has_answer, run_epoch, .. } = fetched;
+        let Fetched { has_conflict, has_answer, run_epoch, .. } = fetched;
         let Fetched { charter, seal, is_saved, is_newest, is_current, .. } = fetched;
         let standing = match (wish, is_saved) {
             (Wish::Seal(_), true) => "a saved checkpoint",
@@ -167,18 +160,6 @@ impl Command {
         };
         let (file, epoch, name) = (self.file.display(), seal.epoch, &charter.name);
         println!("Wrote {file}: epoch {epoch} of {name:?}, {standing}, verified against seal {:.8}.", seal.hash());
-        if is_late {
-            println!(
-                "A recovery has since named an earlier one. Until its voters save again, they may go on without this."
-            );
-        }
-        if let Some(late) = late_floor.filter(|&late| !seal.has_behind_it(late)) {
-            let (epoch, name) = (late.epoch, SealName::of(late.seal));
-            println!(
-                "A peer says that epoch {epoch} may have been saved before a recovery that does not name it: --seal {name} \
-                 asks for that, on this peer's word."
-            );
-        }
         if self.offline && !is_newest {
             println!(
                 "This disk has files of later epochs. To use its journal, start its peer and export with --newest."
@@ -191,9 +172,7 @@ impl Command {
             println!("The peers in reach have anchors that conflict, so the other history may have saved more.");
             return;
         }
-        if late_floor.is_some() {
-            println!("A newer checkpoint may exist out of reach.");
-        } else if !is_current {
+        if !is_current {
             println!("No quorum of the voters was seen at work, so a newer checkpoint may exist.");
         }
         match run_epoch.0 - epoch.0 {

@@ -8,9 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Anchor, AnchorBody, AnchorLog, Arrival, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover,
-    Message, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal, Repeat, Seal, SealName, StateCopy, Tier,
-    VisitError, Visitor, Wish,
+    Action, Anchor, AnchorLog, Arrival, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover, Message, Note,
+    OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -77,10 +76,6 @@ pub struct Fetched {
     pub is_current: bool,
     /// See [`StateCopy::is_at_recovery`].
     pub is_at_recovery: bool,
-    /// See [`StateCopy::late_floor`].
-    pub late_floor: Option<Rank>,
-    /// See [`StateCopy::is_late`].
-    pub is_late: bool,
     /// See [`StateCopy::has_conflict`].
     pub has_conflict: bool,
     /// See [`StateCopy::has_answer`].
@@ -180,7 +175,7 @@ impl Visit {
         self.visitor.fetch(wish, wanted);
         loop {
             let copy = self.outcome()?;
-            let StateCopy { late_floor, is_late, has_conflict, has_answer, run_epoch, era, .. } = copy;
+            let StateCopy { has_conflict, has_answer, run_epoch, era, .. } = copy;
             let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
@@ -200,8 +195,6 @@ impl Visit {
                     is_newest,
                     is_current,
                     is_at_recovery,
-                    late_floor,
-                    is_late,
                     has_conflict,
                     has_answer,
                     run_epoch,
@@ -344,19 +337,13 @@ fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
     let newest = file.as_ref().and_then(|file| file.newest());
     // An order is in the log before it is in the vote file, and may have given up what that calls saved.
     let is_overruled = anchors.iter().any(|it| it.body.id.era > newest.map_or(0, |newest| newest.body.id.era));
-    // So may a handover, if that was saved beyond a recovery's floor.
-    let late = |saved: &Checkpoint| newest.filter(|newest| is_beyond_floor(&newest.body, saved));
-    let is_outdated =
-        |saved: &Checkpoint| late(saved).is_some_and(|own| anchors.iter().any(|it| it.body.id > own.body.id));
-    let saved = file.as_ref().and_then(|file| file.saved()).filter(|saved| !is_overruled && !is_outdated(saved));
+    // A file of format 4 may name a checkpoint beyond the floor of an order.
+    let is_kept = |saved: &Checkpoint| newest.is_some_and(|it| saved.rank.epoch <= it.body.floor.rank.epoch);
+    let saved = file.as_ref().and_then(|file| file.saved()).filter(|saved| !is_overruled && is_kept(saved));
     anchors.extend(newest.cloned());
     let seals = disk::stored_seals(folder, charter).into_iter();
     let states = seals.filter_map(|seal| seal.map_err(|error| errors.push(error)).ok()).collect();
     (OwnDisk { anchors, saved, states }, errors)
-}
-
-fn is_beyond_floor(anchor: &AnchorBody, saved: &Checkpoint) -> bool {
-    anchor.id.era > 0 && saved.rank.epoch > anchor.floor.rank.epoch
 }
 
 async fn undialable_network(
@@ -421,15 +408,14 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         Some(name) => SealName::of(seal.hash()) == name,
         None => anchor.tier(seal) > Tier::BelowFloor || anchor.past.iter().any(|past| past.seal == seal.hash()),
     });
-    let late_floor = saved.filter(|saved| is_beyond_floor(anchor, saved)).map(|saved| saved.rank);
-    states.sort_by_key(|seal| (late_floor.is_some_and(|late| seal.has_behind_it(late)), anchor.merit(seal)));
+    states.sort_by_key(|seal| anchor.merit(seal));
     let read = |seal: Seal| disk::read_state(folder, &charter, &seal).map(|state| Some(seal).zip(state)).transpose();
     let (seal, state) = states.into_iter().rev().find_map(read).ok_or_else(nothing)?.map_err(FetchError::Unreadable)?;
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
     let (is_current, has_conflict, has_answer) = (false, false, false);
-    let (era, is_late) = (anchor.id.era, late_floor == Some(seal.rank()));
+    let era = anchor.id.era;
     Ok(Fetched {
         charter,
         seal,
@@ -438,8 +424,6 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
         is_newest,
         is_current,
         is_at_recovery: false,
-        late_floor,
-        is_late,
         has_conflict,
         has_answer,
         run_epoch,

@@ -50,8 +50,8 @@ mod visit;
 
 pub use action::{Action, JobId, PileId, Work};
 pub use anchor::{
-    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Descent, FileId, InvitationId, Nonce,
-    Order, PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters,
+    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, FileId, InvitationId, Nonce, Order,
+    PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters,
 };
 pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use charter::{Charter, Clauses, Staleness};

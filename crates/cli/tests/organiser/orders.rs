@@ -347,8 +347,8 @@ fn a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_i
 }
 
 #[test]
-fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_rollback() {
-    let (run, [first, ada, ben], trainer, steps) = swarm("");
+fn what_is_saved_while_a_forced_recovery_is_on_its_way_stays_in_exports_and_on_disks() {
+    let (run, [first, _ada, ben], trainer, steps) = swarm("");
     name_in_office(&run, &first);
     let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
     visit.verify(Wish::Best);
@@ -358,7 +358,8 @@ fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_r
     let id = order.body.id;
     drop(visit);
     let later = save_beyond(&run, &trainer, steps + 4, &["first", "ada", "ben"]);
-    let epoch = run.anchor("first").floor.rank.epoch;
+    let seal = run.anchor("first").floor.rank.seal;
+    run.succeed("export model.safetensors --dir first");
     // The rest are no quorum, so no anchor follows the order.
     drop(ben);
     let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
@@ -367,24 +368,11 @@ fn what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_until_a_r
     drop(visit);
     ["first", "ada"].into_iter().for_each(|name| eventually("the order", || (run.anchor(name).id == id).then_some(())));
 
-    let cleo = format!("--invitation {}", run.invite("cleo", &first));
-    for options in [cleo.clone(), format!("{cleo} --epoch {epoch}"), "--dir ada --offline".into()] {
-        let said = run.succeed(&format!("export model.safetensors {options}"));
-        assert_eq!(run.exported_steps(), later, "{said}");
-        assert!(said.contains("a saved checkpoint") && said.contains("may go on without this"), "{said}");
+    run.attempt("export model.safetensors --dir first").assert_refused("which is later than");
+    for options in ["--dir first", "--dir ada --offline"] {
+        let said = run.succeed(&format!("export model.safetensors {options} --seal {seal:.16}"));
+        assert!(run.exported_steps() == later && said.contains("outside the run's history"), "{said}");
     }
-    let status: serde_json::Value = serde_json::from_str(&run.succeed("status --dir ada --json")).unwrap();
-    assert_eq!(status["saved"], epoch.0, "{status}");
-
-    // One member's word does not do.
-    drop(ada);
-    let said = run.succeed(&format!("export model.safetensors {cleo} --force"));
-    assert!(run.exported_steps() == steps && said.contains(&format!("epoch {epoch} may have been saved")), "{said}");
-    run.attempt(&format!("export model.safetensors {cleo} --epoch {epoch}")).assert_refused("unconfirmed with --seal");
-
-    run.succeed(&format!("rollback --to {} --dir office --yes --force", request.0.floor.rank.epoch));
-    let said = run.succeed("export model.safetensors --dir first");
-    assert!(run.exported_steps() == steps && !said.contains("may have been saved"), "{said}");
 }
 
 #[test]

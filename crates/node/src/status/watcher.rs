@@ -169,7 +169,7 @@ impl Watcher {
     /// Takes an epoch that the protocol has announced. No other is ever shown as this peer's.
     pub(crate) fn announce(&mut self, seal: &Seal, assurance: Assurance, peer: &Peer) {
         if self.settings.keeps_status {
-            self.board.backing().follow(peer.anchors().newest(), peer.anchors().late_saved());
+            self.board.backing().follow(peer.anchors().newest());
             self.board.backing().announce(Moment::now(), seal, assurance);
             self.present.waits_for = None;
             self.post();
@@ -216,7 +216,7 @@ impl Watcher {
     /// Follows what is backed and saved, and what the peer waits for.
     fn assure(&mut self, now: Time, peer: &Peer, snapshot: &Snapshot) {
         let anchor = peer.anchors().newest();
-        self.board.backing().follow(anchor, peer.anchors().late_saved());
+        self.board.backing().follow(anchor);
         self.board.backing().look(Moment::now(), snapshot.assurance);
         self.look_back(peer, snapshot);
         if self.ledger.saved() != snapshot.assurance.saved {

@@ -111,10 +111,6 @@ pub enum Tier {
     HasHead,
     /// The anchor is fresh, and this is the branch that its voters were on.
     Vouched,
-    /// The anchor is a recovery, and this branch has a later floor of the voters whom that overruled.
-    HasLateFloor,
-    /// The same, and it has the recovery's head too.
-    HasLateFloorAndHead,
 }
 
 /// What the organiser orders when the voters cannot go on, or should not.
@@ -376,7 +372,7 @@ pub enum Proof {
     Votes(Certificate),
     /// The founder has signed that this handover is in its log. That is a *shortcut*, which only an empty log takes.
     Founder(Signature),
-    /// None: it was an anchor or a lock of this ballot when an order came. A peer keeps it on its own disk, for its floor.
+    /// None. Folders of format 4 hold such records, which are skipped when they are read.
     Overruled(Ballot),
 }
 

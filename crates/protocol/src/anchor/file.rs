@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::body::{Anchor, AnchorId};
 use super::voters::{FileId, Voter};
-use super::votes::{Lock, Votes};
+use super::votes::Votes;
 use crate::action::{JobId, Work};
 use crate::branch::Checkpoint;
 use crate::checkpoints::Records;
@@ -56,7 +56,7 @@ impl VoteFile {
         self.newest.as_ref()
     }
 
-    /// The newest checkpoint that its peer knew to be saved. After a recovery it may be beyond the floor.
+    /// The newest checkpoint that its peer knew to be saved.
     pub fn saved(&self) -> Option<Checkpoint> {
         self.saved
     }
@@ -132,7 +132,6 @@ impl FileWriter {
             VoteFile { id, former: listed(cx, Some(copy.id)).or(listed(cx, copy.former)), is_copy: false, ..copy }
         });
         cx.anchors.restore_saved(wanted.still_saved(cx));
-        wanted.newest.iter().for_each(|newest| cx.anchors.carry_over_saved(wanted.saved, &newest.body));
         synced.iter().for_each(|file| cx.note(Note::VoteFile(file.id)));
         let mut writer = Self {
             wanted,
@@ -185,10 +184,7 @@ impl FileWriter {
 
     /// The newest saved checkpoint that the disk knows of, unless a later order may have given it up.
     pub fn saved(&self, cx: &Context) -> Option<Checkpoint> {
-        let (file, log) = (self.synced.as_ref()?, &cx.anchors);
-        // The disk may be a checkpoint behind when a recovery comes.
-        let leads_to_late = |it: &Checkpoint| log.late_saved().and(log.overruled()).is_some_and(|old| old.keeps(it));
-        file.saved.filter(|it| Some(*it) == log.last_saved() || leads_to_late(it)).or(file.still_saved(cx))
+        self.synced.as_ref()?.still_saved(cx)
     }
 
     pub fn is_failing(&self) -> bool {
@@ -211,12 +207,7 @@ impl FileWriter {
     }
 
     pub fn on_new_anchor(&mut self, cx: &mut Context) {
-        if let Some(before) = &self.wanted.newest {
-            cx.anchors.overrule_anchor(before);
-            let moves_floor = |lock: &&Lock| lock.body.floor != before.body.floor;
-            self.wanted.votes.lock().filter(moves_floor).into_iter().for_each(|lock| cx.anchors.overrule_lock(lock));
-        }
-        let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.last_saved());
+        let (newest, saved) = (Some(cx.anchors.anchor().clone()), cx.anchors.saved());
         let records = std::mem::take(&mut self.wanted.records);
         let former = listed(cx, self.wanted.former);
         let is_alone = matches!(cx.anchors.voters().list(), [only] if only.peer == cx.me.id.key);
@@ -224,8 +215,6 @@ impl FileWriter {
     }
 
     pub fn advance(&mut self, cx: &mut Context) {
-        // One that was in doubt when the anchor came may have been confirmed since.
-        self.wanted.saved = cx.anchors.late_saved().or(self.wanted.saved);
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
         // Only a write that succeeds ends a failure, so one is made even if nothing is left to change.
         let is_due = self.is_failing() || self.synced.as_ref() != Some(&self.wanted);

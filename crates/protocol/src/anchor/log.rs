@@ -1,6 +1,5 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
-mod late_floor;
 mod shortcut;
 
 use std::sync::Arc;
@@ -8,12 +7,11 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-pub use self::late_floor::{Descent, LateFloor};
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
-use super::body::{Anchor, AnchorBody, AnchorId, Proof};
+use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
 use super::voters::Voters;
 use super::votes::Phase;
-use crate::branch::Checkpoint;
+use crate::branch::{Checkpoint, Rank};
 use crate::charter::Charter;
 use crate::ids::{PeerKey, RoundId};
 use crate::keys::Verifier;
@@ -58,7 +56,7 @@ pub struct AnchorLog {
     shortcut: Option<Anchor>,
     /// The latest genuine shortcut that it has been shown.
     outrun_by: AnchorId,
-    /// The shortcuts, the handovers from a gap and the overruled anchors that are not yet on the disk.
+    /// The shortcuts and the handovers from a gap that are not yet on the disk.
     pub(super) unwritten: Vec<Anchor>,
     newest: Anchor,
     /// When that was made, if this peer has been told.
@@ -66,12 +64,6 @@ pub struct AnchorLog {
     saved: Option<Checkpoint>,
     /// What the newest anchor said when the last order came.
     overruled: Option<Arc<AnchorBody>>,
-    /// While the newest anchor is an order, the latest floor from before it that this peer knows of.
-    late: Option<LateFloor>,
-    /// The checkpoint beyond a recovery's floor that was `saved` until that came. It is never a peer's word.
-    late_saved: Option<Checkpoint>,
-    /// What was known of that before the newest anchor. It stays if that has put the checkpoint in doubt. It is not stored.
-    descent: Option<Descent>,
 }
 
 impl AnchorLog {
@@ -93,9 +85,6 @@ impl AnchorLog {
             made_at: None,
             saved: None,
             overruled: None,
-            late: None,
-            late_saved: None,
-            descent: None,
         }
     }
 
@@ -137,6 +126,20 @@ impl AnchorLog {
     /// The newest checkpoint that an anchor with three holders' receipts is known to have named.
     pub fn saved(&self) -> Option<Checkpoint> {
         self.saved
+    }
+
+    /// How a branch that ends in `seal` agrees with the newest anchor.
+    pub fn tier(&self, seal: &Seal) -> Tier {
+        self.newest().tier(seal)
+    }
+
+    /// Orders the states that a peer might go on from.
+    pub fn merit(&self, seal: &Seal) -> (Tier, Rank) {
+        self.newest().merit(seal)
+    }
+
+    pub(crate) fn lacks_head(&self, seal: &Seal) -> bool {
+        self.tier(seal) < Tier::HasHead
     }
 
     /// Adds an anchor that is later than the newest, if it is genuine. False if it is not later.
@@ -233,7 +236,6 @@ impl AnchorLog {
     }
 
     fn push(&mut self, anchor: Anchor) {
-        let was_saved = self.late_saved.take().or(self.saved);
         if anchor.body.is_order() {
             self.handovers.clear();
             (self.has_gap, self.shortcut) = (false, None);
@@ -247,11 +249,7 @@ impl AnchorLog {
         if anchor.saves() {
             self.saved = Some(anchor.body.floor);
         }
-        self.late.take_if(|_| !anchor.body.is_order());
-        (self.made_at, self.descent) = (None, None);
-        let before = std::mem::replace(&mut self.newest, anchor);
-        self.overrule_anchor(&before);
-        self.carry_over_saved(was_saved, &before.body);
+        (self.newest, self.made_at) = (anchor, None);
     }
 
     /// The handovers that are later than `id`, and than any gap.

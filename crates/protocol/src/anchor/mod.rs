@@ -35,7 +35,7 @@ pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
-pub use self::log::{AnchorError, AnchorLog, Descent, LateFloor};
+pub use self::log::{AnchorError, AnchorLog};
 pub(crate) use self::nonces::Challenge;
 pub use self::nonces::Nonce;
 pub use self::resignations::Resignation;

@@ -123,7 +123,7 @@ fn is_worth_it(cx: &Context, replica: &Replica, end: &Seal) -> bool {
 
 /// Whether a quorum is going on, and this branch has all that it has anchored.
 pub(super) fn has_fresh_head(cx: &Context, seal: &Seal) -> bool {
-    cx.anchors.age(cx.now).is_some() && cx.anchors.has_head_and_late_floor(seal)
+    cx.anchors.age(cx.now).is_some() && !cx.anchors.lacks_head(seal)
 }
 
 impl Checkpoints {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::anchor::{
-    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, LateFloor, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT,
-    MAX_VOTERS, Nonce, Resignation,
+    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS, Nonce,
+    Resignation,
 };
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
@@ -38,8 +38,6 @@ pub enum AnchorMessage {
     Earlier(#[serde(deserialize_with = "bounded::list::<MAX_EARLIER_SENT, _, _, _>")] Vec<Anchor>),
     /// A guest that has just started, to those who may lead: it would like the next anchor to name this.
     Nonce(Nonce),
-    /// Between a recovery and the next anchor: the old voters had come as far as this.
-    LateFloor(LateFloor),
 }
 
 /// See [`AnchorMessage::Resigned`].

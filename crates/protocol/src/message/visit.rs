@@ -69,11 +69,9 @@ pub struct Holdings {
     pub age: Option<Millis>,
     /// Whether it may have voted for a next anchor that moves the floor or changes the voters. Others may have that anchor.
     pub has_open_vote: bool,
-    /// The newest checkpoint that it knows to be saved. After a recovery this may be beyond the floor.
+    /// The newest checkpoint that it knows to be saved.
     pub saved: Option<Checkpoint>,
-    /// A later floor than its anchor's, if that is a recovery and has overruled one. It may have been saved.
-    pub late_floor: Option<Rank>,
-    /// The seal whose state it is at, and how that agrees with its anchor and the late floor.
+    /// The seal whose state it is at, and how that agrees with its anchor.
     pub held: Option<(Tier, Rank)>,
     /// Whether its disk may yet turn out to hold a better state than that.
     pub is_reading: bool,

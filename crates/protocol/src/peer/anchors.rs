@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use super::hails::ASK_GAP;
 use super::{Life, Peer};
-use crate::anchor::{
-    ANCHOR_DELAY, Anchor, AnchorError, AnchorId, LateFloor, MAX_ANCHORS_SENT, Position, Proof, Witnesses,
-};
+use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof, Witnesses};
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
@@ -20,7 +18,6 @@ const REFUSED_FOR: Duration = ms(30_000);
 impl Peer {
     /// Votes and leads, while it is in a round that works. As a guest that has yet to answer, it asks to be named.
     pub(super) fn make_anchors(&mut self) {
-        self.cx.anchors.confirm_late_saved(self.replica.tip());
         let (may_vote, works) = (self.is_ready() && !self.withholds_vote(), self.turnout().is_some());
         // A seat from before it last woke shows no more than none.
         let is_unlisted = |round: &Round| round.seat.is_none_or(|seat| round.plan.card(seat).wakes != self.cx.wakes);
@@ -80,7 +77,6 @@ impl Peer {
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
-            AnchorMessage::LateFloor(late) => self.on_late_floor(from, late),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);
@@ -140,7 +136,7 @@ impl Peer {
         }
     }
 
-    /// Sends a peer the anchors after `theirs`, if there are any, and the late floor.
+    /// Sends a peer the anchors after `theirs`, if there are any.
     pub(super) fn send_anchors(&mut self, to: PeerId, theirs: AnchorId) {
         let log = &self.cx.anchors;
         let anchors = log.shortest_news_for(theirs);
@@ -151,22 +147,6 @@ impl Peer {
             if passes_shortcut {
                 self.send_shortcut(to);
             }
-        }
-        self.send_late_floor(to);
-    }
-
-    /// Peers that rank branches by different floors would never come together.
-    pub(super) fn send_late_floor(&mut self, to: PeerId) {
-        if let Some(late) = self.cx.anchors.late_floor() {
-            self.cx.send_anchoring(to.into(), AnchorMessage::LateFloor(late));
-        }
-    }
-
-    fn on_late_floor(&mut self, from: PeerId, theirs: LateFloor) {
-        if self.cx.anchors.hear_late_floor(theirs) {
-            self.next_to_hear(from).into_iter().for_each(|receiver| self.send_late_floor(receiver));
-        } else if let Some(ours) = self.cx.anchors.late_floor_after(theirs) {
-            self.cx.send_anchoring(from.into(), AnchorMessage::LateFloor(ours));
         }
     }
 
@@ -180,8 +160,8 @@ impl Peer {
         let (before, is_full) = (self.cx.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let Some(last) = anchors.last().map(|anchor| anchor.body.id) else { return };
         let (was_fresh, shortcut) = (self.cx.anchors.age(self.cx.now).is_some(), self.cx.anchors.shortcut_id());
-        let (tip, signer) = (self.replica.tip(), &*self.cx.signer);
-        let accept = |it: Anchor| self.cx.anchors.accept_at(tip, it.clone(), signer).map(drop).map_err(|why| (why, it));
+        let signer = &*self.cx.signer;
+        let accept = |it: Anchor| self.cx.anchors.accept(it.clone(), signer).map(drop).map_err(|why| (why, it));
         let outcome = anchors.into_iter().try_for_each(accept);
         if self.cx.anchors.id() > before {
             // The age is only the sender's word, and a stale anchor lets any longer branch in. So a peer that has been

@@ -156,13 +156,7 @@ impl Peer {
         let others_lack = self.clearance.others_lack.filter(|_| is_at_rest && waits.is_none());
         self.clearance.names_others_wait = others_lack.is_some();
         let waits = waits.or(others_lack);
-        // What a recovery does not name is kept only by the branches that have it.
-        let (log, tip) = (&self.cx.anchors, self.replica.tip());
-        let is_kept = |it: &Checkpoint| match log.late_saved() {
-            Some(late) if late == *it => log.has_late_saved(tip),
-            late => late.is_none() || tip.has_behind_it(it.rank),
-        };
-        let saved = self.anchoring.saved(&self.cx).filter(is_kept);
+        let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
             self.cx.note(Note::ToldSaved { epoch: saved.rank.epoch, state: saved.state });

@@ -13,8 +13,6 @@ pub(super) struct Download {
     pub seal: Seal,
     /// That of the anchor by which the state was chosen.
     pub era: u64,
-    /// Whether it was chosen as a checkpoint that was saved beyond a recovery's floor.
-    pub is_late: bool,
     /// Only chunks that match the seal, and none unless it `keeps` them.
     pub chunks: BTreeMap<u32, Payload>,
     keeps: bool,
@@ -30,7 +28,7 @@ pub(super) struct Download {
 impl Download {
     pub fn new(seal: Seal, era: u64, wanted: &[u32], keeps: bool) -> Self {
         let missing = wanted.iter().copied().collect();
-        Self { seal, era, is_late: false, chunks: BTreeMap::new(), keeps, bytes: 0, missing, lenders: BTreeMap::new() }
+        Self { seal, era, chunks: BTreeMap::new(), keeps, bytes: 0, missing, lenders: BTreeMap::new() }
     }
 
     pub fn is_done(&self) -> bool {

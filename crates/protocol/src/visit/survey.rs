@@ -8,9 +8,7 @@ use std::time::Duration;
 use super::lender::{MAX_ADDRESSES, MAX_STORED};
 use super::wish::Arrival;
 use crate::action::Action;
-use crate::anchor::{
-    ANCHOR_DELAY, ANCHOR_EVERY, AnchorError, AnchorId, AnchorLog, Descent, MAX_ANCHORS_SENT, Tier, Voter,
-};
+use crate::anchor::{ANCHOR_DELAY, ANCHOR_EVERY, AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
 use crate::branch::Rank;
 use crate::ids::{Contact, Epoch, PeerId, PeerKey};
 use crate::keys::{Passes, Verifier};
@@ -53,15 +51,6 @@ struct Source {
     asked_for_anchors_at: Time,
 }
 
-/// A checkpoint that a peer has called saved.
-#[derive(Clone, Copy)]
-pub(super) struct Claim {
-    era: u64,
-    pub saved: Rank,
-    /// If it was saved late, the last anchored head at which that peer still said so.
-    pub descent: Option<Descent>,
-}
-
 /// A log that takes many messages. Each is large, so one peer is asked for them, and now and then another in case that
 /// is quicker.
 struct LongLog {
@@ -86,8 +75,8 @@ pub(super) struct Survey {
     liars: BTreeSet<PeerKey>,
     /// Whether a peer has shown a genuine anchor that conflicts with the log. Neither is then known to be the newest.
     pub has_conflict: bool,
-    /// The newest checkpoint that each peer has called saved. It stays when the peer goes.
-    claims: BTreeMap<PeerKey, Claim>,
+    /// The newest checkpoint that each peer has called saved, after its era. It stays when the peer goes.
+    claims: BTreeMap<PeerKey, (u64, Rank)>,
     /// When it was first ticked. Checking a long log from the disk comes before that.
     began: Option<Time>,
     long_log: Option<LongLog>,
@@ -225,9 +214,9 @@ impl Survey {
         self.is_complete() && (self.confirmed.is_some() || !self.is_fresh() || self.has_conflict || has_waited)
     }
 
-    /// The checkpoints that peers have called saved since the last order, or have named as its late floor.
-    pub fn claims(&self) -> impl Iterator<Item = Claim> {
-        self.claims.values().filter(|claim| claim.era >= self.anchors.id().era).copied()
+    /// The checkpoints that peers have called saved since the last order.
+    pub fn claims(&self) -> impl Iterator<Item = Rank> {
+        self.claims.values().filter(|(era, _)| *era >= self.anchors.id().era).map(|&(_, saved)| saved)
     }
 
     /// Has the survey count as incomplete until everybody has had the time to answer again.
@@ -310,15 +299,10 @@ impl Survey {
             self.compare(from, holdings.anchor, last, outcome);
         }
         self.answered_at.get_or_insert(self.now);
-        let saved = holdings.late_floor.or(holdings.saved.map(|saved| saved.rank));
+        let saved = holdings.saved.map(|saved| saved.rank);
         if let Some(saved) = saved.filter(|_| self.claims.len() < MAX_ADDRESSES_KEPT) {
-            let claim = Claim { era: holdings.anchor.era, saved, descent: None };
-            let known = self.claims.entry(from.key).or_insert(claim);
-            if (claim.era, saved) > (known.era, known.saved) {
-                *known = claim;
-            }
-            let late = holdings.saved.filter(|it| it.rank == known.saved && holdings.anchor == self.anchors.id());
-            known.descent = late.and_then(|late| self.anchors.newest().late_descent(late)).or(known.descent);
+            let known = self.claims.entry(from.key).or_default();
+            *known = (holdings.anchor.era, saved).max(*known);
         }
         // An anchor's age leaves out the time that it spent on its way.
         let age = holdings.age.filter(|_| holdings.anchor == self.anchors.id()).map(|it| it.get() + ANCHOR_DELAY);

@@ -16,7 +16,6 @@ use crate::transfer::Uplink;
 use crate::*;
 
 mod in_time;
-mod late_floor;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {
@@ -40,9 +39,6 @@ struct Script {
     anchors: Vec<Anchor>,
     is_fresh: bool,
     has_open_vote: bool,
-    late_floor: Option<Rank>,
-    /// The checkpoint beyond a recovery's floor that it says it saw be saved.
-    late_saved: Option<Checkpoint>,
     conduct: Conduct,
 }
 
@@ -86,16 +82,7 @@ fn anchors(saved: &[usize]) -> Vec<Anchor> {
 fn script(tip: usize, stored: &[usize], conduct: Conduct) -> Script {
     let (seals, anchors) = (history(), anchors(&[1][..tip.min(1)]));
     let stored = stored.iter().map(|&epoch| seals[epoch].clone()).collect();
-    Script {
-        seals: seals[..=tip].into(),
-        stored,
-        anchors,
-        is_fresh: false,
-        has_open_vote: false,
-        late_floor: None,
-        late_saved: None,
-        conduct,
-    }
+    Script { seals: seals[..=tip].into(), stored, anchors, is_fresh: false, has_open_vote: false, conduct }
 }
 
 fn honest(tip: usize, stored: &[usize]) -> Script {
@@ -135,9 +122,7 @@ impl Script {
                             .stored
                             .last()
                             .map(|seal| seal.checkpoint())
-                            .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved)
-                            .or(self.late_saved),
-                        late_floor: self.late_floor,
+                            .filter(|_| tip.epoch.0 == 9 || self.conduct == Conduct::CallsItsLastSaved),
                         age: None,
                         has_open_vote: self.has_open_vote,
                         held: Some(newest.merit(tip)),

@@ -2,7 +2,6 @@
 //! then gives [`orders`].
 
 mod choice;
-mod late_floor;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -177,11 +176,9 @@ impl Visitor {
             Some(Wish::Seal(_)) => self.is_anchored(&seal.rank()),
             _ => seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some(),
         };
-        let (era, late_floor) = (self.survey.anchors.id().era, self.late_floors().max());
-        let chosen_late = self.download.as_ref().is_some_and(|it| it.is_late && it.seal.rank() == seal.rank());
-        let was_late = chosen_late && self.is_late_still_right(&seal) || self.late_saved() == Some(seal.rank());
-        // The new voters' word for their floor says nothing of what the old ones have saved.
-        let is_sure = self.survey.is_fresh() && !self.survey.has_conflict && late_floor.is_none();
+        let (era, first, newest) =
+            (self.survey.anchors.id().era, self.survey.anchors.first(), self.survey.anchors.newest());
+        let is_sure = self.survey.is_fresh() && !self.survey.has_conflict;
         let confirmed = self.survey.confirmed.filter(|it| it.0 == era && is_sure);
         let is_newest = match self.wish {
             Some(Wish::Newest) => self.newest_states().all(|(_, (_, theirs))| theirs.closed <= seal.closed),
@@ -189,11 +186,9 @@ impl Visitor {
         };
         StateCopy {
             is_newest,
-            is_saved: was_late || is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
+            is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
-            is_at_recovery: self.is_at_recovery(),
-            late_floor,
-            is_late: was_late && self.is_beyond_recovery(&seal.rank()),
+            is_at_recovery: first.is_order() && !first.is_rollback() && newest.floor == first.floor,
             has_conflict: self.survey.has_conflict,
             has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
@@ -266,9 +261,7 @@ impl Visitor {
         let seal = &seals[seals.len() - 1];
         if self.download.is_none() && self.asked.get(&from).is_some_and(|&asked| self.is_as_asked(asked, &seals)) {
             let era = self.survey.anchors.id().era;
-            let mut download = Download::new(seal.clone(), era, &self.wanted.0, self.wanted.1);
-            download.is_late = self.late_saved() == Some(seal.rank());
-            self.download = Some(download);
+            self.download = Some(Download::new(seal.clone(), era, &self.wanted.0, self.wanted.1));
             self.downloads += 1;
             (self.progress_at, self.lent_at) = (self.survey.now, self.survey.now);
             // The others are asked at once, while they still have it.

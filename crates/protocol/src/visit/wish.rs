@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use crate::anchor::Anchor;
-use crate::branch::{Checkpoint, Rank};
+use crate::branch::Checkpoint;
 use crate::charter::Charter;
 use crate::ids::{Epoch, PeerKey, SealName};
 use crate::keys::{Passes, Verifier};
@@ -42,7 +42,7 @@ pub struct OwnDisk {
 /// Which state a visitor wants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wish {
-    /// The newest anchor's floor, or what was saved beyond that while a recovery was on its way.
+    /// The newest anchor's floor.
     Saved,
     /// The floor, or the past floor, of this epoch.
     Epoch(Epoch),
@@ -73,10 +73,6 @@ pub struct StateCopy {
     /// Whether the floor is still the one that a recovery has named. A later checkpoint may have been saved before that,
     /// though nobody in reach remembers it.
     pub is_at_recovery: bool,
-    /// While the floor is a recovery's, the latest checkpoint beyond it that anybody says may have been saved.
-    pub late_floor: Option<Rank>,
-    /// Whether it is beyond that floor and was saved. The new voters may yet go on without it.
-    pub is_late: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
     pub has_conflict: bool,
     /// Whether any peer has answered. If not, all that is known comes from the [`OwnDisk`].
@@ -101,12 +97,6 @@ pub enum VisitError {
     TooFewVoters { epoch: Epoch, voters: usize },
     #[error("no checkpoint is saved yet: the run is at epoch {epoch}, and makes one every {every} epochs")]
     NoneSavedYet { epoch: Epoch, every: u64 },
-    #[error(
-        "epoch {epoch} may have been saved before a recovery that does not name it, but that is not confirmed here"
-    )]
-    LateFloor { epoch: Epoch, seal: SealName },
-    #[error("epoch {epoch} is beyond the floor of a recovery, and its voters have yet to say what is kept of that")]
-    BeforeLateFloor { epoch: Epoch },
     #[error("no checkpoint of epoch {epoch} is kept, and {}", list(in_reach))]
     NotKept { epoch: Epoch, in_reach: Vec<Epoch> },
     #[error("no peer in reach has sent a sound copy of the checkpoint of epoch {epoch}, and {}", list(in_reach))]

@@ -115,12 +115,10 @@ impl AnchorLog {
     }
 
     /// Adds the handovers and shortcuts that this peer accepted in earlier lives, in the order in which it wrote them.
-    pub(in crate::anchor) fn restore_all(&mut self, written: Vec<Anchor>) {
-        let (overruled, mut written): (Vec<_>, Vec<_>) =
-            written.into_iter().partition(|it| matches!(it.proof, Proof::Overruled(_)));
+    pub(in crate::anchor) fn restore_all(&mut self, mut written: Vec<Anchor>) {
+        written.retain(|it| !matches!(it.proof, Proof::Overruled(_)));
         written.iter().for_each(|anchor| _ = self.restore(anchor.clone()));
         self.unwritten.clear();
-        self.restore_late_floor(&overruled);
         written.sort_by_key(|anchor| anchor.body.id);
         if let Some(mut wanted) = self.gap_before().map(AnchorBody::hash) {
             let mut earlier = Vec::new();

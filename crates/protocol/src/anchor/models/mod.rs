@@ -8,7 +8,6 @@ mod cuts;
 mod handovers;
 mod keeping;
 mod lasting;
-mod overruling;
 mod receipts;
 mod succession;
 

@@ -45,10 +45,10 @@ impl Visitor {
         said.filter(|rank| self.is_anchored(rank)).chain(self.saved()).max_by_key(|rank| rank.closed)
     }
 
-    /// Whether a state is anchored, was saved beyond a recovery's floor, or is the very one that the user has named.
+    /// Whether a state is anchored or is the very one that the user has named.
     fn is_allowed(&self, state: &Rank) -> bool {
         let is_named = self.wish == Some(Wish::Seal(SealName::of(state.seal)));
-        self.is_anchored(state) || is_named || self.late_saved() == Some(*state)
+        self.is_anchored(state) || is_named
     }
 
     /// Those of them that a peer in reach, or the visitor's own disk, is said to have.
@@ -62,10 +62,6 @@ impl Visitor {
     pub(super) fn target(&self) -> Option<Rank> {
         let floor = Some(self.survey.anchors.newest().floor.rank).filter(|floor| floor.closed > 0);
         match self.wish? {
-            // A recovery may have given that one up on purpose, so it is not waited for.
-            Wish::Saved if let Some(late) = self.late_saved().filter(|late| self.in_reach().contains(late)) => {
-                Some(late)
-            }
             // A floor that is not saved yet may have no holder in reach.
             Wish::Saved => floor.filter(|floor| self.in_reach().contains(floor)).or(self.said_to_be_saved()).or(floor),
             // Not all of a past floor's rank is anchored, so a liar can list it under a false one. Then the two take turns.
@@ -150,9 +146,6 @@ impl Visitor {
         match self.wish {
             Some(Wish::Newest | Wish::Best) if is_same_era && self.survey.is_fresh() => true,
             Some(Wish::Newest | Wish::Best) => anchor.tier(seal) >= self.lowest_tier(),
-            Some(Wish::Saved | Wish::Epoch(_)) if self.download.as_ref().is_some_and(|it| it.is_late) => {
-                self.is_late_still_right(seal)
-            }
             _ => is_same_era || self.is_allowed(&seal.rank()),
         }
     }
@@ -176,30 +169,16 @@ impl Visitor {
             epochs.into_iter().filter(|&epoch| epoch != except).collect()
         };
         let no_lender = |epoch| VisitError::NoLender { epoch, in_reach: in_reach(epoch) };
-        let late = |rank: Rank| match self.late_saved() == Some(rank) && !self.in_reach().contains(&rank) {
-            true => no_lender(rank.epoch),
-            false => VisitError::LateFloor { epoch: rank.epoch, seal: SealName::of(rank.seal) },
-        };
         match self.wish? {
             _ if self.survey.is_outrun() => is_up.then_some(VisitError::LogOutOfReach),
             Wish::Saved => match self.download.as_ref().map(|download| download.seal.rank()).or(target) {
                 Some(rank) => is_up.then(|| no_lender(rank.epoch)),
-                None if let Some(rank) = self.late_floors().max() => {
-                    self.survey.has_searched_widely().then(|| late(rank))
-                }
                 None => self.survey.has_settled().then(|| self.nothing_saved()),
             },
             Wish::Epoch(epoch) if self.download.is_some() || target.is_some() => is_up.then(|| no_lender(epoch)),
             Wish::Epoch(epoch) => self.survey.has_searched_widely().then(|| {
                 let is_kept = anchor.floor.rank.epoch == epoch || anchor.past.iter().any(|past| past.epoch == epoch);
-                // The checkpoints between the two floors were saved too, if the late one was.
-                let beyond = self.late_floors().filter(|late| late.epoch >= epoch && epoch > anchor.floor.rank.epoch);
-                match beyond.min() {
-                    _ if is_kept => no_lender(epoch),
-                    Some(rank) if rank.epoch == epoch => late(rank),
-                    Some(_) => VisitError::BeforeLateFloor { epoch },
-                    None => VisitError::NotKept { epoch, in_reach: in_reach(epoch) },
-                }
+                if is_kept { no_lender(epoch) } else { VisitError::NotKept { epoch, in_reach: in_reach(epoch) } }
             }),
             Wish::Seal(name) => {
                 let is_absent = self.download.is_none() && target.is_none() && self.survey.has_searched_widely();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Visitor;
-use crate::anchor::{Anchor, AnchorBody, AnchorId, Descent, Order, Tier, Voter, Voters};
+use crate::anchor::{Anchor, AnchorBody, AnchorId, Order, Tier, Voter, Voters};
 use crate::branch::Rank;
 use crate::ids::{Epoch, PeerId, SealName};
 use crate::message::Message;
@@ -272,14 +272,7 @@ impl Visitor {
             false if saved.closed < order.floor.rank.closed && !seal.lineage.reaches_back_to(saved.epoch) => false,
             false => !(seal.has_behind_it(*saved) || is_kept(*saved)),
         };
-        // The lineage may have forgotten one that was saved late. A peer's word for its descent settles only its own claim.
-        let is_carried = |descent: Descent| {
-            !order.is_rollback()
-                && (self.goes_on(draft) && descent.leads_to(order.head)
-                    || order.head == seal.rank() && descent.is_behind(seal))
-        };
-        let claimed = survey.claims().filter(|claim| !claim.descent.is_some_and(is_carried)).map(|claim| claim.saved);
-        let claimed = claimed.filter(|saved| !self.is_anchored(saved) && is_lost(saved));
+        let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
         Stakes {
             given_up: claimed.chain(floor).map(|saved| saved.epoch).max(),
             undoes_rollback,
