@@ -19,7 +19,7 @@ const MAX_INVITATION_BYTES: u64 = 16 << 10;
 
 #[derive(Args)]
 pub struct Command {
-    /// The volunteer, as all members will see them. Inviting a name again gives the same invitation, unless that was revoked
+    /// The volunteer, as all members will see them. Each needs a name of their own: inviting a name again renews its invitation
     name: Name,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -65,7 +65,8 @@ impl Command {
             _ => Office::invite,
         };
         // Each further turn takes a revocation that the key has signed.
-        let invitation = loop {
+        let (invitation, is_renewal) = loop {
+            let is_renewal = office.has_invited(&self.name)?;
             let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
             let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
             let found = match find_members(&invitation, &known, &office.revoked()?)? {
@@ -77,11 +78,20 @@ impl Command {
                     continue;
                 }
             };
-            break with_members(invitation, found, known, &office)?;
+            break (with_members(invitation, found, known, &office)?, is_renewal);
         };
         match &self.out {
             Some(file) => keep(file, &invitation, &office)?,
             None => writeln!(io::stdout(), "{invitation}")?,
+        }
+        let advice = format!("To invite somebody else, give them a name of their own, such as \"{} 2\".", self.name);
+        if is_renewal {
+            eprintln!("This is a RENEWAL: {} was invited before, and it has the same secret. {advice}", self.name);
+        } else if !office.knows_all_volunteers()? {
+            eprintln!(
+                "If {} was invited since this folder was copied, this is a RENEWAL with the same secret. {advice}",
+                self.name
+            );
         }
         eprintln!("Send this to {0} privately: whoever has it can join the run as {0}.", self.name);
         if !invitation.volunteer().may_vote {

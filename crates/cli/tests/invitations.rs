@@ -54,6 +54,27 @@ fn is_welcome(invitation: &str) -> bool {
 }
 
 #[test]
+fn inviting_a_name_again_says_that_it_is_a_renewal() {
+    let (home, _peer) = run();
+    let says_renewal = |folder: &Path, arguments: &[&str]| {
+        let output = swarmstep(folder, &[&["invite"], arguments].concat());
+        let message = String::from_utf8_lossy(&output.stderr).into_owned();
+        assert!(output.status.success(), "{message}");
+        message.contains("RENEWAL") && message.contains("To invite somebody else")
+    };
+    let backup = tempdir().unwrap();
+    for file in [KEY_FILE, "charter", "peers", "volunteers"] {
+        fs::copy(home.path().join(file), backup.path().join(file)).unwrap();
+    }
+    assert!(!says_renewal(home.path(), &["alex"]) && !says_renewal(home.path(), &["alex 2"]));
+    assert!(says_renewal(home.path(), &["alex"]) && says_renewal(home.path(), &["alex", "--out", "other.txt"]));
+    assert!(says_renewal(home.path(), &["organiser"]), "the first peer has that name");
+    assert!(says_renewal(backup.path(), &["alex", "--vote"]), "a backup cannot know who was invited since");
+    printed(swarmstep(home.path(), &["revoke", "alex"]));
+    assert!(!says_renewal(home.path(), &["alex"]));
+}
+
+#[test]
 fn a_volunteer_is_invited_revoked_and_invited_anew() {
     let (home, _peer) = run();
     let invite = |name| printed(swarmstep(home.path(), &["invite", name]));

@@ -335,6 +335,11 @@ impl Office {
         Ok(names)
     }
 
+    /// Whether the list has an invitation in this name that is not revoked.
+    pub fn has_invited(&self, name: &Name) -> Result<bool, OfficeError> {
+        Ok(self.standing(name)?.invited.is_some())
+    }
+
     /// Whether an invitation in this name has ever been revoked.
     pub fn has_revoked(&self, name: &Name) -> Result<bool, OfficeError> {
         Ok(self.standing(name)?.revocations > 0)
