@@ -3,11 +3,13 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use swarmstep_tensor::Hash;
+use tracing::{Level, warn};
 
 use super::error::FolderError;
 use super::mark::MARK_FILES;
@@ -99,13 +101,50 @@ pub(super) fn open_stored(path: &Path) -> io::Result<File> {
     })
 }
 
-/// Syncs the folder that lists `path`. Windows has no such call, and there syncing a file commits its new name too.
+/// Syncs the folder that lists `path`. Where that cannot be done, as on Windows and on some network, shared and FUSE
+/// mounts, it syncs the file again under its new name.
 pub fn sync_name(path: &Path) -> io::Result<()> {
     match std::path::absolute(path)?.parent() {
-        Some(folder) if cfg!(unix) => File::open(folder)?.sync_all(),
+        Some(folder) if cfg!(unix) => match File::open(folder).and_then(|folder| folder.sync_all()) {
+            Err(error) if means_folders_cannot_be_synced(&error) => {
+                tell_once_of_unsynced_folder(folder, &error);
+                // Many file systems commit a file's name with the file.
+                if path.is_file() { File::open(path)?.sync_all() } else { Ok(()) }
+            }
+            result => result,
+        },
         _ if path.is_file() => patiently(|| OpenOptions::new().write(true).open(path))?.sync_all(),
         _ => Ok(()),
     }
+}
+
+/// Whether opening or syncing a folder failed because that is not offered there, and not because the disk failed.
+fn means_folders_cannot_be_synced(error: &io::Error) -> bool {
+    #[cfg(unix)]
+    {
+        use rustix::io::Errno;
+        // ACCESS is for a folder that may be written and not listed. macOS answers NOTTY or NOTSUP on network mounts.
+        let not_offered =
+            [Errno::INVAL, Errno::BADF, Errno::NOSYS, Errno::NOTSUP, Errno::OPNOTSUPP, Errno::NOTTY, Errno::ACCESS];
+        Errno::from_io_error(error).is_some_and(|code| not_offered.contains(&code))
+    }
+    #[cfg(not(unix))]
+    {
+        error.kind() == io::ErrorKind::Unsupported
+    }
+}
+
+fn tell_once_of_unsynced_folder(folder: &Path, error: &io::Error) {
+    static TOLD: Once = Once::new();
+    TOLD.call_once(|| {
+        let message = format!(
+            "The file system cannot sync the folder {} ({error}). Files are still synced, but a power cut may undo \
+             the last few that were written there. A local disk is safer.",
+            folder.display()
+        );
+        // Only a running peer prints its log.
+        if tracing::enabled!(Level::WARN) { warn!("{message}") } else { _ = writeln!(io::stderr(), "{message}") }
+    });
 }
 
 /// On Windows, virus scanners and indexers open each new file for a moment, in a way that keeps everyone else off it.
