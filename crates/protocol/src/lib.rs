@@ -51,7 +51,7 @@ mod visit;
 pub use action::{Action, JobId, PileId, Work};
 pub use anchor::{
     Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, FileId, InvitationId, Nonce, Order,
-    PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters,
+    PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters, Warrant, WarrantError,
 };
 pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use charter::{Charter, Clauses, Staleness};

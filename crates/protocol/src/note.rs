@@ -343,6 +343,9 @@ pub enum Refusal {
     /// An anchor is invalid.
     #[error(transparent)]
     Anchor(#[from] crate::anchor::AnchorError),
+    /// A warrant is invalid.
+    #[error(transparent)]
+    Warrant(#[from] crate::anchor::WarrantError),
     /// A seal or a proposal is invalid.
     #[error(transparent)]
     Seal(#[from] crate::seal::SealError),

@@ -11,9 +11,9 @@ use crate::key::{OrganiserKey, Secret, signed};
 /// An encoded charter begins with a line that gives the format of all its run's files. Raise the number when seals,
 /// anchors or votes change, or a peer would take the old ones on its disk for damaged. Format 1 had no such line.
 const FORMAT_LINE: &[u8] = b"swarmstep format 3\n";
-/// Takes its place in a folder that holds an overruled anchor, which programs that know only format 3 cannot read.
-const RAISED_LINE: &[u8] = b"swarmstep format 4\n";
-/// Begins a charter with a list of clauses, which programs that know only formats 3 and 4 cannot read.
+/// Earlier releases put this in its place in a folder that holds an overruled anchor.
+const FORMAT_4_LINE: &[u8] = b"swarmstep format 4\n";
+/// Begins a charter with a list of clauses, or in a folder with a warrant, which programs that know only formats 3 and 4 cannot read.
 const NEWEST_LINE: &[u8] = b"swarmstep format 5\n";
 const ANY_FORMAT: &[u8] = b"swarmstep format ";
 
@@ -75,16 +75,16 @@ impl SignedCharter {
 
     /// Reads what [`Self::encode`] wrote, and checks the signature.
     pub fn decode(bytes: &[u8]) -> Result<Self, CharterError> {
-        match [FORMAT_LINE, RAISED_LINE, NEWEST_LINE].into_iter().find_map(|line| bytes.strip_prefix(line)) {
+        match [FORMAT_LINE, FORMAT_4_LINE, NEWEST_LINE].into_iter().find_map(|line| bytes.strip_prefix(line)) {
             Some(signed) => Self::checked(signed).ok_or(CharterError::Unsigned),
             None if bytes.starts_with(ANY_FORMAT) || Self::checked(bytes).is_some() => Err(CharterError::Format),
             None => Err(CharterError::Unsigned),
         }
     }
 
-    /// What [`Self::encode`] wrote, in a form that older programs refuse. `None` for any other bytes.
+    /// What [`Self::encode`] wrote, in format 5, which older programs refuse. `None` unless it was in format 3 or 4.
     pub fn raise_format(bytes: &[u8]) -> Option<Vec<u8>> {
-        Some([RAISED_LINE, bytes.strip_prefix(FORMAT_LINE)?].concat())
+        Some([NEWEST_LINE, bytes.strip_prefix(FORMAT_LINE).or(bytes.strip_prefix(FORMAT_4_LINE))?].concat())
     }
 
     fn checked(bytes: &[u8]) -> Option<Self> {

@@ -1,4 +1,4 @@
-//! The vote file, and beside it every anchor that has changed the voters.
+//! The vote file, and beside it every anchor that has changed the voters, and the warrants.
 //!
 //! The file says where it was written. Found anywhere else it is a copy, which may be old, and so has lost its vote.
 
@@ -130,10 +130,16 @@ fn split_record(log: &[u8]) -> Option<(&[u8], &[u8])> {
     tail.split_at_checked(u32::from_le_bytes(*length) as usize)
 }
 
-/// Makes older programs refuse the folder if one of these handovers is overruled. They would take that record for a torn
-/// one, and cut the log off there.
-fn raise_format_for(folder: &Path, handovers: &[Anchor]) -> Result<(), FolderError> {
-    if !handovers.iter().any(|anchor| matches!(anchor.proof, Proof::Overruled(_))) {
+/// Makes older programs refuse the folder if one of these records has a proof that they cannot read. They would take it
+/// for a torn one, and cut the log off there or vote as a new peer.
+fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anchor>) -> Result<(), FolderError> {
+    let is_old = |it: &Anchor| {
+        matches!(
+            it.proof,
+            Proof::Charter | Proof::Organiser(_) | Proof::Votes(_) | Proof::Founder(_) | Proof::Overruled(_)
+        )
+    };
+    if records.into_iter().all(is_old) {
         return Ok(());
     }
     let path = folder.join(CHARTER_FILE);
@@ -159,9 +165,6 @@ impl Votes {
         // The last life may have been killed between naming the file and syncing the name. Its votes may now be sent.
         file::sync_name(&folder.join(VOTES_FILE)).map_err(FolderError::at(folder))?;
         let (votes, file, handovers) = Self::read(folder)?;
-        // A version that did not raise the format may have written them. A peer on a full disk can still serve.
-        raise_format_for(folder, &handovers)
-            .unwrap_or_else(|error| warn!("an older swarmstep would damage this folder, so start none on it: {error}"));
         if file.as_ref().is_some_and(|file| file.claimed().is_some()) {
             warn!(
                 "{0} has been copied or restored, so it votes only once the other voters have seated it again. If they \
@@ -190,8 +193,8 @@ impl Votes {
 
     /// The handovers are synced first, since the file's anchor cannot be checked without them.
     pub(crate) fn write(&mut self, votes: &VoteFile, handovers: &[Anchor]) -> Result<(), FolderError> {
+        raise_format_for(&self.folder, handovers.iter().chain(votes.newest()))?;
         if !handovers.is_empty() {
-            raise_format_for(&self.folder, handovers)?;
             let path = self.folder.join(HANDOVERS_FILE);
             self.append(&path, handovers).map_err(FolderError::at(&path))?;
         }

@@ -139,7 +139,7 @@ impl Recipe {
             // `init` names the founder, whose key it makes.
             founder: PeerKey([0; 32]),
             go_on_alone: file.go_on_alone,
-            clauses: Clauses { fingerprint },
+            clauses: Clauses { fingerprint, ..Clauses::default() },
         };
         if !charter.lets_newcomers_catch_up() {
             return Err(in_weights(Flaw::TooLargeForLamb));

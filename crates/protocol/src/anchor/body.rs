@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use super::log::Warrant;
 use super::nonces::{MAX_NONCES, Nonce};
 use super::trail::Trail;
 use super::voters::{FileId, HOLDERS, InvitationId, Voter, Voters};
@@ -374,6 +375,10 @@ pub enum Proof {
     Founder(Signature),
     /// None. Folders of format 4 hold such records, which are skipped when they are read.
     Overruled(Ballot),
+    /// Fewer than a quorum have precommitted it, but all the signers of this warrant have.
+    Warranted(Certificate, Box<Warrant>),
+    /// None: this is how a peer stores a warrant for the voters that the handover names. It is never sent.
+    Warrant(Box<Warrant>),
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.
@@ -391,8 +396,21 @@ impl Anchor {
         matches!(self.proof, Proof::Founder(_))
     }
 
+    /// The precommits, if voters have made it.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        match &self.proof {
+            Proof::Votes(certificate) | Proof::Warranted(certificate, _) => Some(certificate),
+            _ => None,
+        }
+    }
+
+    /// The warrant under which it was made, if it needed one.
+    pub fn warrant(&self) -> Option<&Warrant> {
+        if let Proof::Warranted(_, warrant) = &self.proof { Some(warrant) } else { None }
+    }
+
     /// Whether enough of its voters have signed that they hold its floor for that to be called saved (promise 5).
     pub fn saves(&self) -> bool {
-        matches!(&self.proof, Proof::Votes(certificate) if certificate.holders().count() >= HOLDERS_TO_SAVE)
+        self.certificate().is_some_and(|certificate| certificate.holders().count() >= HOLDERS_TO_SAVE)
     }
 }

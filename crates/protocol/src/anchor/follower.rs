@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use swarmstep_tensor::Hash;
+
 use super::Position;
 use super::body::Tier;
 use super::file::FileWriter;
 use super::leader::SLOW_BALLOT_LIFE;
-use super::log::{ANCHOR_DELAY, ANCHOR_EVERY};
+use super::log::{ANCHOR_DELAY, ANCHOR_EVERY, Warrant};
 use super::resignations::{self, Resignation};
 use super::rounds::Rounds;
 use super::voters::{Consent, Voter, Voters};
@@ -27,7 +29,7 @@ const PASSED_OVER_FOR: Duration = SILENCE.saturating_mul(5);
 const EPOCHS_PER_LEADER: u64 = 16;
 
 /// The part of a report whose change is news.
-type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, Option<Rank>, bool, Vec<Resignation>);
+type Gist = (AnchorId, Option<Votes>, bool, Vec<Checkpoint>, Option<Rank>, bool, Vec<Resignation>, Vec<Hash>);
 
 struct Following {
     leader: Contact,
@@ -91,7 +93,7 @@ impl Follower {
         following.spoke = cx.now;
         following.is_slow = call.is_slow && call.newest == cx.anchors.id();
         following.slow_since = following.slow_since.or(following.is_slow.then_some(cx.now));
-        if let Some(lock) = call.lock.filter(|lock| cx.anchors.is_next(&lock.body)) {
+        if let Some(lock) = call.lock.filter(|lock| is_for_next(cx, lock)) {
             if !is_genuine(cx, &lock) {
                 return cx.refuse(Some(from), Refusal::Malformed);
             }
@@ -112,7 +114,8 @@ impl Follower {
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
-        if listed.is_none() && !duties.is_nominee || cx.invitation.is_none() {
+        let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
+        if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {
             return self.following = None;
         }
         // A leader whose ballot waits for disks keeps its turn for both phases, however quick the epochs are.
@@ -136,7 +139,10 @@ impl Follower {
         };
         let following = self.following.get_or_insert_with(fresh);
 
-        let able = listed.is_some() && position.may_vote && !file.is_failing();
+        let forgot = listed.is_some_and(|listed| listed.file != file.id());
+        // The lost file may have had the only lock of a warrant's signers, and then even all the voters must not go on.
+        let may_have_decided = forgot && !cx.anchors.warrants().is_empty();
+        let able = listed.is_some() && position.may_vote && !file.is_failing() && !may_have_decided;
         if let Some(next) = self.pending.as_ref().and_then(|proposal| proposal.body.voters.as_ref()) {
             let dropped = cx.anchors.voters().list().iter().filter(|voter| next.get(&voter.peer).is_none());
             dropped.for_each(|voter| cx.witnesses.call(cx.now, voter.peer));
@@ -152,6 +158,8 @@ impl Follower {
         let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
         // One that stays only to vote, or to serve its last update, must not be seated.
         let offered = file.voter(cx).filter(|_| may_join && !position.is_leaving && !file.is_out_of_order(cx));
+        let mut warrants = Vec::from_iter(cx.anchors.written_warrants().map(Warrant::digest));
+        warrants.drain(..warrants.len().saturating_sub(Report::MAX_WARRANTS));
         let gist = (
             cx.anchors.id(),
             file.synced_votes().cloned(),
@@ -160,9 +168,9 @@ impl Follower {
             synced,
             offered.is_some(),
             cx.resignations.list(),
+            warrants.clone(),
         );
         if following.pulse.is_due(cx, HEARTBEAT, gist, false) {
-            let forgot = listed.is_some_and(|listed| listed.file != file.id());
             let sign = |phase, ballot, value, holds| Cast::sign(&*cx.signer, phase, ballot, value, forgot, holds);
             let precommit = |lock: &Lock| {
                 let holds = position.checkpoints.may_sign_for(cx, &lock.body.floor);
@@ -174,6 +182,7 @@ impl Follower {
                 after: cx.anchors.id(),
                 able,
                 forgot,
+                warrants,
                 holds,
                 synced,
                 consent: offered.filter(is_news).map(|own| Consent::sign(cx, own)),
@@ -234,9 +243,14 @@ fn choose_leader(
     after.iter().chain(before).find(|leader| passed_over.iter().all(|(failed, _)| *failed != leader.id)).copied()
 }
 
-/// Whether a quorum of the present voters has prevoted a lock's value.
+/// Whether a lock is on the next anchor, and has enough prevotes. An honest peer's may rest on a warrant that this one lacks.
+pub(super) fn is_for_next(cx: &Context, lock: &Lock) -> bool {
+    cx.anchors.is_next(&lock.body) && cx.anchors.suffice(lock.certificate.marks(cx.anchors.voters()))
+}
+
+/// Whether the present voters have signed a lock's prevotes.
 pub(super) fn is_genuine(cx: &Context, lock: &Lock) -> bool {
-    lock.certificate.proves(Phase::Prevote, lock.body.hash(), cx.anchors.voters(), &*cx.signer)
+    lock.certificate.is_signed(Phase::Prevote, lock.body.hash(), cx.anchors.voters(), &*cx.signer)
 }
 
 /// Whether both a peer's state and its tip descend from `seal`.
@@ -265,11 +279,15 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
             && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
     };
+    let is_warranted = |next: &Voters| log.warrants().iter().any(|warrant| warrant.next == *next);
     let next = log.next(&round.head, body.round, body.floor, body.voters.clone());
     *body == next.with_synced(&round.head, [body.synced]).naming(body.nonces.clone())
         && position.replica.has_passed(body.head.seal)
         && position.replica.tip().has_behind_it(body.head)
         && log.tier(&round.head) >= log.tier(position.replica.tip()).max(Tier::LacksBacked)
         && (body.floor == log.newest().floor || round.head.may_be_saved(&body.floor))
-        && body.voters.as_ref().map_or_else(|| !log.voters().has_revoked(cx), voters_follow)
+        && body
+            .voters
+            .as_ref()
+            .map_or_else(|| !log.voters().has_revoked(cx), |next| is_warranted(next) || voters_follow(next))
 }

@@ -3,16 +3,16 @@
 //! Any member that can be dialled will do, so voters who cannot reach each other can still agree. Nothing that it does
 //! can make two anchors conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
 use super::Position;
-use super::body::{Anchor, AnchorBody, Proof};
-use super::follower::is_genuine;
-use super::log::ANCHOR_EVERY;
+use super::body::{Anchor, AnchorBody};
+use super::follower::{is_for_next, is_genuine};
+use super::log::{ANCHOR_EVERY, Warrant};
 use super::nonces::Nonces;
 use super::resignations;
 use super::rounds::Rounds;
@@ -96,11 +96,14 @@ impl Leader {
         let lock = report.lock.take().filter(|lock| Some(lock.certificate.ballot) > self.lock_ballot());
         if report.after == cx.anchors.id() {
             let checked = known.as_ref().map(|known| &known.report).filter(|known| known.after == report.after);
-            let is_sound = |lock: &Lock| cx.anchors.is_next(&lock.body) && is_genuine(cx, lock);
-            if !is_signed(cx, &from.key, &report, checked) || !lock.iter().all(is_sound) {
+            let lock = lock.filter(|lock| is_for_next(cx, lock));
+            if !is_signed(cx, &from.key, &report, checked) || !lock.iter().all(|lock| is_genuine(cx, lock)) {
                 return cx.refuse(Some(from), Refusal::Malformed);
             }
             self.lock = lock.or(self.lock.take());
+            if !report.warrants.iter().all(|&it| cx.anchors.warrants().iter().any(|known| known.digest() == it)) {
+                cx.send_anchoring(from.into(), AnchorMessage::Ask(cx.anchors.id()));
+            }
         } else {
             report = Report { after: report.after, synced: report.synced, ..Report::default() };
         }
@@ -158,8 +161,38 @@ impl Leader {
 
     /// Whether a quorum has voted in this ballot, and some have yet to write that down.
     fn awaits_disk(&self, cx: &Context, ballot: Ballot) -> bool {
-        let voted = || self.voting(cx).flatten().filter(|report| report.ballot == ballot);
-        voted().any(|report| report.is_writing) && cx.anchors.voters().suffice(voted().map(|report| report.forgot))
+        self.voting(cx).flatten().any(|report| report.ballot == ballot && report.is_writing)
+            && self.suffice(cx, |report| (report.ballot == ballot).then_some(report.forgot))
+    }
+
+    /// Whether the reports that `forgot` picks are a quorum's, or those of all the signers of a warrant. A signer counts only
+    /// once it has written the warrant down, so that it knows of it if it loses its vote file.
+    fn suffice(&self, cx: &Context, forgot: impl Fn(&Report) -> Option<bool>) -> bool {
+        let voters = cx.anchors.voters();
+        let is_met = |warrant: &Warrant| {
+            let digest = warrant.digest();
+            warrant.is_met(voters, |voter| forgot(self.able(cx, voter).filter(|it| it.warrants.contains(&digest))?))
+        };
+        voters.suffice(self.voting(cx).flatten().filter_map(&forgot)) || cx.anchors.warrants().iter().any(is_met)
+    }
+
+    /// Those who have just reported and would vote, each as it is now: as it is listed, or as it has consented.
+    pub fn willing<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (Voter, &'a Report)> {
+        self.reporters.iter().filter_map(|(peer, Reporter { at, report, .. })| {
+            let listed = cx.anchors.voters().get(peer).filter(|_| !report.forgot && !cx.resignations.has(peer));
+            let voter = *report.consent.as_ref().map(|consent| &consent.voter).or(listed)?;
+            let is_current = report.after == cx.anchors.id() && cx.since(*at) < SWITCH_OFF;
+            (is_current && !cx.passes.knows_revoked(voter.invitation)).then_some((voter, report))
+        })
+    }
+
+    /// The next voters of the newest warrant that has a quorum of them ready to go on.
+    fn warranted(&self, cx: &Context) -> Option<Voters> {
+        let is_ready = |next: &&Voters| {
+            let ready = self.willing(cx).filter(|(_, report)| report.able || report.consent.is_some());
+            ready.filter(|(voter, _)| next.get(&voter.peer) == Some(voter)).count() >= next.quorum()
+        };
+        cx.anchors.warrants().iter().map(|warrant| &warrant.next).rfind(is_ready).cloned()
     }
 
     /// Whether a voter has resigned, and has not consented to vote after all.
@@ -256,14 +289,14 @@ impl Leader {
 
     /// For each voter in turn, its report if it is able to vote on the next anchor.
     fn voting<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = Option<&'a Report>> {
-        let report = |voter: &Voter| {
-            let report = &self.reporters.get(&voter.peer)?.report;
-            // One that has been invited again shows its new invitation in its consent.
-            let invitation = report.consent.as_ref().map_or(voter.invitation, |consent| consent.voter.invitation);
-            Some(report).filter(|_| !cx.passes.knows_revoked(invitation))
-        };
-        let reports = cx.anchors.voters().list().iter().map(report);
-        reports.map(|report| report.filter(|report| report.able && report.after == cx.anchors.id()))
+        cx.anchors.voters().list().iter().map(|voter| self.able(cx, voter))
+    }
+
+    fn able(&self, cx: &Context, voter: &Voter) -> Option<&Report> {
+        let report = &self.reporters.get(&voter.peer)?.report;
+        // One that has been invited again shows its new invitation in its consent.
+        let invitation = report.consent.as_ref().map_or(voter.invitation, |consent| consent.voter.invitation);
+        (report.able && report.after == cx.anchors.id() && !cx.passes.knows_revoked(invitation)).then_some(report)
     }
 
     fn gather(
@@ -274,16 +307,16 @@ impl Leader {
         cast: impl Fn(&Report) -> Option<Cast>,
     ) -> Option<Certificate> {
         let value = body.hash();
-        let vote = |report: Option<&Report>| cast(report?).filter(|it| (it.ballot, it.value) == (ballot, value));
-        let votes = self.voting(cx).map(|report| vote(report).map(|cast| cast.vote)).collect();
-        Some(Certificate { ballot, votes }).filter(|certificate| certificate.is_quorate(cx.anchors.voters()))
+        let vote = |report: &Report| Some(cast(report).filter(|it| (it.ballot, it.value) == (ballot, value))?.vote);
+        let certificate = || Certificate { ballot, votes: self.voting(cx).map(|report| vote(report?)).collect() };
+        self.suffice(cx, |report| Some(vote(report)?.forgot)).then(certificate)
     }
 
     /// The anchor, once a quorum has precommitted, and the holders of its floor have had a moment to do so too.
     fn decide(&mut self, cx: &mut Context) -> Option<Anchor> {
         let Lock { body, certificate } = self.lock.as_ref()?;
         let votes = self.gather(cx, certificate.ballot, body, |report| report.precommit)?;
-        let anchor = Anchor { body: body.clone(), proof: Proof::Votes(votes) };
+        let anchor = Anchor { body: body.clone(), proof: cx.anchors.proof_of(votes) };
         let holders = self.voting(cx).flatten().filter(|report| report.holds.contains(&body.floor)).count();
         let due = *self.decided_at.get_or_insert(cx.now) + HEARTBEAT;
         cx.wake_by(due);
@@ -292,16 +325,18 @@ impl Leader {
 
     fn propose(&self, cx: &Context, position: &Position, rounds: &Rounds) -> Option<AnchorProposal> {
         // The lowest that enough voters can take part in. The highest might be a lie.
-        let mut reports: Vec<&Report> = self.voting(cx).flatten().collect();
-        reports.sort_by_key(|report| report.ballot);
-        let suffice = |count: &usize| cx.anchors.voters().suffice(reports[..*count].iter().map(|it| it.forgot));
-        let taken = reports[(1..=reports.len()).find(suffice)? - 1].ballot;
+        let ballots = BTreeSet::from_iter(self.voting(cx).flatten().map(|report| report.ballot));
+        let taken = ballots.into_iter().find(|&top| self.suffice(cx, |it| (it.ballot <= top).then_some(it.forgot)))?;
         let ballot = Ballot(self.lock_ballot().unwrap_or_default().max(taken).max(self.last_ballot).0.checked_add(1)?);
         if let Some(lock) = &self.lock {
             return Some(AnchorProposal { ballot, body: lock.body.clone(), consents: Vec::new() });
         }
         let (log, plan, age) = (&cx.anchors, position.plan, cx.anchors.age(cx.now));
         let floor = self.floor(cx, position);
+        if let Some(next) = self.warranted(cx) {
+            let body = log.next(position.head, plan.id, floor, Some(next)).with_synced(position.head, self.synced(cx));
+            return Some(AnchorProposal { ballot, body: Arc::new(body), consents: Vec::new() });
+        }
         let is_prompt = floor != log.newest().floor || position.at_rest;
         let may_wait = !is_prompt && self.short_since.is_none();
         if let Some((body, consents)) = self.handover_on_anchored_head(cx, position, rounds).filter(|_| may_wait) {
@@ -395,6 +430,10 @@ impl Leader {
             let gist = (may_leave, resigned);
             if proposal.is_some() || lock.is_some() || reporter.pulse.is_due(cx, HEARTBEAT, gist, false) {
                 resignations::tell(cx, reporter.id.into(), may_leave);
+                let is_lacked = |warrant: &&Warrant| !reporter.report.warrants.contains(&warrant.digest());
+                for warrant in Vec::from_iter(cx.anchors.warrants().iter().filter(is_lacked).cloned()) {
+                    cx.send_anchoring(reporter.id.into(), AnchorMessage::Warrant(warrant));
+                }
                 let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned(), is_slow };
                 cx.send_anchoring(reporter.id.into(), AnchorMessage::Call(call));
             }

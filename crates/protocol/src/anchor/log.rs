@@ -1,6 +1,7 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
 mod shortcut;
+mod warrant;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,9 +9,10 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
+pub use self::warrant::{Warrant, WarrantError};
 use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
 use super::voters::Voters;
-use super::votes::Phase;
+use super::votes::{Certificate, Phase};
 use crate::branch::{Checkpoint, Rank};
 use crate::charter::Charter;
 use crate::ids::{PeerKey, RoundId};
@@ -47,16 +49,19 @@ pub struct AnchorLog {
     run: Hash,
     organiser: PeerKey,
     founder: PeerKey,
+    steward: Option<PeerKey>,
     /// Never empty. The last names the voters, and its hash is beside it.
     handovers: Vec<Anchor>,
     handover: Hash,
+    /// For the voters that it names, oldest first.
+    warrants: Vec<Warrant>,
     /// Whether those between the first two are missing, since it took a [`shortcut`]. The second's proof is then unchecked,
     /// and is neither passed on as news nor written.
     has_gap: bool,
     shortcut: Option<Anchor>,
     /// The latest genuine shortcut that it has been shown.
     outrun_by: AnchorId,
-    /// The shortcuts and the handovers from a gap that are not yet on the disk.
+    /// The shortcuts, warrants and handovers from a gap that are not yet on the disk.
     pub(super) unwritten: Vec<Anchor>,
     newest: Anchor,
     /// When that was made, if this peer has been told.
@@ -75,6 +80,8 @@ impl AnchorLog {
             run: charter.id(),
             organiser,
             founder: charter.founder,
+            steward: charter.clauses.steward,
+            warrants: Vec::new(),
             handovers,
             handover,
             has_gap: false,
@@ -114,7 +121,7 @@ impl AnchorLog {
     }
 
     /// The hash of the last anchor that named voters.
-    pub(super) fn handover(&self) -> Hash {
+    pub fn handover(&self) -> Hash {
         self.handover
     }
 
@@ -156,9 +163,16 @@ impl AnchorLog {
     }
 
     fn check_signed(&self, anchor: &Anchor, voters: &Voters, verifier: &dyn Verifier) -> Result<(), AnchorError> {
+        let are_genuine = |votes: &Certificate| votes.is_signed(Phase::Precommit, anchor.body.hash(), voters, verifier);
         let signed = match (&anchor.proof, anchor.body.is_order()) {
             (Proof::Organiser(signature), true) => verifier.verify(&self.organiser, &anchor.body.hash(), signature),
-            (Proof::Votes(votes), false) => votes.proves(Phase::Precommit, anchor.body.hash(), voters, verifier),
+            (Proof::Votes(votes), false) => votes.is_quorate(voters) && are_genuine(votes),
+            (Proof::Warranted(votes, warrant), false) => {
+                warrant.handover == anchor.body.handover
+                    && warrant.is_met(voters, votes.marks(voters))
+                    && self.check_warrant(warrant, voters, verifier).is_ok()
+                    && are_genuine(votes)
+            }
             _ => false,
         };
         signed.then_some(()).ok_or(AnchorError::Unsigned)
@@ -245,6 +259,10 @@ impl AnchorLog {
         if anchor.body.voters.is_some() {
             self.handover = anchor.body.hash();
             self.handovers.push(anchor.clone());
+            self.warrants.clear();
+        }
+        if let Some(warrant) = anchor.warrant() {
+            self.keep_warrant(warrant.clone());
         }
         if anchor.saves() {
             self.saved = Some(anchor.body.floor);

@@ -35,7 +35,7 @@ pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
 pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
-pub use self::log::{AnchorError, AnchorLog};
+pub use self::log::{AnchorError, AnchorLog, Warrant, WarrantError};
 pub(crate) use self::nonces::Challenge;
 pub use self::nonces::Nonce;
 pub use self::resignations::Resignation;
@@ -191,6 +191,16 @@ impl Anchoring {
         listed.is_some_and(|voter| !cx.passes.knows_revoked(voter.invitation))
             && cx.anchors.age(cx.now).is_some()
             && !self.follower.may_leave()
+    }
+
+    /// Those who report to this peer as their leader and are willing to vote, each as it is now. With those who differ from
+    /// the list of voters, or are not in it, comes the proof of their invitations.
+    #[allow(dead_code)]
+    pub fn reporters(&self, cx: &Context) -> Vec<(Voter, Vec<u8>)> {
+        self.leader
+            .willing(cx)
+            .map(|(voter, it)| (voter, it.consent.iter().flat_map(|it| it.pass.clone()).collect()))
+            .collect()
     }
 
     /// Those who report to this peer as their leader.

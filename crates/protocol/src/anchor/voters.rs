@@ -126,6 +126,11 @@ impl Voters {
         if self.are_few() { self.0.len() } else { self.0.len() * 3 / 5 + 1 }
     }
 
+    /// The fewest who include a member of every quorum. See [`AnchorLog::is_blocking`](super::AnchorLog::is_blocking).
+    pub fn blocking(&self) -> usize {
+        self.0.len() + 1 - self.quorum()
+    }
+
     /// Whether some distinct voters can make an anchor, given for each whether it has lost its vote file.
     ///
     /// If everybody votes, any quorum that has voted before is among them, and one of it still remembers.

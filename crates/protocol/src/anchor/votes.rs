@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use super::body::AnchorBody;
-use super::voters::{MAX_VOTERS, Voters};
+use super::voters::{MAX_VOTERS, Voter, Voters};
 use crate::bounded;
 use crate::ids::PeerKey;
 use crate::keys::{Signature, Signer, Verifier};
@@ -81,10 +81,15 @@ impl Certificate {
         self.votes.len() == voters.list().len() && voters.suffice(self.votes.iter().flatten().map(|vote| vote.forgot))
     }
 
-    /// Whether it has enough votes for `value`, and no false one.
-    pub fn proves(&self, phase: Phase, value: Hash, voters: &Voters, verifier: &dyn Verifier) -> bool {
+    /// Gives for each of `voters` whether it has lost its vote file, if it has voted.
+    pub(super) fn marks(&self, voters: &Voters) -> impl Fn(&Voter) -> Option<bool> {
+        move |voter| Some((*self.votes.get(voters.list().binary_search(voter).ok()?)?)?.forgot)
+    }
+
+    /// Whether all its votes are genuine, and for `value`. They may be too few.
+    pub fn is_signed(&self, phase: Phase, value: Hash, voters: &Voters, verifier: &dyn Verifier) -> bool {
         let mut votes = voters.list().iter().zip(self.votes.iter());
-        self.is_quorate(voters)
+        self.votes.len() == voters.list().len()
             && votes.all(|(voter, vote)| {
                 vote.is_none_or(|vote| Cast { ballot: self.ballot, value, vote }.is_by(&voter.peer, phase, verifier))
             })

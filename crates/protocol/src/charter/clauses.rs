@@ -2,18 +2,23 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::ids::PeerKey;
+
 /// The rules that a run may leave out. The default of each is what a charter without it means.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Clauses {
     /// What a few of the data set's rows are like. Only python/swarmstep/fingerprint.py looks into it.
     pub fingerprint: Option<String>,
+    /// The peer that may sign a [`Warrant`](crate::Warrant) for a few voters, itself among them.
+    pub steward: Option<PeerKey>,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
 #[derive(Serialize, Deserialize)]
 enum Clause {
     Fingerprint(String),
+    Steward(PeerKey),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -43,9 +48,10 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint } = clauses;
+        let Clauses { fingerprint, steward } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
+        list.extend(steward.map(Clause::Steward));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -65,6 +71,7 @@ impl From<Stored> for Clauses {
         for clause in list {
             match clause {
                 Clause::Fingerprint(text) => clauses.fingerprint = Some(text),
+                Clause::Steward(peer) => clauses.steward = Some(peer),
             }
         }
         clauses

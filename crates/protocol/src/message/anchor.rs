@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
 
 use crate::anchor::{
     Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS, Nonce,
-    Resignation,
+    Resignation, Warrant,
 };
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
@@ -38,6 +39,8 @@ pub enum AnchorMessage {
     Earlier(#[serde(deserialize_with = "bounded::list::<MAX_EARLIER_SENT, _, _, _>")] Vec<Anchor>),
     /// A guest that has just started, to those who may lead: it would like the next anchor to name this.
     Nonce(Nonce),
+    /// A warrant that the receiver may lack.
+    Warrant(Warrant),
 }
 
 /// See [`AnchorMessage::Resigned`].
@@ -71,6 +74,9 @@ pub struct Report {
     pub able: bool,
     /// Whether it has lost the vote file that the list of voters names.
     pub forgot: bool,
+    /// The digests of the warrants that it has on its disk, the newest last.
+    #[serde(deserialize_with = "bounded::list::<{ Report::MAX_WARRANTS }, _, _, _>")]
+    pub warrants: Vec<Hash>,
     /// The checkpoints that it has on its disk, synced and verified.
     #[serde(deserialize_with = "bounded::list::<{ Report::MAX_HOLDS }, _, _, _>")]
     pub holds: Vec<Checkpoint>,
@@ -94,6 +100,8 @@ impl Report {
     /// The floor and a few newer ones. Holders that are an epoch apart differ in their newest, and must still have one in
     /// common. So must one whose disk is slow, which stores only some.
     pub const MAX_HOLDS: usize = 8;
+    /// A list of voters seldom has more than one.
+    pub const MAX_WARRANTS: usize = 256;
 }
 
 /// See [`AnchorMessage::Call`]. With neither a proposal nor a lock it is a heartbeat.

@@ -19,7 +19,7 @@ pub use self::round::*;
 pub use self::transfer::*;
 pub use self::visit::*;
 use crate::address_book::{MAX_TOLD, MAX_UNTESTED};
-use crate::anchor::{Anchor, AnchorId};
+use crate::anchor::{Anchor, AnchorId, Warrant};
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{PeerId, RoundId};
@@ -111,6 +111,11 @@ impl Message {
     pub fn order(order: Anchor) -> Self {
         let news = News { anchors: vec![order], after: AnchorId::default(), age: None };
         Self::Anchoring(Box::new(AnchorMessage::News(news)))
+    }
+
+    /// Delivers a warrant to a peer that has its handover. Anybody may send it, and each peer passes it on.
+    pub fn warrant(warrant: Warrant) -> Self {
+        Self::Anchoring(Box::new(AnchorMessage::Warrant(warrant)))
     }
 
     /// What its bytes, and its payload's, are spent on.

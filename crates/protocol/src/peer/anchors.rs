@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::hails::ASK_GAP;
 use super::{Life, Peer};
-use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Proof, Witnesses};
+use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Warrant, Witnesses};
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
@@ -49,7 +49,7 @@ impl Peer {
     }
 
     fn note_made(&mut self, anchor: &Anchor) {
-        let Proof::Votes(certificate) = &anchor.proof else { return };
+        let Some(certificate) = anchor.certificate() else { return };
         let (voters, floor) = (self.cx.anchors.voters().clone(), anchor.body.floor);
         let key = |place: usize| voters.list()[place].peer;
         let signers = certificate.votes.iter().enumerate().filter(|(_, vote)| vote.is_some());
@@ -77,6 +77,7 @@ impl Peer {
             }
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
+            AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);
@@ -136,7 +137,7 @@ impl Peer {
         }
     }
 
-    /// Sends a peer the anchors after `theirs`, if there are any.
+    /// Sends a peer the anchors after `theirs`, if there are any, and the warrants.
     pub(super) fn send_anchors(&mut self, to: PeerId, theirs: AnchorId) {
         let log = &self.cx.anchors;
         let anchors = log.shortest_news_for(theirs);
@@ -147,6 +148,24 @@ impl Peer {
             if passes_shortcut {
                 self.send_shortcut(to);
             }
+        }
+        self.send_warrants(to);
+    }
+
+    pub(super) fn send_warrants(&mut self, to: PeerId) {
+        for warrant in self.cx.anchors.warrants().to_vec() {
+            self.cx.send_anchoring(to.into(), AnchorMessage::Warrant(warrant));
+        }
+    }
+
+    fn on_warrant(&mut self, from: PeerId, warrant: Warrant) {
+        match self.cx.anchors.add_warrant(warrant, &*self.cx.signer) {
+            Ok(true) => {
+                self.next_to_hear(from).into_iter().for_each(|receiver| self.send_warrants(receiver));
+                self.cx.wake_soon();
+            }
+            Ok(false) => {}
+            Err(error) => self.cx.refuse(Some(from), error),
         }
     }
 

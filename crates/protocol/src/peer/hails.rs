@@ -76,6 +76,7 @@ impl Peer {
         }
         let (now, ours) = (self.cx.now, self.replica.tip().rank());
         self.ask_for_anchors(card.contact, *anchor);
+        self.send_warrants(from);
         let ahead = self.may_be_better(&hail.standing) && !self.replica.has_given_up(now, *tip, *held == Some(*tip));
         let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
         let is_left = *tip == ours && round.is_some_and(|theirs| self.is_left_by(from, theirs));

@@ -66,36 +66,39 @@ fn overruled() -> Anchor {
     Anchor { proof: Proof::Overruled(Ballot(1)), ..first }
 }
 
-/// Programs that cannot read an overruled anchor take only this format.
-fn is_open_to_older_programs(home: &Path) -> bool {
-    fs::read(home.join("charter")).unwrap().starts_with(b"swarmstep format 3\n")
+fn warrant() -> Anchor {
+    let log = AnchorLog::new(&charter("ours"), PeerKey([0; 32]));
+    Anchor { proof: Proof::Warrant(log.draft_warrant(1, [], log.voters().clone()).into()), ..log.anchor().clone() }
+}
+
+fn format(home: &Path) -> u8 {
+    fs::read(home.join("charter")).unwrap()["swarmstep format ".len()] - b'0'
 }
 
 #[test]
-fn a_folder_is_closed_to_older_programs_before_it_holds_an_overruled_anchor() {
-    let home = tempdir().unwrap();
-    write(home.path(), &[1]);
-    let write_overruled = || open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()]);
-    let obstacle = home.path().join("charter.unfinished");
-    fs::create_dir(&obstacle).unwrap();
-    assert!(write_overruled().is_err());
-    assert!(is_open_to_older_programs(home.path()) && handovers(home.path()) == [1]);
-    fs::remove_dir(obstacle).unwrap();
-    write_overruled().unwrap();
-    assert!(!is_open_to_older_programs(home.path()) && handovers(home.path()) == [1, 0]);
-    assert_eq!(read_charter(home.path()).unwrap(), Some(charter("ours")));
+fn a_folder_of_format_3_or_4_is_raised_to_5_before_it_holds_a_warrant() {
+    for old in [3, 4] {
+        let home = tempdir().unwrap();
+        write(home.path(), &[1]);
+        edit(&home.path().join("charter"), |bytes| bytes["swarmstep format ".len()] = b'0' + old);
+        let write_warrant = || open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[warrant()]);
+        let obstacle = home.path().join("charter.unfinished");
+        fs::create_dir(&obstacle).unwrap();
+        assert!(write_warrant().is_err());
+        assert_eq!((format(home.path()), handovers(home.path())), (old, vec![1]));
+        fs::remove_dir(obstacle).unwrap();
+        write_warrant().unwrap();
+        assert_eq!((format(home.path()), handovers(home.path())), (5, vec![1, 0]));
+        assert_eq!(read_charter(home.path()).unwrap(), Some(charter("ours")));
+    }
 }
 
 #[test]
-fn one_that_holds_it_already_is_closed_at_the_first_start_that_can_write_and_keeps_its_vote() {
+fn a_folder_with_an_overruled_anchor_opens_and_keeps_its_vote_and_the_later_handovers() {
     let home = tempdir().unwrap();
     open(home.path()).unwrap().votes.write(&VoteFile::founders(), &[overruled()]).unwrap();
-    fs::write(home.path().join("charter"), organiser("ours").charter().encode()).unwrap();
-    let obstacle = home.path().join("charter.unfinished");
-    fs::create_dir(&obstacle).unwrap();
-    assert!(handovers(home.path()) == [0] && is_open_to_older_programs(home.path()));
-    fs::remove_dir(obstacle).unwrap();
-    assert!(handovers(home.path()) == [0] && !is_open_to_older_programs(home.path()));
+    write(home.path(), &[1]);
+    assert_eq!(handovers(home.path()), [0, 1]);
     assert_eq!(open(home.path()).unwrap().found.votes, Some(VoteFile::founders()));
 }
 

@@ -114,10 +114,16 @@ impl AnchorLog {
         Ok(true)
     }
 
-    /// Adds the handovers and shortcuts that this peer accepted in earlier lives, in the order in which it wrote them.
-    pub(in crate::anchor) fn restore_all(&mut self, mut written: Vec<Anchor>) {
-        written.retain(|it| !matches!(it.proof, Proof::Overruled(_)));
+    /// Adds the handovers, shortcuts and warrants that this peer accepted in earlier lives, in the order in which it wrote them.
+    pub(in crate::anchor) fn restore_all(&mut self, records: Vec<Anchor>) {
+        let is_anchor = |it: &Anchor| !matches!(it.proof, Proof::Overruled(_) | Proof::Warrant(_));
+        let (mut written, others): (Vec<_>, Vec<_>) = records.into_iter().partition(is_anchor);
         written.iter().for_each(|anchor| _ = self.restore(anchor.clone()));
+        for record in others {
+            if let Proof::Warrant(warrant) = record.proof {
+                self.keep_warrant(*warrant);
+            }
+        }
         self.unwritten.clear();
         written.sort_by_key(|anchor| anchor.body.id);
         if let Some(mut wanted) = self.gap_before().map(AnchorBody::hash) {
