@@ -1,4 +1,4 @@
-# The two commands: `make demo` and `make test`.
+# The commands: `make demo`, `make check` and `make test`.
 
 # First, so that a Rust which .ci/toolchain installs is chosen over an older one of the system's.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
@@ -6,41 +6,71 @@ export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 # No test or demo may ask a real router for anything.
 export SWARMSTEP_UPNP := 0
 
-.PHONY: demo test test-python outside bugs planted audit lock
+.PHONY: demo check test outside bugs planted audit lock
+.PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick
+
+SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
+NEXTEST := cargo nextest run --locked --workspace
+# Installs this checkout's package in .venv. Cargo runs one build at a time in a folder, so this has its own.
+DEVELOP := . .venv/bin/activate && python -m maturin develop --locked --quiet --target-dir target/python
+# Most of a Python test's time goes on waiting for its peers.
+PYTEST_JOBS := $(shell echo $$(( $$(getconf _NPROCESSORS_ONLN) / 4 + 2 )))
 
 demo:
 	@.ci/toolchain
 	cargo run --locked --release --bin swarmstep -- lab run scenarios/demo.toml --out out/demo
 
-test:
-	@.ci/toolchain fmt clippy browser patch strace
-	@.ci/routers
-	cargo fmt --all --check
-	cargo clippy --locked --workspace --all-targets -- -D warnings
-	cargo test --locked --workspace
-	@$(MAKE) --no-print-directory test-python
+# Formatting, lints, unit tests and a few simulated faults. It installs no system package.
+check:
+	@.ci/toolchain fmt clippy nextest
+	@$(SIDE_BY_SIDE) lint test-quick
 
-test-python:
-	@.ci/toolchain python
-	@.ci/python
+# Everything. It asks before it uses sudo, unless CI is set.
+test:
+	@.ci/toolchain fmt clippy nextest browser patch strace python routers
+	@$(SIDE_BY_SIDE) lint test-real-time test-virtual-time test-docs test-python
+
+build:
+	cargo build --locked --workspace --all-targets
+
+venv:
+	.ci/python
+
+lint: build venv
+	cargo fmt --all --check
+	nice cargo clippy --locked --workspace --all-targets --target-dir target/clippy -- -D warnings
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
-	.venv/bin/mypy
-	cargo build --locked --example later_version
-	.venv/bin/python -m pytest --quiet --numprocesses 3
+	nice .venv/bin/python -m mypy
+
+test-quick: build
+	$(NEXTEST) --profile check
+
+test-real-time: build
+	$(NEXTEST) --profile real-time
+
+test-virtual-time: build
+	nice $(NEXTEST) --profile virtual-time
+
+test-docs: build
+	nice cargo test --locked --workspace --doc
+
+test-python: build venv
+	$(DEVELOP)
+	.venv/bin/python -m pytest --quiet --numprocesses $(PYTEST_JOBS) --dist worksteal
 	. .venv/bin/activate && python .ci/smoke.py
 
 # Real clients under faults, held against the promises. See outside/README.md.
 outside:
 	@.ci/toolchain python
-	@.ci/python
+	@.ci/python && $(DEVELOP)
 	.venv/bin/python -m outside $(if $(CASE),--case $(CASE)) $(if $(SEED),--seed $(SEED)) \
 		$(if $(DURATION),--duration $(DURATION)) $(if $(JOBS),--jobs $(JOBS))
 
 # The reproductions of the known bugs, on real peers. Each fails while its bug is there. See outside/README.md.
 bugs:
 	@.ci/toolchain python
-	@.ci/python
+	@.ci/python && $(DEVELOP)
 	.venv/bin/pip install --quiet blake3
 	.venv/bin/python -m outside.reproduce $(BUG) $(if $(JOBS),--jobs $(JOBS))
 

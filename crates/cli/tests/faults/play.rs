@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::{Condvar, Mutex};
 
 use swarmstep_lab::record;
 use swarmstep_lab::scenario::Scenario;
@@ -13,7 +12,6 @@ use swarmstep_lab::sim::{self, Mischief, Options};
 use crate::run::Run;
 
 const SIMULATED_SEEDS: u64 = 8;
-const CORES_PER_SWARM: usize = 2;
 
 fn file(scenario: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/faults/{scenario}.toml"))
@@ -36,34 +34,11 @@ pub fn simulated(scenario: &str, overrides: &[&str], mischief: Vec<Mischief>) ->
 pub fn real(scenario: &str) -> Run {
     let folder = Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults").join(scenario);
     println!("the run is in {}", folder.display());
-    let turn = Turn::wait();
     let mut command = Command::new(env!("CARGO_BIN_EXE_swarmstep"));
     let output = command.args(["lab", "run"]).arg(file(scenario)).arg("--out").arg(&folder).output().unwrap();
-    drop(turn);
     let said = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{said}");
     let lines = record::read(BufReader::new(File::open(folder.join("record.jsonl")).unwrap())).unwrap();
     let report = serde_json::from_slice(&fs::read(folder.join("report.json")).unwrap()).unwrap();
     Run { lines, report, folder: Some(folder) }.passed()
-}
-
-/// Leave to run one real swarm.
-struct Turn;
-
-static SWARMS: Mutex<usize> = Mutex::new(0);
-static SWARM_ENDED: Condvar = Condvar::new();
-
-impl Turn {
-    fn wait() -> Self {
-        let most = std::thread::available_parallelism().map_or(1, |cores| (cores.get() / CORES_PER_SWARM).max(1));
-        *SWARM_ENDED.wait_while(SWARMS.lock().unwrap(), |swarms| *swarms >= most).unwrap() += 1;
-        Self
-    }
-}
-
-impl Drop for Turn {
-    fn drop(&mut self) {
-        *SWARMS.lock().unwrap() -= 1;
-        SWARM_ENDED.notify_one();
-    }
 }

@@ -5,7 +5,6 @@ use std::io::{BufRead, BufReader, Lines};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use nix::unistd::Pid;
@@ -13,9 +12,6 @@ use swarmstep_lab::record::{self, Line};
 use swarmstep_lab::report::Report;
 use swarmstep_lab::scenario::Scenario;
 use tempfile::TempDir;
-
-/// A swarm can fill a small machine, so the tests take turns.
-static MACHINE: Mutex<()> = Mutex::new(());
 
 /// So many peers, which between them compute about two epochs a second.
 pub fn swarm(peers: usize, duration_s: u32) -> String {
@@ -30,13 +26,11 @@ pub fn swarm(peers: usize, duration_s: u32) -> String {
 
 pub struct Lab {
     pub scratch: TempDir,
-    _turn: MutexGuard<'static, ()>,
 }
 
 impl Lab {
     pub fn new(scenario: &str) -> Self {
-        let lab =
-            Self { scratch: TempDir::new().unwrap(), _turn: MACHINE.lock().unwrap_or_else(PoisonError::into_inner) };
+        let lab = Self { scratch: TempDir::new().unwrap() };
         fs::write(lab.file(), scenario).unwrap();
         lab
     }
