@@ -4,6 +4,7 @@ import functools
 import json
 import multiprocessing.util
 import os
+import secrets
 import sys
 import threading
 import time
@@ -74,6 +75,8 @@ class Member:
 
     run: Run
     """What the run's charter says."""
+    seed: int
+    """A random 32-bit number, new at each start. A loop with data of its own seeds its stream with it."""
     _STEP_DEPTH = 1
     """How many frames a call of `step` takes, so that a warning names the user's line."""
     _unanchored_since: float | None = None
@@ -95,9 +98,10 @@ class Member:
             if multiprocessing.util.is_exiting():
                 # Its target has returned, so its finalizers may have run already.
                 _Closer(node).start()
-        signals.leave_on_sigterm(lambda: (it := node()) is not None and it.is_open())
+        signals.leave_on_signals(lambda: (it := node()) is not None and it.is_open())
         forks.guard(self._node)
         self.run = _run(self._node.run())
+        self.seed = secrets.randbits(32)
         self._turn: _core.Turn | None = None
         self._loaded_state: str | None = None
         self._unsound_batches = 0
@@ -117,7 +121,7 @@ class Member:
 
     def _take_turn(self, reload: bool = False) -> None:
         """Waits until a batch is wanted, and loads the state that it must be computed on."""
-        signals.heed_sigterm()
+        signals.exit_if_terminated()
         turn = self._node.wait()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
@@ -263,7 +267,7 @@ class Member:
     def close(self) -> None:
         """Stores the state and leaves the swarm. This also happens when the interpreter exits.
 
-        After SIGTERM or Ctrl-C it waits 8 s at most for the disk.
+        After SIGTERM, SIGHUP or Ctrl-C it waits 8 s at most for the disk.
         """
         _leave(self._node)
         # Only now, so that the interpreter's exit goes on with a wait that was interrupted.

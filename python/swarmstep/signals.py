@@ -1,4 +1,7 @@
-"""Makes SIGTERM, with which systemd, Docker and Slurm stop a program, as orderly an exit as Ctrl-C."""
+"""Makes SIGTERM and SIGHUP as orderly an exit as Ctrl-C.
+
+systemd, Docker and Slurm stop a program with the first. A closed terminal or a lost ssh connection sends the second.
+"""
 
 import os
 import signal
@@ -7,18 +10,23 @@ import threading
 from collections.abc import Callable
 from types import FrameType
 
+_ENDINGS = [signal.SIGTERM] if sys.platform == "win32" else [signal.SIGTERM, signal.SIGHUP]
+
 _open_peers: list[Callable[[], bool]] = []
 _terminated: list[Callable[[], bool]] = []
-"""Those that were open when a SIGTERM came."""
+"""Those that were open when one of the signals came."""
+_exit_code = 0
 last_acts: list[Callable[[], None]] = []
 """What a handler must do itself, since nothing will run after its exception."""
 
 
-def leave_on_sigterm(is_open: Callable[[], bool]) -> None:
-    """For as long as `is_open`, SIGTERM raises `SystemExit`. A handler of the program's own is left alone."""
+def leave_on_signals(is_open: Callable[[], bool]) -> None:
+    """For as long as `is_open`, both raise `SystemExit`. The program's own handlers, and `nohup`, are left alone."""
     _open_peers[:] = [*(other for other in _open_peers if other()), is_open]
-    if threading.current_thread() is threading.main_thread() and signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, _exit)
+    if threading.current_thread() is threading.main_thread():
+        for number in _ENDINGS:
+            if signal.getsignal(number) == signal.SIG_DFL:
+                signal.signal(number, _exit)
 
 
 def act_on_ctrl_c() -> None:
@@ -29,25 +37,30 @@ def act_on_ctrl_c() -> None:
 
 
 def is_terminated() -> bool:
-    """Whether a peer that SIGTERM told to leave is still open."""
+    """Whether a peer that a signal told to leave is still open."""
     return any(is_open() for is_open in _terminated)
 
 
-def heed_sigterm() -> None:
+def exit_if_terminated() -> None:
     """Python ignores what a handler raises during a fork or a `__del__`, so the loop is told again."""
     if is_terminated():
-        raise SystemExit(128 + signal.SIGTERM)
+        raise SystemExit(_exit_code)
 
 
 def _exit(number: int, _frame: FrameType | None) -> None:
-    # A second one ends the process at once.
-    _let_go()
-    _terminated[:] = _open_peers
+    global _exit_code
+    # A second SIGTERM ends the process at once. A second SIGHUP must not: the shell and the kernel each send one.
+    if number == signal.SIGTERM:
+        signal.signal(number, signal.SIG_DFL)
+    if is_terminated():
+        return
+    _exit_code, _terminated[:] = 128 + number, _open_peers
     if not is_terminated():
+        signal.signal(number, signal.SIG_DFL)
         signal.raise_signal(number)
     for act in last_acts:
         act()
-    raise SystemExit(128 + number)
+    raise SystemExit(_exit_code)
 
 
 def _interrupt(_number: int, _frame: FrameType | None) -> None:
@@ -61,8 +74,9 @@ def _interrupt(_number: int, _frame: FrameType | None) -> None:
 
 
 def _let_go() -> None:
-    if signal.getsignal(signal.SIGTERM) is _exit:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    for number in _ENDINGS:
+        if signal.getsignal(number) is _exit:
+            signal.signal(number, signal.SIG_DFL)
 
 
 if sys.platform != "win32":

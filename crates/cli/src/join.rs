@@ -1,18 +1,18 @@
 //! `swarmstep join`: runs a peer without a trainer, until it is told to leave.
 
 mod caps;
+mod signals;
 
 use std::io::Write;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use clap::Args;
-use signal_hook::consts::{SIGINT, SIGTERM};
 use swarmstep_node::trust::Place;
 use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation, look_up};
 use swarmstep_watch::{AboveBar, Style, Terminal};
@@ -88,7 +88,7 @@ impl Command {
         say(format!("Joining from the folder {}, with {caps}.", folder.display()));
         // Until this returns, Ctrl-C simply ends the process.
         let node = Node::start(config, None::<NoTrainer>, ())?;
-        let interrupted = catch_interrupts()?;
+        let interrupted = signals::catch()?;
         caps.keep_in(&folder)
             .unwrap_or_else(|error| say(format!("Give these limits again at the next start: {error}")));
         let page = swarmstep_watch::publish(node.handle(), &folder, self.dashboard_port.unwrap_or(0));
@@ -116,16 +116,6 @@ pub fn print_warnings() {
     let lines = tracing_subscriber::fmt::layer().without_time().with_target(false).with_writer(|| AboveBar);
     let ours = Targets::new().with_target("swarmstep", LevelFilter::WARN);
     let _ = tracing_subscriber::registry().with(lines.with_filter(ours)).try_init();
-}
-
-/// The flag is raised by the first Ctrl-C, or a service manager's request. A second ends the process at once.
-fn catch_interrupts() -> std::io::Result<Arc<AtomicBool>> {
-    let interrupted = Arc::<AtomicBool>::default();
-    for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_default(signal, interrupted.clone())?;
-        signal_hook::flag::register(signal, interrupted.clone())?;
-    }
-    Ok(interrupted)
 }
 
 /// How the node ended, or `None` if it was too slow to leave.

@@ -34,7 +34,11 @@ fn start_writer() -> SyncSender<Job> {
     let (sender, jobs) = mpsc::sync_channel::<Job>(MAX_WAITING);
     let write = move || {
         for (lines, done) in jobs {
-            let _ = SCREEN.suspend(|| io::stderr().write_all(&lines));
+            // Not `SCREEN.suspend`, which panics if the terminal closes while it writes.
+            let _ = match SCREEN.is_hidden() {
+                true => io::stderr().write_all(&lines),
+                false => SCREEN.println(String::from_utf8_lossy(&lines).trim_end_matches('\n')),
+            };
             IS_STUCK.store(false, Relaxed);
             let _ = done.send(());
         }
