@@ -13,7 +13,7 @@ pub fn coded(bytes: &[u8]) {
     let Some(codec) = Codec::all().nth(codec.into()) else { return };
     let Ok(part) = Coded::from_bytes(format, value_count, bytes) else { return };
     let again = codec.encode(&part.decode(), 0);
-    let update = codec.sum(&[part.clone(), again.clone(), part.clone()], Some(3), Stage::Update);
+    let update = codec.sum(&[part.clone(), again.clone(), part.clone()], Some(3.0), Stage::Update);
     assert!(part.peak() > 1e33 || update.peak().is_finite());
     for coded in [part, again, update] {
         assert!(coded.decode().peak() <= coded.peak());

@@ -6,6 +6,8 @@
 mod error;
 #[path = "../../crates/node/src/disk/file.rs"]
 mod file;
+#[path = "../../crates/node/src/disk/format.rs"]
+mod format;
 #[path = "../../crates/node/src/disk/mark.rs"]
 mod mark;
 #[path = "../../crates/node/src/disk/page.rs"]

@@ -352,7 +352,7 @@ def _run(text: str) -> Run:
 def _seal(text: str, plane: _core.Plane | None, run: Run) -> Seal:
     facts = json.loads(text)
     contributions = tuple(
-        Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss)
-        for peer, spans, loss in facts.pop("contributions")
+        Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss, weight)
+        for peer, spans, loss, weight in facts.pop("contributions")
     )
     return Seal(**facts, contributions=contributions, parameters=None if plane is None else read(plane, run.size))

@@ -88,6 +88,8 @@ class Contribution:
     """Its contributor's public key, in hex."""
     spans: tuple[Span, ...]
     loss: float | None
+    weight: float
+    """What it weighs in the epoch's mean: the sum of its batches' weights, which by default are their samples."""
 
     @property
     def ids(self) -> list[int]:

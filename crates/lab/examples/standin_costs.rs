@@ -47,7 +47,7 @@ fn gradient(stand_in: &StandIn, state: &[Chunk], number: u64) -> StandInGradient
 }
 
 fn mean(total: &[Chunk]) -> Vec<Chunk> {
-    total.chunks(1).map(|part| sum(part, Some(SAMPLES.into()))).collect()
+    total.chunks(1).map(|part| sum(part, Some(SAMPLES as f32))).collect()
 }
 
 fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {

@@ -21,7 +21,8 @@ pub trait Trainer: Send + 'static {
     /// The form in which it keeps gradients until they are sent.
     type Gradient: Gradient;
 
-    /// Blocks until the batch is done. Gives which samples it took, and the sum of their gradients.
+    /// Blocks until the batch is done. Gives which samples it took, and their mean gradient times the batch's
+    /// [weight](Computed::weight). By default that is the sum of their gradients.
     fn compute(&mut self, batch: Batch) -> (Computed, Self::Gradient);
 }
 

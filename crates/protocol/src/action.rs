@@ -7,12 +7,13 @@ use swarmstep_tensor::{Hash, Stage};
 
 use crate::anchor::{Anchor, VoteFile};
 use crate::contribution::Contribution;
-use crate::ids::{Contact, Epoch, PeerId, Samples};
+use crate::ids::{Contact, Epoch, PeerId};
 use crate::message::Message;
 use crate::note::Note;
 use crate::payload::Payload;
 use crate::peer::Assurance;
 use crate::seal::Seal;
+use crate::weight::Weight;
 
 /// Names a job, so that its result finds the way back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -99,8 +100,8 @@ pub enum Work {
     Sum {
         /// The parts of each chunk.
         columns: Vec<Vec<Payload>>,
-        /// What to divide each sum by.
-        divisor: Option<Samples>,
+        /// For a mean, the weight of all the parts.
+        divisor: Option<Weight>,
         /// What the sums are to be encoded as.
         stage: Stage,
     },

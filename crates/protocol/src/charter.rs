@@ -8,6 +8,7 @@ use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 pub use self::clauses::Clauses;
 use crate::ids::{Epoch, PeerKey, Samples};
 use crate::payload::{Manifest, Payload};
+use crate::weight::Amount;
 
 /// A state of this size is too large to have two of.
 const LARGE_STATE_BYTES: u64 = 512_000_000;
@@ -55,7 +56,7 @@ pub struct Charter {
     pub staleness: Staleness,
     /// Every so many closed epochs, the state becomes a checkpoint.
     pub checkpoint_every: u64,
-    /// A contribution is refused if any coordinate's mean over its samples is larger than this, or not finite.
+    /// A contribution is refused if any coordinate's weighted mean is larger than this, or not finite.
     pub gradient_limit: f32,
     /// How contributions, group sums and updates travel. States are always `f32`.
     pub codec: Codec,
@@ -82,9 +83,10 @@ impl Charter {
         target.0.saturating_mul(4)
     }
 
-    /// The largest magnitude that a sum of so many samples' gradients may have.
-    pub fn limit_for(&self, samples: Samples) -> f32 {
-        (self.mean_limit() * samples.0.min(self.target.0.saturating_mul(4)) as f32).min(f32::MAX)
+    /// The largest magnitude that a weighted sum of gradients may have. Samples beyond four targets add nothing to it.
+    pub fn limit_for(&self, amount: Amount) -> f32 {
+        let believed = (4.0 * self.target.0 as f64 / amount.samples.0.max(1) as f64).min(1.0);
+        (self.mean_limit() * (amount.weight().get() * believed) as f32).min(f32::MAX)
     }
 
     /// The gradient limit with room for rounding. A pile is made by at most one addition for each sample of the target.
@@ -92,22 +94,22 @@ impl Charter {
         self.gradient_limit * (ROUNDING + self.target.0 as f32 * f32::EPSILON)
     }
 
-    /// The largest [peak](crate::Contents::peak) of a sound chunk at `stage`, if it sums so many samples. Whatever is summed
+    /// The largest [peak](crate::Contents::peak) of a sound chunk at `stage`, if it sums this amount. Whatever is summed
     /// from sound chunks is sound at the next stage, so an unsound chunk is the fault of the peer that made it.
-    pub(crate) fn peak_limit(&self, stage: Stage, samples: Samples) -> f32 {
+    pub(crate) fn peak_limit(&self, stage: Stage, amount: Amount) -> f32 {
         let slack = |stage| self.codec.format(stage).peak_slack();
         let in_group_sum = self.mean_limit() * slack(Stage::Contribution) * ROUNDING * slack(Stage::GroupSum);
         // Whatever the charter allows, a sum of as many parts as there can be is still finite.
         match stage {
-            Stage::Contribution => (self.limit_for(samples) * slack(stage)).min(1e30),
-            Stage::GroupSum => (in_group_sum * samples.0 as f32).min(1e35),
+            Stage::Contribution => (self.limit_for(amount) * slack(stage)).min(1e30),
+            Stage::GroupSum => (in_group_sum * amount.weight().get() as f32).min(1e35),
             Stage::Update => (in_group_sum * ROUNDING * slack(stage)).min(f32::MAX),
         }
     }
 
     /// The chunks of a whole update that are malformed, not finite or over the limit.
     pub(crate) fn unsound_chunks(&self, update: &[Payload]) -> impl Iterator<Item = u32> {
-        let limit = self.peak_limit(Stage::Update, Samples(1));
+        let limit = self.peak_limit(Stage::Update, Amount::default());
         let is_sound = move |index, chunk: &Payload| self.fits(Stage::Update, index, chunk) && chunk.peak() <= limit;
         (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
     }

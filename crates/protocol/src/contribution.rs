@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use swarmstep_tensor::Hash;
 
 use crate::ids::{Epoch, PeerKey, Samples};
+use crate::weight::{Amount, Weight};
 
 /// The most contributions from one peer in one epoch: its first, and top-ups.
 pub const MAX_CONTRIBUTIONS: usize = 6;
@@ -45,9 +46,9 @@ impl Loss {
         f32::from_bits(self.0)
     }
 
-    /// The mean of the finite ones among these losses, each weighted by its samples.
-    pub fn mean(losses: impl IntoIterator<Item = (Option<Self>, Samples)>) -> Option<Self> {
-        let known = losses.into_iter().filter_map(|(loss, samples)| Some((f64::from(loss?.get()), samples.0 as f64)));
+    /// The weighted mean of the finite ones among these losses.
+    pub fn mean(losses: impl IntoIterator<Item = (Option<Self>, Weight)>) -> Option<Self> {
+        let known = losses.into_iter().filter_map(|(loss, weight)| Some((f64::from(loss?.get()), weight.get())));
         let finite = known.filter(|(loss, _)| loss.is_finite());
         let (sum, weight) = finite.fold((0.0, 0.0), |(sum, weight), (loss, n)| (sum + loss * n, weight + n));
         (weight > 0.0).then(|| Self::new((sum / weight) as f32))
@@ -70,6 +71,8 @@ pub struct Computed {
     pub ids: Vec<Range<u64>>,
     /// Their mean loss.
     pub loss: Option<Loss>,
+    /// What their mean gradient has been multiplied by, if not by their number.
+    pub weight: Option<Weight>,
     /// A hash of its gradient, if its ids are the ones on offer and so say nothing of its samples.
     pub fingerprint: Option<u64>,
     /// Why its gradient must not be added to a pile, if the trainer has found that.
@@ -86,10 +89,17 @@ impl Computed {
     pub fn samples(&self) -> Samples {
         self.ids.iter().map(|ids| Samples(ids.end.saturating_sub(ids.start))).sum()
     }
+
+    /// Its samples and their weight.
+    pub fn amount(&self) -> Amount {
+        let samples = self.samples();
+        Amount { samples, weight: self.weight.filter(|&weight| weight != samples.into()) }
+    }
 }
 
 /// What a summed gradient is made of. It counts in an epoch whole or not at all.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Stored<Vec<Span>>")]
 pub struct Contribution {
     /// Who computed it.
     pub contributor: PeerKey,
@@ -99,6 +109,58 @@ pub struct Contribution {
     pub spans: Vec<Span>,
     /// Their mean loss, if the trainer reports one.
     pub loss: Option<Loss>,
+    /// The sum of its batches' weights, unless each batch weighs as much as it has samples.
+    pub weight: Option<Weight>,
+}
+
+/// A contribution as it is stored and hashed.
+#[derive(Serialize, Deserialize)]
+struct Stored<Spans> {
+    contributor: PeerKey,
+    epoch: Epoch,
+    spans: Spans,
+    summary: Summary,
+}
+
+/// A contribution's loss and weight. The first two variants are how folder formats 3 and 4 encode an optional loss, so
+/// add new ones at the end and change none.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Summary {
+    Nothing,
+    Loss(Loss),
+    Weighted(Option<Loss>, Weight),
+}
+
+impl Summary {
+    pub fn of(contribution: &Contribution) -> Self {
+        match (contribution.loss, contribution.weight) {
+            (None, None) => Self::Nothing,
+            (Some(loss), None) => Self::Loss(loss),
+            (loss, Some(weight)) => Self::Weighted(loss, weight),
+        }
+    }
+
+    pub fn contribution(self, contributor: PeerKey, epoch: Epoch, spans: Vec<Span>) -> Contribution {
+        let (loss, weight) = match self {
+            Self::Nothing => (None, None),
+            Self::Loss(loss) => (Some(loss), None),
+            Self::Weighted(loss, weight) => (loss, Some(weight)),
+        };
+        Contribution { contributor, epoch, spans, loss, weight }
+    }
+}
+
+impl Serialize for Contribution {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (contributor, epoch, spans) = (self.contributor, self.epoch, &self.spans);
+        Stored { contributor, epoch, spans, summary: Summary::of(self) }.serialize(serializer)
+    }
+}
+
+impl From<Stored<Vec<Span>>> for Contribution {
+    fn from(Stored { contributor, epoch, spans, summary }: Stored<Vec<Span>>) -> Self {
+        summary.contribution(contributor, epoch, spans)
+    }
 }
 
 /// Why a set of contributions cannot count toward an epoch.
@@ -107,7 +169,7 @@ pub enum ContributionError {
     /// It is tagged with another epoch.
     #[error("a contribution is tagged with epoch {0}")]
     WrongTag(Epoch),
-    /// It has no samples, too many samples or spans, or spans out of order.
+    /// It has no samples, too many samples or spans, too much weight, or spans out of order.
     #[error("a contribution's samples are malformed")]
     Malformed,
     /// It was computed on a state that the staleness bound rules out.
@@ -121,7 +183,7 @@ pub enum ContributionError {
 impl Contribution {
     /// The name under which its parts are summed.
     pub fn id(&self) -> Hash {
-        Self::id_from(self.contributor, self.samples(), self.digest())
+        Self::id_from(self.contributor, self.amount(), self.digest())
     }
 
     /// The name under which its parts travel.
@@ -130,14 +192,24 @@ impl Contribution {
     }
 
     /// The id that an owner works out for a part, from its sender and its label. A part from anybody but the contributor,
-    /// or with a false count, so gets an id that no set names.
-    pub(crate) fn id_from(sender: PeerKey, samples: Samples, digest: Hash) -> Hash {
-        Hash::of_value("contribution id", &(sender, samples, digest))
+    /// or with a false count or weight, so gets an id that no set names.
+    pub(crate) fn id_from(sender: PeerKey, amount: Amount, digest: Hash) -> Hash {
+        amount.bind(Hash::of_value("contribution id", &(sender, amount.samples, digest)))
     }
 
     /// How many samples it has.
     pub fn samples(&self) -> Samples {
         self.spans.iter().map(|span| Samples(span.samples.end.saturating_sub(span.samples.start))).sum()
+    }
+
+    /// Its samples and their weight.
+    pub fn amount(&self) -> Amount {
+        Amount { samples: self.samples(), weight: self.weight }
+    }
+
+    /// What its gradient must be divided by to give a mean. It may be zero.
+    pub fn weight(&self) -> Weight {
+        self.amount().weight()
     }
 
     /// This with a batch that was computed on `state`, unless a sample would be in it twice or it would be malformed.
@@ -155,14 +227,16 @@ impl Contribution {
             }
             joins
         });
-        let loss = Loss::mean([(self.loss, self.samples()), (batch.loss, batch.samples())]);
-        Some(Self { spans, loss, ..*self }).filter(Self::is_well_formed)
+        let loss = Loss::mean([(self.loss, self.weight()), (batch.loss, batch.amount().weight())]);
+        Some(Self { spans, loss, weight: (self.amount() + batch.amount()).weight, ..*self })
+            .filter(Self::is_well_formed)
     }
 
     fn is_well_formed(&self) -> bool {
         let ordered = self.spans.windows(2).all(|pair| pair[0].samples.end <= pair[1].samples.start);
         let filled = self.spans.iter().all(|span| !span.samples.is_empty());
-        (1..=MAX_SPANS).contains(&self.spans.len()) && ordered && filled && self.samples() <= MAX_SAMPLES
+        let bounded = self.samples() <= MAX_SAMPLES && self.weight() <= Weight::MAX_IN_CONTRIBUTION;
+        (1..=MAX_SPANS).contains(&self.spans.len()) && ordered && filled && bounded
     }
 
     /// Whether it may count toward `epoch`, whose gradients must be computed on one of `bases`.

@@ -110,7 +110,13 @@ mod tests {
     /// One peer's contribution of these batches of a stream that all peers share.
     fn pile(peer: u8, batches: impl Iterator<Item = u64>) -> Contribution {
         let (mut fingerprints, mut next) = (Fingerprints::new(Samples(1000)), u64::from(peer) << 40);
-        let empty = Contribution { contributor: PeerKey([peer; 32]), epoch: Epoch(1), spans: Vec::new(), loss: None };
+        let empty = Contribution {
+            contributor: PeerKey([peer; 32]),
+            epoch: Epoch(1),
+            spans: Vec::new(),
+            loss: None,
+            weight: None,
+        };
         batches.fold(empty, |pile, number| {
             let ids = match fingerprints.ids(Hash::of_value("batch", &number).prefix(), pile.epoch, 2, Some(&pile)) {
                 Ids::Kept => {

@@ -47,6 +47,7 @@ mod training;
 mod transfer;
 mod turns;
 mod visit;
+mod weight;
 
 pub use action::{Action, JobId, PileId, Work};
 pub use anchor::{
@@ -77,3 +78,4 @@ pub use transfer::Download;
 pub use visit::{
     Arrival, Delivery, Draft, Handover, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError, Visitor, Wish,
 };
+pub use weight::{Amount, BadWeight, Weight};

@@ -9,13 +9,14 @@ use crate::contribution::{Contribution, ContributionError, SampleSet};
 use crate::ids::{Epoch, PeerKey, Samples};
 use crate::keys::{Signature, Signer, Verifier};
 use crate::payload::Manifest;
+use crate::weight::Amount;
 
 /// What a proposer tells the owners to sum.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Set {
     /// The ids of contributions, or in the second round of group sums, in the order of summing.
     pub inputs: Vec<Hash>,
-    /// In the second round, all the samples: dividing by them makes the sum a mean.
+    /// In the second round, all the samples. Their weight, which the inputs' ids fix, makes the sum a mean.
     pub divisor: Option<Samples>,
 }
 
@@ -152,12 +153,12 @@ impl Receipt {
     }
 
     fn id_of(contributions: &[Contribution]) -> Hash {
-        Self::id_from(contributions.iter().map(Contribution::samples).sum(), Set::of_group(contributions).id())
+        Self::id_from(contributions.iter().map(Contribution::amount).sum(), Set::of_group(contributions).id())
     }
 
-    /// The id that an owner works out from a part's label. A part with a false count so gets an id that no set names.
-    pub(crate) fn id_from(samples: Samples, set: Hash) -> Hash {
-        Hash::of_value("receipt id", &(samples, set))
+    /// The id that an owner works out from a part's label. One with a false count or weight gets an id that no set names.
+    pub(crate) fn id_from(amount: Amount, set: Hash) -> Hash {
+        amount.bind(Hash::of_value("receipt id", &(amount.samples, set)))
     }
 
     pub(crate) fn check(&self, terms: Terms) -> Result<(), ReceiptError> {

@@ -31,7 +31,7 @@ use crate::roster::{MAX_ROSTER, Roster};
 const FIRST_BALLOTS: u64 = 1 << 20;
 const BALLOTS_PER_MS: u64 = 16;
 
-/// An epoch's update: the mean gradient of these contributions.
+/// An epoch's update: the weighted mean gradient of these contributions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Update {
     /// The contributions of each group, all in the order of summing.
@@ -47,9 +47,9 @@ impl Update {
         self.groups.iter().flatten()
     }
 
-    /// The mean loss of its samples, as far as their trainers reported one.
+    /// The weighted mean loss of its batches, as far as their trainers reported one.
     pub fn mean_loss(&self) -> Option<f32> {
-        Loss::mean(self.contributions().map(|contribution| (contribution.loss, contribution.samples()))).map(Loss::get)
+        Loss::mean(self.contributions().map(|contribution| (contribution.loss, contribution.weight()))).map(Loss::get)
     }
 
     /// Checks its evidence and its samples, and gives its chunks.
@@ -172,6 +172,11 @@ impl UncheckedProposal {
     /// The hash that names it, and the seal that it may become.
     pub fn hash(&self) -> Hash {
         *self.0.hash.get_or_init(|| Hash::of_value("seal", &self.0.body))
+    }
+
+    /// Whether it has weights, which programs that know only folder formats 3 and 4 cannot read.
+    pub fn needs_format_5(&self) -> bool {
+        self.0.body.update.iter().flat_map(Update::contributions).any(|contribution| contribution.weight.is_some())
     }
 
     /// Checks all that can be checked without the votes or the parent.

@@ -202,7 +202,8 @@ impl Training {
 
     /// Adds a batch to its epoch's pile, unless that has one of its samples already, or no room for its spans.
     fn pile_up(&mut self, cx: &mut Context, batch: &Batch, computed: &Computed) {
-        let empty = Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None };
+        let empty =
+            Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None, weight: None };
         let at = self.piles.iter().position(|(_, pile)| pile.epoch == batch.epoch);
         let Some(grown) = at.map_or(&empty, |at| &self.piles[at].1).with(computed, batch.state) else { return };
         let at = at.unwrap_or_else(|| {
@@ -331,7 +332,7 @@ impl Training {
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
         let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
         let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
-        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.samples()));
+        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.amount()));
         let sound = |(index, chunk): (u32, &Payload)| {
             cx.charter.fits(Stage::Contribution, index, chunk) && chunk.peak() <= limit
         };

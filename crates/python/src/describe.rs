@@ -64,8 +64,9 @@ pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {
     .to_string()
 }
 
-fn contribution(Contribution { contributor, spans, loss, .. }: &Contribution) -> Value {
+fn contribution(contribution: &Contribution) -> Value {
+    let Contribution { contributor, spans, loss, .. } = contribution;
     let spans: Value =
         spans.iter().map(|span| json!([span.samples.start, span.samples.end, span.state.to_string()])).collect();
-    json!([contributor.to_string(), spans, loss.map(Loss::get)])
+    json!([contributor.to_string(), spans, loss.map(Loss::get), contribution.weight().get()])
 }

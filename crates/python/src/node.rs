@@ -14,7 +14,7 @@ use pyo3::prelude::*;
 use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::Phase;
 use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation, look_up};
-use swarmstep_protocol::{Computed, Rows, Unsound};
+use swarmstep_protocol::{Computed, Rows, Unsound, Weight};
 use swarmstep_watch::AboveBar;
 
 use crate::desk::Ids;
@@ -161,7 +161,8 @@ impl PyNode {
     }
 
     /// Answers the turn with a mean gradient: `scale` times the parts, each at its offset, and zero elsewhere.
-    /// If that is unsound the batch is dropped, and it says why.
+    /// It weighs `weight`, or else as much as it has samples. If it is unsound the batch is dropped, and it says why.
+    #[pyo3(signature = (parts, scale, ids, loss, weight=None))]
     fn hand_in(
         &self,
         py: Python<'_>,
@@ -169,8 +170,13 @@ impl PyNode {
         scale: f32,
         ids: Ids,
         loss: Option<f32>,
+        weight: Option<f64>,
     ) -> PyResult<Option<&'static str>> {
         let desk = &self.running()?.desk;
+        let weight = weight.map(Weight::of_batch).transpose().map_err(bad_value)?;
+        // A mean over no tokens is NaN. Such a batch adds its samples and nothing else.
+        let is_weightless = weight == Some(Weight::default());
+        let (parts, scale, loss) = if is_weightless { (Vec::new(), 0.0, None) } else { (parts, scale, loss) };
         let mut slices = Vec::new();
         for (offset, values) in &parts {
             let values = values.as_slice()?;
@@ -192,8 +198,8 @@ impl PyNode {
             if computed.samples().0 == 0 {
                 return Default::default();
             }
-            computed.loss = loss.map(Loss::new);
-            let (ours, share) = loan::open(&desk.charter, scale * computed.samples().0 as f32);
+            (computed.loss, computed.weight) = (loss.map(Loss::new), weight);
+            let (ours, share) = loan::open(&desk.charter, scale * computed.amount().weight().get() as f32);
             lender = Some(ours);
             (computed, share)
         });

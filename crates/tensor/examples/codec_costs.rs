@@ -36,7 +36,7 @@ fn measure(codec: Codec, chunks: &[Chunk]) {
     let contributions = encode();
     print_row(codec, Stage::Contribution, median_ns(encode) / PARTS as f64, &contributions[0], &chunks[0]);
     let group_sums: Vec<_> = contributions.chunks(1).map(|part| codec.sum(part, None, Stage::GroupSum)).collect();
-    for (parts, divide_by, to) in [(contributions, None, Stage::GroupSum), (group_sums, Some(7), Stage::Update)] {
+    for (parts, divide_by, to) in [(contributions, None, Stage::GroupSum), (group_sums, Some(7.0), Stage::Update)] {
         let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), divide_by);
         let add = || codec.sum(&parts, divide_by, to);
         print_row(codec, to, median_ns(add) / PARTS as f64, &add(), &exact);

@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
         }
         next_seed += parts.len() as u64;
-        let update: Vec<_> = parts.iter().map(|parts| average(codec, parts, group_size, samples as u64)).collect();
+        let update: Vec<_> = parts.iter().map(|parts| average(codec, parts, group_size, samples as f32)).collect();
 
         output.write_all(&size(parts.iter().map(|parts| &parts[0])))?;
         output.write_all(&size(&update))?;
@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn average(codec: Codec, parts: &[Coded], group_size: usize, samples: u64) -> Coded {
+fn average(codec: Codec, parts: &[Coded], group_size: usize, samples: f32) -> Coded {
     let sums: Vec<_> = parts.chunks(group_size).map(|group| codec.sum(group, None, Stage::GroupSum)).collect();
     codec.sum(&sums, Some(samples), Stage::Update)
 }

@@ -5,11 +5,11 @@ use crate::Chunk;
 /// Values summed at a time, so that the running total stays in the fastest cache while the parts stream past.
 const BLOCK_LEN: usize = 4096;
 
-/// `((parts[0] + parts[1]) + ...) / divide_by`, value by value, in `f32`. The divisor is rounded to `f32` first.
+/// `((parts[0] + parts[1]) + ...) / divide_by`, value by value, in `f32`.
 ///
 /// # Panics
 /// If there are no parts or their lengths differ. Lengths are checked where chunks arrive.
-pub fn sum(parts: &[Chunk], divide_by: Option<u64>) -> Chunk {
+pub fn sum(parts: &[Chunk], divide_by: Option<f32>) -> Chunk {
     let (first, rest) = parts.split_first().expect("a sum has at least one part");
     assert!(rest.iter().all(|part| part.len() == first.len()), "the parts of a sum have one length");
     if rest.is_empty() && divide_by.is_none() {
@@ -24,7 +24,7 @@ pub fn sum(parts: &[Chunk], divide_by: Option<u64>) -> Chunk {
             block.iter_mut().zip(&part.values()[start..]).for_each(|(total, value)| *total += value);
         }
         if let Some(divisor) = divide_by {
-            block.iter_mut().for_each(|total| *total /= divisor as f32);
+            block.iter_mut().for_each(|total| *total /= divisor);
         }
     }
     Chunk::from_values(total)

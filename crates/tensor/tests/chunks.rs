@@ -84,6 +84,6 @@ proptest! {
         let parts: Vec<Chunk> = scales.iter().map(part).collect();
         let total = |i| parts.iter().map(|part| part.values()[i]).reduce(|a, b| a + b).unwrap();
         let expected = (0..len).map(|i| total(i) / divide_by.unwrap_or(1) as f32).collect();
-        prop_assert_eq!(sum(&parts, divide_by), Chunk::from_values(expected));
+        prop_assert_eq!(sum(&parts, divide_by.map(|it| it as f32)), Chunk::from_values(expected));
     }
 }

@@ -87,7 +87,7 @@ fn f32_copies_nothing_and_changes_no_hash() {
     let parts = chunks.each_ref().map(|chunk| Codec::F32.encode(chunk, 7));
     assert_eq!(parts[0].decode().values().as_ptr(), chunks[0].values().as_ptr());
     assert_eq!((Coded::root(&parts), parts[0].peak()), (Chunk::root(&chunks), chunks[0].peak()));
-    assert_eq!(Codec::F32.sum(&parts, Some(7), Stage::Update).hash(), sum(&chunks, Some(7)).hash());
+    assert_eq!(Codec::F32.sum(&parts, Some(7.0), Stage::Update).hash(), sum(&chunks, Some(7.0)).hash());
 }
 
 #[test]
@@ -147,12 +147,12 @@ fn errors_cancel_over_seeds_whatever_the_values() {
 #[test]
 fn errors_cancel_over_seeds_through_all_three_stages() {
     let chunks = [1, 2, 3].map(|seed| gaussian(seed, 1000));
-    let exact = sum(&chunks, Some(3));
+    let exact = sum(&chunks, Some(3.0));
     for codec in lossy() {
         let (found, expected) = error_of_mean(&exact, 1000, |seed| {
             let parts = chunks.each_ref().map(|chunk| codec.encode(chunk, seed));
             let groups = [&parts[..2], &parts[2..]].map(|parts| codec.sum(parts, None, Stage::GroupSum));
-            codec.sum(&groups, Some(3), Stage::Update)
+            codec.sum(&groups, Some(3.0), Stage::Update)
         });
         assert!(found < 1.3 * expected, "{codec}: {found} against {expected}");
     }
@@ -181,7 +181,7 @@ fn noise_stays_in_its_block_and_zero_blocks_stay_zero() {
     let chunk = Chunk::from_values(values);
     for codec in Codec::all() {
         let group = codec.sum(&[codec.encode(&chunk, 1), codec.encode(&chunk, 2)], None, Stage::GroupSum);
-        let update = codec.sum(&[group], Some(2), Stage::Update).decode();
+        let update = codec.sum(&[group], Some(2.0), Stage::Update).decode();
         assert!(update.values()[BLOCK_LEN..2 * BLOCK_LEN].iter().all(|value| *value == 0.0), "{codec}");
         assert!(update.values()[2 * BLOCK_LEN..].iter().all(|value| value.abs() < 10.0), "{codec}");
     }
@@ -192,10 +192,10 @@ fn parts_of_any_seeds_and_formats_add_up() {
     let kinds = [("rot2-2", 1), ("rot2-2", 2), ("int8", 1), ("rot2-2", 1), ("rot4-4", 2), ("f32", 0), ("bf16", 3)];
     let parts: Vec<_> =
         (0..).zip(kinds).map(|(i, (name, seed))| codec(name).encode(&gaussian(i, 5000), seed)).collect();
-    let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), Some(7));
-    let found = Codec::Bf16.sum(&parts, Some(7), Stage::Update);
+    let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), Some(7.0));
+    let found = Codec::Bf16.sum(&parts, Some(7.0), Stage::Update);
     assert!(error(&wide(&found.decode()), &exact) < 1e-5);
-    assert_eq!(found, Codec::Bf16.sum(&parts, Some(7), Stage::Update));
+    assert_eq!(found, Codec::Bf16.sum(&parts, Some(7.0), Stage::Update));
 }
 
 #[test]
@@ -204,7 +204,7 @@ fn a_value_that_is_not_finite_shows_in_the_peak_at_every_stage() {
         for bad in [f32::NAN, -f32::NAN, f32::from_bits(0x7fff_ffff), f32::INFINITY, f32::NEG_INFINITY] {
             let part = codec.encode(&Chunk::from_values([vec![1.0; 300], vec![bad]].concat()), 0);
             assert_eq!(part.peak(), f32::INFINITY, "{codec}");
-            assert_eq!(codec.sum(&[part], Some(2), Stage::Update).peak(), f32::INFINITY, "{codec}");
+            assert_eq!(codec.sum(&[part], Some(2.0), Stage::Update).peak(), f32::INFINITY, "{codec}");
         }
     }
 }
@@ -243,7 +243,7 @@ proptest! {
     fn any_bytes_decode_to_no_more_than_their_peak((codec, len, bytes) in hostile()) {
         let coded = Coded::from_bytes(codec.format(Stage::Update), len, &bytes).unwrap();
         prop_assert!(coded.decode().peak() <= coded.peak());
-        let total = codec.sum(&[coded.clone(), coded.clone()], Some(2), Stage::GroupSum);
+        let total = codec.sum(&[coded.clone(), coded.clone()], Some(2.0), Stage::GroupSum);
         prop_assert!(total.decode().peak() <= total.peak());
         prop_assert!(coded.peak() > 1e33 || total.peak().is_finite());
     }

@@ -151,7 +151,7 @@ impl Past<'_> {
                 let parts: Vec<Coded> = group.iter_mut().filter_map(Iterator::next).map(encode).collect();
                 codec.sum(&parts, None, Stage::GroupSum)
             });
-            codec.sum(&group_sums.collect::<Vec<_>>(), Some(samples), Stage::Update)
+            codec.sum(&group_sums.collect::<Vec<_>>(), Some(samples as f32), Stage::Update)
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
     }

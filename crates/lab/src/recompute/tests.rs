@@ -82,7 +82,7 @@ impl Swarm {
         let mean = |index: usize| {
             let sums = groups.each_ref().map(|group| sum(&group.each_ref().map(|(_, all)| all[index].clone()), None));
             let counted = if self.mixes_partly && index + 1 == chunks { 2 } else { 3 };
-            sum(&sums[..counted], Some(9 * BATCH * bases.len() as u64))
+            sum(&sums[..counted], Some((9 * BATCH * bases.len() as u64) as f32))
         };
         let update: Vec<Chunk> = (0..chunks).map(mean).collect();
         let state = self.stand_in.model().step(&parent.state, &update, closed).unwrap();

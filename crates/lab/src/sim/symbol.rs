@@ -1,7 +1,7 @@
 //! Symbolic chunks. They hold no values, only what went into them, so that a wrong sum cannot hide.
 
 use serde::Serialize;
-use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Samples, Span};
+use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Span, Weight};
 use swarmstep_tensor::{Format, Hash, Model, Stage};
 
 /// The magnitude of one sound sample's gradient.
@@ -143,7 +143,7 @@ pub fn gradient(charter: &Charter, makeup: Makeup, poison: Option<f32>) -> Vec<P
 }
 
 /// The parts added from left to right; `None` if there are none or their lengths differ, as with real chunks.
-pub fn sum(parts: &[Payload], divisor: Option<Samples>, format: Format) -> Option<Payload> {
+pub fn sum(parts: &[Payload], divisor: Option<Weight>, format: Format) -> Option<Payload> {
     let first = Symbol::of(parts.first()?);
     let (mut meaning, mut peak) = (first.meaning, first.peak);
     for part in parts[1..].iter().map(Symbol::of) {
@@ -160,7 +160,7 @@ pub fn sum(parts: &[Payload], divisor: Option<Samples>, format: Format) -> Optio
             _ => Meaning::Garbage(mix(first.hash.prefix(), part.hash.prefix())),
         };
     }
-    if let (Meaning::Gradient(sum), Some(Samples(divisor))) = (&mut meaning, divisor) {
+    if let (Meaning::Gradient(sum), Some(divisor)) = (&mut meaning, divisor.map(|weight| weight.get() as u64)) {
         sum.divisor = sum.divisor.saturating_mul(divisor);
         peak /= divisor as f32;
     }

@@ -18,7 +18,7 @@ fn charter() -> Charter {
 fn contribution(number: u8) -> Contribution {
     let first = 100 * u64::from(number);
     let spans = vec![Span { samples: first..first + 4, state: Hash::default() }];
-    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans, loss: None }
+    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans, loss: None, weight: None }
 }
 
 /// An update in which each chunk is summed over the groups that `groups_of` gives for its index.
@@ -27,7 +27,8 @@ fn update(groups_of: impl Fn(usize) -> &'static [&'static [u8]], divisor: u64) -
     let chunk = |index: usize| {
         let part = |&number: &u8| symbol::gradient(&charter, Makeup::of(&contribution(number)), None)[index].clone();
         let sum = |group: &&[u8]| symbol::sum(&group.iter().map(part).collect::<Vec<_>>(), None, Format::F32).unwrap();
-        symbol::sum(&groups_of(index).iter().map(sum).collect::<Vec<_>>(), Some(Samples(divisor)), Format::F32).unwrap()
+        symbol::sum(&groups_of(index).iter().map(sum).collect::<Vec<_>>(), Some(Samples(divisor).into()), Format::F32)
+            .unwrap()
     };
     (0..charter.model.gradient_chunks() as usize).map(chunk).collect()
 }
@@ -85,7 +86,7 @@ fn swapped_damaged_and_poisoned_chunks_are_caught() {
     assert_eq!(step(&damaged), Err(Breach::Damaged(1)));
     let poisoned = symbol::gradient(&charter(), Makeup::of(&contribution(1)), Some(1e30));
     let mean: Vec<_> =
-        poisoned.into_iter().map(|part| symbol::sum(&[part], Some(Samples(4)), Format::F32).unwrap()).collect();
+        poisoned.into_iter().map(|part| symbol::sum(&[part], Some(Samples(4).into()), Format::F32).unwrap()).collect();
     assert!(matches!(step(&mean), Err(Breach::Unsound(_))));
 }
 

@@ -26,7 +26,7 @@ fn train(stand_in: &StandIn, steps: u64, samples: u32) -> Vec<Chunk> {
     let mut trainer = stand_in.trainer(FLAT_OUT, samples);
     (1..=steps).fold(stand_in.initial_state(), |state, number| {
         let total = contribution(&mut trainer, &state, &[number << 32]);
-        let update: Vec<Chunk> = total.into_iter().map(|chunk| sum(&[chunk], Some(samples.into()))).collect();
+        let update: Vec<Chunk> = total.into_iter().map(|chunk| sum(&[chunk], Some(samples as f32))).collect();
         stand_in.model().step(&state, &update, number).unwrap()
     })
 }
@@ -109,7 +109,7 @@ fn losses_with_late_batches(stand_in: &StandIn, steps: u64, late: u64) -> Vec<f6
         let mut part =
             |index| contribution(&mut trainer, &states[usize::from(index >= late)], &[(5 * number + index) << 32]);
         let parts: Vec<Chunk> = (0..5).flat_map(&mut part).collect();
-        let next = stand_in.model().step(&states[1], &[sum(&parts, Some((5 * BATCH).into()))], number).unwrap();
+        let next = stand_in.model().step(&states[1], &[sum(&parts, Some((5 * BATCH) as f32))], number).unwrap();
         states = [std::mem::take(&mut states[1]), next];
         stand_in.held_out_loss(&states[1])
     };

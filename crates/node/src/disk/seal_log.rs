@@ -94,7 +94,9 @@ impl SealLog {
         if self.end >= self.full_bytes && !self.path.with_file_name(KEEP_ALL_FILE).exists() {
             self.turn_over().map_err(FolderError::at(&self.path))?;
         }
-        let seals = Vec::from_iter(seals.into_iter().map(|seal| file::checksummed(&seal)));
+        let encode = |seal| super::format::raise_for_seal(&self.path, &seal).map(|()| file::checksummed(&seal));
+        let seals =
+            seals.into_iter().map(encode).collect::<io::Result<Vec<_>>>().map_err(FolderError::at(&self.path))?;
         let body = match seals.as_slice() {
             [] => return Ok(()),
             [only] => only.clone(),

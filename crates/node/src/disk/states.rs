@@ -121,6 +121,7 @@ impl States {
         let root = Hash::root(&state.iter().map(Contents::hash).collect::<Vec<_>>());
         let chunks = state.into_iter().map(|page| Ok(page.read()?.decode()));
         file::restore_folder(&self.folder)?;
+        super::format::raise_for_seal(&self.folder, &seal.unchecked())?;
         file::replace(&self.path(seal), |file| checkpoint::write_each(file, model, root, chunks, &metadata))
     }
 

@@ -61,6 +61,7 @@ impl Updates {
     pub(crate) fn store(&self, seal: &Seal, update: Vec<Page>) -> io::Result<()> {
         let header = file::checksummed(&seal.unchecked());
         file::restore_folder(&self.0)?;
+        super::format::raise_for_seal(&self.0, &seal.unchecked())?;
         file::replace(&self.path(seal), |file| {
             file.write_all(&[&(header.len() as u32).to_le_bytes()[..], &header].concat())?;
             update.into_iter().try_for_each(|page| file.write_all(&page.read()?.bytes()))

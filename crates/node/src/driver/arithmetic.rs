@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, JobId, Samples};
+use swarmstep_protocol::{Charter, JobId, Weight};
 use swarmstep_tensor::Stage;
 
 use super::cores;
@@ -14,7 +14,7 @@ use crate::disk::{Page, Shelf};
 use crate::{Counters, StopError};
 
 pub(super) enum Task {
-    Sum { job: JobId, columns: Vec<Vec<Page>>, divisor: Option<Samples>, stage: Stage },
+    Sum { job: JobId, columns: Vec<Vec<Page>>, divisor: Option<Weight>, stage: Stage },
     Step(JobId, Step),
 }
 
@@ -40,7 +40,7 @@ pub(super) fn spawn(
                 let even = parts
                     .first()
                     .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-                let sum = || measured(charter.codec.sum(&parts, divisor.map(|samples| samples.0), stage));
+                let sum = || measured(charter.codec.sum(&parts, divisor.map(Weight::divisor), stage));
                 even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
             });
             match sums.into_iter().collect::<Result<_, _>>() {

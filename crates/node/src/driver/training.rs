@@ -82,7 +82,7 @@ pub(super) fn spawn<T: Trainer>(
 
 /// Frees each chunk as it goes. One that is unsound stays as it is, for the protocol to refuse.
 fn encode(charter: &Charter, counters: &Counters, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
-    let limit = charter.limit_for(contribution.samples());
+    let limit = charter.limit_for(contribution.amount());
     cores::map(&charter.model, chunks, |index, chunk| {
         counters.charge(Labour::Encode, || match chunk.peak() <= limit {
             true => measured(charter.codec.encode(&chunk, Charter::codec_seed(contribution.epoch, index))),

@@ -7,6 +7,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use crate::bitmap::Bitmap;
 use crate::ids::{BytesPerSecond, Contact, RoundId, Samples};
+use crate::weight::Weight;
 
 /// Matches an `Ack` with its `Chunk`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,8 +59,10 @@ pub struct Part {
     pub level: Level,
     /// The digest of the contribution, or the id of the set that a group summed.
     pub input: Hash,
-    /// How many samples the input has, which bounds its values.
+    /// How many samples the input has.
     pub samples: Option<Samples>,
+    /// Its weight, unless each sample weighs 1. That bounds its values.
+    pub weight: Option<Weight>,
     /// Which chunk.
     pub index: u32,
 }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use crate::context::{Context, SILENCE};
-use crate::ids::{RoundId, Samples, Seat};
+use crate::ids::{RoundId, Seat};
 use crate::layout::Layout;
 use crate::message::{Label, Level, Part};
 use crate::payload::Payload;
 use crate::plan::Plan;
 use crate::time::{Time, ms};
 use crate::transfer::Uplink;
+use crate::weight::Amount;
 
 /// An owner that has refused a part, or dropped its connection, is tried again after this long.
 const RETRY: Duration = ms(250);
@@ -21,7 +22,7 @@ const LAGGING: Duration = ms(1500);
 
 struct Input {
     id: Hash,
-    samples: Option<Samples>,
+    amount: Amount,
     chunks: BTreeMap<u32, Outgoing>,
 }
 
@@ -70,9 +71,9 @@ impl Feeder {
     }
 
     /// Adds chunks of an input, which may be known already.
-    pub fn add(&mut self, now: Time, id: Hash, samples: Option<Samples>, chunks: impl Iterator<Item = (u32, Payload)>) {
+    pub fn add(&mut self, now: Time, id: Hash, amount: Amount, chunks: impl Iterator<Item = (u32, Payload)>) {
         let at = self.inputs.iter().position(|input| input.id == id).unwrap_or_else(|| {
-            self.inputs.push(Input { id, samples, chunks: BTreeMap::new() });
+            self.inputs.push(Input { id, amount, chunks: BTreeMap::new() });
             self.inputs.len() - 1
         });
         for (index, payload) in chunks {
@@ -131,7 +132,8 @@ impl Feeder {
         lane.unacknowledged += 1;
         self.started = true;
         self.began.get_or_insert(cx.now);
-        let part = Part { round: self.round, level: self.level, input: id, samples: input.samples, index };
+        let Amount { samples, weight } = input.amount;
+        let part = Part { round: self.round, level: self.level, input: id, samples: Some(samples), weight, index };
         uplink.send(cx, plan.contact(seat), Label::Part(part), outgoing.payload.clone());
         true
     }

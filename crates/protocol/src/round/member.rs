@@ -97,7 +97,7 @@ impl Member {
         for offer in offers {
             if !self.contributions.has(offer.digest) {
                 let chunks = (0..).zip(offer.chunks.iter().cloned());
-                self.contributions.add(cx.now, offer.digest, Some(offer.contribution.samples()), chunks);
+                self.contributions.add(cx.now, offer.digest, offer.contribution.amount(), chunks);
             }
         }
         self.owner.advance(cx);

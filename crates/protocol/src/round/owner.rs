@@ -11,12 +11,13 @@ use swarmstep_tensor::{Hash, Stage};
 use crate::action::{Action, JobId, Work};
 use crate::context::Context;
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS};
-use crate::ids::{PeerId, PeerKey, Samples, Seat};
+use crate::ids::{PeerId, PeerKey, Seat};
 use crate::layout::{Layout, SliceId};
 use crate::message::{Churn, Holding, Level, Orders, Part};
 use crate::note::Refusal;
 use crate::payload::Payload;
 use crate::receipt::{Receipt, Set, Voucher};
+use crate::weight::Amount;
 
 /// The most group sums of which one peer's parts are kept. A further one takes the place of its oldest.
 const MAX_SUMS_PER_SENDER: usize = 32;
@@ -34,13 +35,13 @@ pub(super) struct Owner {
     /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
     parts: BTreeMap<Hash, BTreeMap<PeerKey, BTreeMap<u32, Payload>>>,
     part_bytes: u64,
-    /// How many each input has.
-    samples: BTreeMap<Hash, Samples>,
+    /// The samples and the weight of each input. Its id covers both, so every sender of its parts has said the same.
+    amounts: BTreeMap<Hash, Amount>,
     /// The inputs of which each peer has sent parts, oldest first.
     inputs_from: BTreeMap<PeerId, Vec<Hash>>,
     /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
     has_seen_churn: bool,
-    summing: Option<(JobId, Hash, Samples, Vec<u32>)>,
+    summing: Option<(JobId, Hash, Amount, Vec<u32>)>,
     sums: Option<Sums>,
     holding: Option<Holding>,
 }
@@ -49,7 +50,7 @@ pub(super) struct Owner {
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(super) struct Sums {
     pub set: Hash,
-    pub samples: Samples,
+    pub amount: Amount,
     pub chunks: Vec<(u32, Payload)>,
     voucher: Voucher,
 }
@@ -100,10 +101,10 @@ impl Owner {
         if self.slice.binary_search(&part.index).is_err() {
             return false;
         }
-        let samples = part.samples.unwrap_or_default();
+        let amount = Amount { samples: part.samples.unwrap_or_default(), weight: part.weight };
         let (input, most_inputs) = match part.level {
-            Level::Group => (Contribution::id_from(from.key, samples, part.input), MAX_CONTRIBUTIONS),
-            Level::Swarm => (Receipt::id_from(samples, part.input), MAX_SUMS_PER_SENDER),
+            Level::Group => (Contribution::id_from(from.key, amount, part.input), MAX_CONTRIBUTIONS),
+            Level::Swarm => (Receipt::id_from(amount, part.input), MAX_SUMS_PER_SENDER),
         };
         let new = !self.parts.get(&input).is_some_and(|by_sender| by_sender.contains_key(&from.key));
         let is_excess = new && self.inputs_from.get(&from).is_some_and(|inputs| inputs.len() >= most_inputs);
@@ -111,7 +112,7 @@ impl Owner {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
-        if payload.peak() > cx.charter.peak_limit(part.level.parts(), samples) {
+        if payload.peak() > cx.charter.peak_limit(part.level.parts(), amount) {
             cx.refuse(Some(from), Refusal::UnsoundGradient);
             return false;
         }
@@ -119,7 +120,7 @@ impl Owner {
             return false;
         }
         self.inputs_from.entry(from).or_default().extend(new.then_some(input));
-        self.samples.insert(input, samples);
+        self.amounts.insert(input, amount);
         if let Entry::Vacant(place) =
             self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
         {
@@ -149,7 +150,7 @@ impl Owner {
         self.part_bytes -= by_sender.remove(&sender.key).unwrap_or_default().values().map(Payload::bytes).sum::<u64>();
         if by_sender.is_empty() {
             self.parts.remove(&oldest);
-            self.samples.remove(&oldest);
+            self.amounts.remove(&oldest);
         }
         if !self.has_all_of(oldest) {
             self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
@@ -173,20 +174,20 @@ impl Owner {
             && let Some(columns) = (0..self.slice.len()).map(|nth| self.column(set, nth)).collect()
         {
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
-            let work = Work::Sum { columns, divisor: set.divisor, stage };
-            let samples = set.inputs.iter().map(|input| self.samples[input]).sum();
-            self.summing = Some((cx.run(work), id, samples, self.slice.clone()));
+            let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
+            let work = Work::Sum { columns, divisor: set.divisor.map(|_| amount.weight()), stage };
+            self.summing = Some((cx.run(work), id, amount, self.slice.clone()));
         }
     }
 
     /// Takes a job's result if the job is this owner's, and gives the new sums.
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) -> Option<&Sums> {
-        let (_, set, samples, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
+        let (_, set, amount, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
         let chunks: Vec<(u32, Payload)> = slice.into_iter().zip(output?.iter().cloned()).collect();
         let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
         Some(self.sums.insert(Sums {
             set,
-            samples,
+            amount,
             chunks,
             voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer),
         }))
@@ -227,7 +228,7 @@ mod tests {
 
     use super::*;
     use crate::fixtures::{CHARTER, chunks, context, peer};
-    use crate::{BytesPerSecond, Charter, RoundId};
+    use crate::{BytesPerSecond, Charter, RoundId, Samples};
 
     /// How many of five parts an owner shelves, if it has room for three.
     fn shelved(one_state: bool) -> usize {
@@ -238,7 +239,7 @@ mod tests {
         owner.obey(Some(Seat(0)), &Orders { layout, set: None, churn: Churn::Low });
         for index in [0, 0, 1, 2, 3, 4] {
             let (input, samples) = (Hash::default(), Some(Samples(1)));
-            let part = Part { round: RoundId::default(), level: Level::Group, input, samples, index };
+            let part = Part { round: RoundId::default(), level: Level::Group, input, samples, weight: None, index };
             assert!(owner.on_part(&mut cx, peer(1), part, chunks(1.0).remove(0)));
         }
         cx.actions.iter().filter(|action| matches!(action, Action::Shelve(_))).count()
@@ -249,13 +250,13 @@ mod tests {
         let (mut cx, mut owner) = (context(peer(0)), Owner::default());
         let layout = Layout::deal(cx.charter.model.gradient_chunks(), &[(Seat(0), BytesPerSecond(0))], None);
         let sum = |nth: usize| Hash::of_value("sum", &nth);
-        let input = |nth| Receipt::id_from(Samples(1), sum(nth));
+        let input = |nth| Receipt::id_from(Samples(1).into(), sum(nth));
         let set = Some(Set { inputs: vec![input(0)], divisor: None });
         owner.obey(Some(Seat(0)), &Orders { layout, set, churn: Churn::Low });
         for nth in 0..=MAX_SUMS_PER_SENDER {
             for (index, chunk) in (0..).zip(chunks(1.0)) {
                 let (round, samples) = (RoundId::default(), Some(Samples(1)));
-                let part = Part { round, level: Level::Swarm, input: sum(nth), samples, index };
+                let part = Part { round, level: Level::Swarm, input: sum(nth), samples, weight: None, index };
                 assert!(owner.on_part(&mut cx, peer(1), part, chunk));
             }
         }

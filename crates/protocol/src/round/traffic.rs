@@ -135,7 +135,7 @@ impl Round {
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         if let Some(sums) = self.member.owner.on_finished(cx, job, output) {
             self.member.sums.keep_only(sums.set);
-            self.member.sums.add(cx.now, sums.set, Some(sums.samples), sums.chunks.iter().cloned());
+            self.member.sums.add(cx.now, sums.set, sums.amount, sums.chunks.iter().cloned());
         } else if let Some(delegate) = &mut self.delegate {
             delegate.owner.on_finished(cx, job, output);
         }

@@ -13,7 +13,7 @@ use swarmstep_tensor::Hash;
 use super::{Ancestry, Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
 use crate::bounded;
 use crate::branch::Lineage;
-use crate::contribution::{Contribution, Loss, MAX_CONTRIBUTIONS, Span};
+use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, Span, Summary};
 use crate::ids::{BytesPerSecond, PeerKey, Seat};
 use crate::keys::Signature;
 use crate::plan::MAX_DECIDERS;
@@ -46,7 +46,7 @@ enum Contributor {
 struct Line {
     contributor: Contributor,
     spans: u32,
-    loss: Option<Loss>,
+    summary: Summary,
 }
 
 /// A span. A peer's sample ids go on from where they were, so the gap is small where the id would be large.
@@ -116,7 +116,8 @@ impl Changes {
         let seats = body.roster.0.iter().zip(0..).map(|(member, seat)| (member.card.contact.id.key, Seat(seat)));
         let (seats, mut ends): (BTreeMap<_, _>, _) = (seats.collect(), ends(parent));
         let (mut lines, mut stretches) = (Vec::new(), Vec::new());
-        for Contribution { contributor, epoch: _, spans, loss } in body.update.iter().flat_map(Update::contributions) {
+        for contribution in body.update.iter().flat_map(Update::contributions) {
+            let Contribution { contributor, spans, .. } = contribution;
             let end = ends.entry(*contributor).or_default();
             for Span { samples, state } in spans {
                 let base = body.bases.iter().position(|base| base == state).expect("a proposal has been checked") as u8;
@@ -125,7 +126,7 @@ impl Changes {
             }
             let contributor =
                 seats.get(contributor).map_or(Contributor::Gone(*contributor), |&s| Contributor::Seated(s));
-            lines.push(Line { contributor, spans: spans.len() as u32, loss: *loss });
+            lines.push(Line { contributor, spans: spans.len() as u32, summary: Summary::of(contribution) });
         }
         let mut rest = Body { roster: Roster::default(), ..(**body).clone() };
         let groups = rest.update.iter_mut().flat_map(|update| std::mem::take(&mut update.groups));
@@ -169,7 +170,7 @@ impl Changes {
                 Some(Span { samples: start..*end, state: *body.bases.get(usize::from(stretch.base))? })
             };
             let spans = stretches.split_off(..line.spans as usize)?.iter().map(span).collect::<Option<_>>()?;
-            Some(Contribution { contributor, epoch: body.epoch, spans, loss: line.loss })
+            Some(line.summary.contribution(contributor, body.epoch, spans))
         };
         if let Some(update) = &mut body.update {
             let group = |&size: &u32| lines.split_off(..size as usize)?.iter().map(&mut contribution).collect();

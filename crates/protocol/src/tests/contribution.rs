@@ -16,7 +16,7 @@ const STATE: Hash = Hash([1; 32]);
 
 fn of(spans: impl IntoIterator<Item = Range<u64>>) -> Contribution {
     let spans = spans.into_iter().map(|samples| Span { samples, state: STATE }).collect();
-    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans, loss: None }
+    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans, loss: None, weight: None }
 }
 
 #[test]
@@ -90,7 +90,10 @@ fn batches_that_are_each_at_the_limit_are_within_it_when_piled_up() {
         let mut pile = 0.0;
         for samples in 1..=target {
             pile += gradient_limit;
-            assert!(pile <= charter.limit_for(Samples(samples)), "{samples} samples of {gradient_limit} are {pile}");
+            assert!(
+                pile <= charter.limit_for(Samples(samples).into()),
+                "{samples} samples of {gradient_limit} are {pile}"
+            );
         }
     }
 }

@@ -11,3 +11,4 @@ mod plan;
 mod progress;
 mod roster;
 mod seal;
+mod weight;

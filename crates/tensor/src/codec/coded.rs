@@ -86,7 +86,7 @@ impl Coded {
         Self::pack(total, format, draw(seed, 0))
     }
 
-    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<u64>, to: Stage) -> Self {
+    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<f32>, to: Stage) -> Self {
         let (first, rest) = parts.split_first().expect("a sum has at least one part");
         let value_count = first.value_count();
         assert!(rest.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");

@@ -18,7 +18,7 @@ mod tests {
     use fearless_simd::Level;
 
     use crate::codec::noise::draw;
-    use crate::{Chunk, Codec, Hash, Stage};
+    use crate::{Chunk, Codec, Coded, Hash, Stage};
 
     thread_local!(pub static FORCED: Cell<Option<Level>> = const { Cell::new(None) });
 
@@ -47,10 +47,34 @@ mod tests {
     fn digest(codec: Codec) -> String {
         let contributions = [(1, 9), (2, 9), (3, 8), (4, 9)].map(|(peer, seed)| codec.encode(&gradient(peer), seed));
         let groups = [&contributions[..3], &contributions[3..]].map(|parts| codec.sum(parts, None, Stage::GroupSum));
-        let update = codec.sum(&groups, Some(12), Stage::Update);
+        let update = codec.sum(&groups, Some(12.0), Stage::Update);
         let all = contributions.iter().chain(&groups).chain([&update]);
         let facts: Vec<_> = all.map(|coded| (coded.hash(), coded.decode().hash(), coded.peak())).collect();
         format!("{:.12}", Hash::of_value("golden", &facts))
+    }
+
+    /// These hashes are from commit 5a969e5, and must never change.
+    #[test]
+    fn stored_updates_decode_to_the_bits_that_they_always_did() {
+        let decoded = |name: &str| {
+            let format = name.parse::<Codec>().expect("a codec").format(Stage::Update);
+            // Clearing one bit keeps every scale finite.
+            let bytes: Vec<u8> = (0..format.bytes(5000) as u64).map(|index| draw(3, index) as u8 & !0x10).collect();
+            format!("{:.12}", Coded::from_bytes(format, 5000, &bytes).expect("the right length").decode().hash())
+        };
+        let recorded = [
+            ("bf16", "ed5c218f528c"),
+            ("int8", "eae5c8ff64df"),
+            ("rot1-1", "27a7573eee23"),
+            ("rot2-2", "8cb4c172888c"),
+            ("rot3-3", "aba0d6d5edea"),
+            ("rot4-4", "7c8061f5a0e4"),
+        ];
+        for level in levels() {
+            FORCED.set(Some(level));
+            let found = recorded.map(|(name, _)| (name, decoded(name)));
+            assert_eq!(found, recorded.map(|(name, hash)| (name, hash.to_owned())), "with {level:?}");
+        }
     }
 
     /// If one of these changes, old and new peers disagree: the version of the wire must change too.

@@ -89,7 +89,7 @@ impl Codec {
     ///
     /// # Panics
     /// If there are no parts or their lengths differ. Lengths are checked where chunks arrive.
-    pub fn sum(self, parts: &[Coded], divide_by: Option<u64>, to: Stage) -> Coded {
+    pub fn sum(self, parts: &[Coded], divide_by: Option<f32>, to: Stage) -> Coded {
         Coded::sum(self.format(to), parts, divide_by, to)
     }
 }

@@ -39,7 +39,7 @@ pub(super) struct Total<'a> {
 
 impl<'a> Total<'a> {
     /// There must be at least one term, and each must have `value_count` values.
-    pub fn new(terms: impl IntoIterator<Item = Term<'a>>, value_count: usize, divide_by: Option<u64>) -> Self {
+    pub fn new(terms: impl IntoIterator<Item = Term<'a>>, value_count: usize, divide_by: Option<f32>) -> Self {
         let mut batches: Vec<Batch> = Vec::new();
         for term in terms {
             let rotation_seed = match term {
@@ -51,8 +51,7 @@ impl<'a> Total<'a> {
                 None => batches.push(Batch { rotation_seed, terms: vec![term] }),
             }
         }
-        let divisor = divide_by.map(|divisor| divisor as f32);
-        Self { batches, divisor, value_count, next_block: 0, tile: Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS]) }
+        Self { batches, divisor: divide_by, value_count, next_block: 0, tile: Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS]) }
     }
 
     /// The next few blocks, the last of all padded with zeros, and the index of the first.

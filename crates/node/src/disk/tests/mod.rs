@@ -10,6 +10,7 @@ use tempfile::tempdir;
 
 use super::*;
 
+mod format;
 mod updates;
 mod votes;
 
