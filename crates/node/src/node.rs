@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use crate::admission::Admission;
 use crate::driver::Driver;
 use crate::status::{Board, Wait};
-use crate::{Config, Counters, Observer, StartError, Status, StopError, Trainer, join};
+use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
 
 const THREAD: &str = "network";
 
@@ -133,6 +133,11 @@ impl Handle {
     /// at first: others are then asked for the proof, so try again later.
     pub fn volunteer_of(&self, key: &PeerKey) -> Option<Volunteer> {
         self.admission.volunteer_of(key)
+    }
+
+    /// The digests by which trainers compare their data sets.
+    pub fn row_digests(&self) -> &RowDigests {
+        &self.admission.row_digests
     }
 
     /// What it has counted so far.

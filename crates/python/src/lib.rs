@@ -12,6 +12,7 @@ mod life;
 mod loan;
 mod node;
 mod patience;
+mod row_hashes;
 mod survey;
 mod turn;
 
@@ -65,6 +66,8 @@ mod _core {
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
     use crate::node::PyNode;
+    #[pymodule_export]
+    use crate::row_hashes::{hash_rows, sketch_rows};
     #[pymodule_export]
     use crate::turn::{Plane, Turn};
 }

@@ -13,7 +13,7 @@ use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit, PyValueError};
 use pyo3::prelude::*;
 use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::Phase;
-use swarmstep_node::{Config, JoinError, Loss, disk, find_invitation, look_up};
+use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
 use swarmstep_protocol::{Computed, Rows, Unsound, Weight};
 use swarmstep_watch::AboveBar;
 
@@ -231,6 +231,31 @@ impl PyNode {
     fn rows_of(&self, ids: Vec<u64>) -> PyResult<Vec<u64>> {
         self.with_rows(|rows| ids.iter().map(|&id| rows.row(id)).collect::<Option<_>>())?
             .ok_or_else(|| PyValueError::new_err("a sample was not drawn from the data set, so it has no row"))
+    }
+
+    /// Shows a digest of this peer's rows to the other peers from now on, or none.
+    fn show_row_digest(&self, digest: Option<String>) -> PyResult<()> {
+        if digest.as_ref().is_some_and(|digest| digest.len() > MAX_ROW_DIGEST_BYTES) {
+            return Err(PyValueError::new_err("the digest is too long"));
+        }
+        self.life().map(|life| life.handle.row_digests().show(digest))
+    }
+
+    /// Asks some peers for the digests that they know, and waits for their answers for so long at most.
+    fn ask_for_row_digests(&self, py: Python<'_>, patience_s: f32) -> PyResult<()> {
+        let (digests, asked_at) = (self.life()?.handle.row_digests(), Instant::now());
+        digests.ask();
+        patience::until(py, || {
+            std::thread::sleep(Duration::from_millis(2));
+            (digests.is_answered() || asked_at.elapsed().as_secs_f32() > patience_s).then_some(())
+        })
+    }
+
+    /// This peer's volunteer, and the other trainers' with their digests.
+    fn row_digests(&self) -> PyResult<(String, Vec<(String, String)>)> {
+        let handle = &self.life()?.handle;
+        let others = handle.row_digests().others().into_iter().map(|(whose, digest)| (whose.name.to_string(), digest));
+        Ok((handle.volunteer().name.to_string(), others.collect()))
     }
 
     fn take_seals(&self) -> PyResult<Vec<(String, Option<Plane>)>> {

@@ -26,6 +26,7 @@ use self::pool::{Pool, WhenFair};
 use self::wanted::Wanted;
 use crate::disk::{Dossier, FolderError};
 use crate::keys::Identity;
+use crate::net::row_digests::RowDigests;
 
 /// How many newcomers are attended to at once, and how many couriers.
 const MAX_ERRANDS: usize = 64;
@@ -38,6 +39,8 @@ pub(crate) struct Admission {
     state: Mutex<State>,
     /// Woken by each revocation that is news.
     pub news: Notify,
+    /// What members say of their data sets.
+    pub row_digests: RowDigests,
     /// By the invitation that each shows.
     newcomers: Pool<VolunteerKey>,
     /// By the invitation whose revocation each brings.
@@ -130,6 +133,7 @@ impl Admission {
             charter,
             state: state.into(),
             news: Notify::new(),
+            row_digests: RowDigests::default(),
             newcomers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             couriers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             dossier: dossier.into(),
@@ -147,6 +151,10 @@ impl Admission {
     /// Reads the gate.
     pub(crate) fn gate<T>(&self, read: impl FnOnce(&Gate) -> T) -> T {
         read(&self.state().gate)
+    }
+
+    pub(crate) fn pass(&self) -> &Pass {
+        &self.pass
     }
 
     /// Whose peer this is.

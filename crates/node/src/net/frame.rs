@@ -70,6 +70,25 @@ pub(super) enum Signal {
         up_ms: u64,
         signature: Signature,
     },
+    Rows(RowSignal),
+}
+
+/// The signals by which trainers learn of each other's data sets.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum RowSignal {
+    /// The sender's own digest, or that it has withdrawn it.
+    Show(Option<Box<SignedDigest>>),
+    /// Asks for some `Relay`s, and then `Answered`.
+    Ask,
+    Relay(Box<SignedDigest>),
+    Answered,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SignedDigest {
+    pub pass: Pass,
+    pub digest: String,
+    pub signature: Signature,
 }
 
 /// The signals by which peers find out where they can be dialled.
@@ -126,6 +145,7 @@ impl Frame {
         let contents = match self {
             Self::Signal(Signal::WhoIs(peers)) => size_of_val(&peers[..]),
             Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
+            Self::Signal(Signal::Rows(RowSignal::Show(_) | RowSignal::Relay(_))) => MAX_SIGNAL_BYTES,
             Self::Signal(_) => 0,
             Self::Message { body, .. } => body.len(),
         };

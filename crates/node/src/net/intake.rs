@@ -141,6 +141,7 @@ impl Network {
             Signal::Probe { other } => self.on_probe(id, other),
             Signal::Alive { other, up_ms, signature } => self.on_alive(from, other, up_ms, signature),
             Signal::Whereabouts(word) => self.on_whereabouts(id, word),
+            Signal::Rows(signal) => self.on_row_signal(id, from.key, signal),
         }
     }
 

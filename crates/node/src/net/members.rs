@@ -149,7 +149,7 @@ impl Network {
     }
 
     /// Only these are known to lead to members.
-    fn greeted_links(&self) -> impl Iterator<Item = ConnectionId> {
+    pub(super) fn greeted_links(&self) -> impl Iterator<Item = ConnectionId> {
         self.sessions.links.iter().filter(|(_, link)| link.hello.is_some()).map(|(id, _)| *id)
     }
 

@@ -16,6 +16,7 @@ mod reach;
 mod reachability;
 mod route;
 mod routing;
+pub(crate) mod row_digests;
 mod sessions;
 mod short_frames;
 mod stack;
@@ -231,8 +232,10 @@ impl Network {
                 Some((link, report)) = self.reports.recv() => self.on_report(link, report),
                 Some(()) = reachability::port_changed(&mut self.upnp) => self.reach.doubt(),
                 () = self.admission.news.notified() => self.spread_revocations(),
+                () = self.admission.row_digests.changed.notified() => self.send_row_digests(),
                 _ = self.seconds.tick() => {
                     self.review_members();
+                    self.review_row_digests();
                     self.review_probes();
                     self.sessions.pass_second();
                     self.reach.pass_second();
