@@ -74,8 +74,8 @@ fn blackout_with_a_sleeper(seed: u64, wakes_at_s: f64) -> Played {
 }
 
 #[test]
-fn a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_ten_seconds() {
-    for (seed, wakes_at_s) in (1..4).flat_map(|seed| [(seed, 144.0), (seed, 175.0)]) {
+fn a_sleeper_that_alone_has_the_backed_epochs_has_a_minute_and_is_heard_within_ten_seconds() {
+    for (seed, wakes_at_s) in (1..4).flat_map(|seed| [(seed, 120.0), (seed, 144.0)]) {
         let played = blackout_with_a_sleeper(seed, wakes_at_s);
         let (made, lost) = made_and_lost(&played, 81.0);
         assert!(made > 10 && lost <= 1, "seed {seed}: of {made} updates, {lost} are lost");
@@ -85,8 +85,18 @@ fn a_sleeper_that_alone_has_the_backed_epochs_is_waited_for_and_is_heard_within_
         let lack_it = |t: f64| {
             let waits = played.lines.iter().filter(|line| line.t < t && matches!(line.entry, Entry::Waiting { .. }));
             let last = HashMap::<_, _>::from_iter(waits.map(|line| (&line.peer, &line.entry)));
-            last.into_values().filter(|entry| **entry == Entry::Waiting { wait: Some(Wait::Backed) }).count()
+            last.into_values().filter(|entry| **entry == Entry::Waiting { wait: Some(Wait::NewerState) }).count()
         };
         assert_eq!((lack_it(wakes_at_s), lack_it(wakes_at_s + 10.0)), (12, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_swarm_goes_on_without_a_few_backed_epochs_if_their_sleeper_stays_away_for_over_a_minute() {
+    for seed in 1..4 {
+        let played = blackout_with_a_sleeper(seed, 175.0);
+        let is_anchor = |line: &&Line| line.t > 81.0 && matches!(line.entry, Entry::Anchored(_));
+        let over_s = played.lines.iter().find(is_anchor).expect("the swarm goes on").t;
+        assert!((145.0..175.0).contains(&over_s), "seed {seed}: it goes on at {over_s} s");
     }
 }

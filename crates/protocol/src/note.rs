@@ -118,8 +118,8 @@ pub enum Wait {
         /// How many there are.
         voters: u32,
     },
-    /// The best state in reach lacks backed epochs, and a voter or a holder is away. This lasts until one is back that
-    /// has them, or all are back, or the organiser recovers.
+    /// The best state in reach is over 100 updates short of the backed epoch, or lacks it while the disks of all dialable
+    /// peers hang. This lasts until a peer brings a better state, or the organiser forces a recovery.
     Backed {
         /// The newest of them.
         epoch: Epoch,

@@ -49,7 +49,7 @@ pub enum Wait {
         /// That checkpoint's.
         epoch: u64,
     },
-    /// The best state in reach lacks backed epochs, and a voter or a holder is away.
+    /// The best state in reach lacks over 100 backed updates, or the only dialable peers have them on disks that hang.
     Backed {
         /// The newest of them.
         epoch: u64,
@@ -189,8 +189,8 @@ impl fmt::Display for Wait {
             Self::Disk { epoch } => write!(
                 f,
                 "waiting for this peer's disk, as a file that leads to epoch {epoch} cannot be read and no peer in reach \
-                 has got as far: check the disk, or start a peer that has that epoch. To give the file up, move it out of \
-                 the folder's states or updates"
+                 has got as far: check the disk, or start a peer that has that epoch. After 20 s this peer does without \
+                 the file, unless that would lose saved epochs or over 100 backed ones"
             ),
             Self::Unanchored { since } => write!(
                 f,

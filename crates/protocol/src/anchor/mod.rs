@@ -28,7 +28,7 @@ mod witnesses;
 
 use std::sync::Arc;
 
-pub(crate) use self::absent::{SHORT_GRACE, is_away};
+pub(crate) use self::absent::{SHORT_GRACE, is_away, is_far_behind, may_have_more};
 pub use self::body::{Anchor, AnchorBody, AnchorId, Order, PastFloor, Proof, Tier};
 use self::file::FileWriter;
 pub use self::file::VoteFile;

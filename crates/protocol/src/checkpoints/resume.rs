@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::checks::Retry;
 use super::{Checkpoints, Condition};
 use crate::action::{JobId, Work};
-use crate::anchor::Tier;
+use crate::anchor::{Tier, is_far_behind};
 use crate::branch::Rank;
 use crate::context::{Context, work_patience};
 use crate::ids::Epoch;
@@ -17,10 +18,12 @@ use crate::note::{Note, Refusal};
 use crate::payload::{Manifest, Payload};
 use crate::replica::Replica;
 use crate::seal::Seal;
-use crate::time::Time;
+use crate::time::{Time, ms};
 
 /// A machine that has so often got another state from a sound update gives that update up.
 const MAX_WRONG_STEPS: u32 = 3;
+/// A peer waits this long for a file that cannot be read. Then it goes on from the best state that it can get.
+const FILE_PATIENCE: Duration = ms(20_000);
 
 #[derive(Default)]
 enum Stage {
@@ -45,6 +48,10 @@ pub(super) struct Resume {
     wrong_steps: u32,
     /// The epoch that the disk would lead to, while a file on the way there cannot be read.
     awaited: Option<Epoch>,
+    /// When it began to wait for such a file.
+    awaited_since: Option<Time>,
+    /// Whether it has stopped waiting, and has a state that the run may go on from.
+    does_without: bool,
     /// The read that it waits for, and since when.
     read: Option<(JobId, Time)>,
     /// Whether one has taken far too long, since it began to read.
@@ -148,9 +155,14 @@ impl Checkpoints {
         self.resume.has_hung = self.has_hung() || self.resume.read.is_some_and(is_overdue);
     }
 
-    /// How far a file leads that it cannot read, and that the peer does not go on without.
+    /// How far a file leads that it cannot read, if the peer waits for it or has no other state to go on from.
     pub fn awaits_file(&self) -> Option<Epoch> {
-        self.resume.awaited
+        self.resume.awaited.filter(|_| !self.resume.does_without)
+    }
+
+    /// Whether a file that it cannot read may lead to a better state than the peer has.
+    pub fn has_unreadable_file(&self) -> bool {
+        self.resume.awaited.is_some()
     }
 
     /// Whether files of which only the highest epoch is known may lead to a better state than `ours`. A branch that has got
@@ -191,25 +203,31 @@ impl Checkpoints {
             [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
         };
         let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
-        // A peer waits for a file that cannot be read, unless a quorum is going on without it, as if this peer were away.
+        let is_due = |base, end| retries(base, end).iter().all(|retry| retry.is_due(cx));
+        // A file that cannot be read is of no use if a quorum is going on without it. Otherwise it is tried again.
         let trained = replica.position().filter(|ours| ours.closed > 0);
-        let can_do_without = trained.is_some_and(|ours| has_fresh_head(cx, ours));
-        let best = better
-            .filter(|&(base, end)| !(can_do_without && has_failed(base, end)))
-            .max_by_key(|&(base, end)| (merit(end), !has_failed(base, end), base.rank()));
+        let is_useless = trained.is_some_and(|ours| has_fresh_head(cx, ours));
+        let has_waited = self.resume.awaited_since.is_some_and(|at| cx.since(at) >= FILE_PATIENCE);
+        let useful = Vec::from_iter(better.filter(|&(base, end)| !(is_useless && has_failed(base, end))));
+        let worth = |&&(base, end): &&_| (merit(end), !has_failed(base, end), base.rank());
+        let unreadable = useful.iter().max_by_key(worth).filter(|&&(base, end)| has_failed(base, end));
         let is_further = |&epoch: &Epoch| trained.is_none_or(|ours| self.may_lead_beyond(cx, epoch, ours));
-        let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !can_do_without);
-        let awaited = best.filter(|&(base, end)| has_failed(base, end)).map(|(_, end)| end.epoch).max(unlisted);
-        let stage = match best.filter(|&(base, end)| retries(base, end).iter().all(|retry| retry.is_due(cx))) {
+        let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !is_useless);
+        let awaited = unreadable.map(|(_, end)| end.epoch).max(unlisted);
+        let best = useful.iter().filter(|&&(base, end)| !has_waited || is_due(base, end)).max_by_key(worth).copied();
+        let stage = match best.filter(|&(base, end)| is_due(base, end)) {
             Some((base, _)) => Stage::Loading(base.rank()),
-            None if awaited.is_some() => Stage::Planning,
+            None if awaited.is_some() && !has_waited => Stage::Planning,
             None => Stage::Idle,
         };
+        let awaited_since = self.resume.awaited_since.or(awaited.map(|_| cx.now)).filter(|_| looks);
+        let will_do = |ours: &Seal| merit(ours).0 > Tier::BelowFloor && !is_far_behind(cx.anchors.newest(), ours);
+        let does_without = has_waited && replica.position().is_some_and(will_do);
         if self.is_reading() == matches!(stage, Stage::Idle) {
             cx.wake_soon();
         }
         let updates = best.into_iter().flat_map(|(base, end)| updates(base, end)).cloned().collect();
-        self.resume = Resume { stage, updates, awaited, ..self.resume };
+        self.resume = Resume { stage, updates, awaited, awaited_since, does_without, ..self.resume };
     }
 
     /// Takes a job's result if the job is the reading of an update, or the step with it.

@@ -279,7 +279,9 @@ impl Peer {
             contact: cx.me,
             uplink: self.uplink.promised(cx),
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
-            disk_failed: self.checkpoints.has_disk_failed(cx) || self.anchoring.is_out_of_order(cx),
+            disk_failed: self.checkpoints.has_disk_failed(cx)
+                || self.checkpoints.has_unreadable_file()
+                || self.anchoring.is_out_of_order(cx),
             invitation: cx.invitation,
             wakes: cx.wakes,
             started: self.replica.is_held_back.then_some(started),

@@ -67,7 +67,7 @@ pub struct RoundSnapshot {
     pub heads: u32,
     /// How many of the voters its roster lists.
     pub voters: u32,
-    /// The newest backed epoch, if its branch lacks that and the voters wait for somebody who may have it.
+    /// The newest backed epoch, if its branch lacks that and the voters wait for it.
     pub awaits_backed: Option<Epoch>,
     /// How many of those present hold the saved checkpoint, if they have been counted.
     pub saved_copies: Option<u32>,
@@ -108,11 +108,13 @@ impl Peer {
             let heads = round.turnout(&self.cx)?.heads;
             let voters = self.cx.anchors.voters().list().iter().filter(|voter| voter.is_in(&round.plan));
             let saved = self.replica.assurance.saved.map(|saved| saved.rank.epoch);
+            let anchor = self.cx.anchors.newest();
+            let lacks_backed = self.awaits_backed() || anchor.lacks_lasting(&round.parent) && self.withholds_vote();
             Some(RoundSnapshot {
                 seated: round.seat.is_some(),
                 heads,
                 voters: voters.count() as u32,
-                awaits_backed: self.awaits_backed().then_some(self.cx.anchors.newest().lasting.epoch),
+                awaits_backed: lacks_backed.then_some(anchor.lasting.epoch),
                 saved_copies: round.copies.filter(|(epoch, _)| Some(*epoch) == saved).map(|(_, copies)| copies),
                 due_in: round.outlook(self.cx.now).within(),
             })

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::{AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, is_away};
+use crate::anchor::{AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, is_away, may_have_more};
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
@@ -292,10 +292,9 @@ impl Peer {
         }
     }
 
-    /// No time makes it safe to give up backed epochs: those who have them may only be cut off.
     pub(super) fn awaits_backed(&self) -> bool {
         let log = &self.cx.anchors;
-        self.round.as_ref().is_some_and(|it| log.may_lack_backed(&it.plan, &it.parent, it.seat.is_some()))
+        self.round.as_ref().is_some_and(|it| log.awaits_backed(&it.plan, &it.parent))
     }
 
     fn is_newly_astray(&self) -> bool {
@@ -321,10 +320,10 @@ impl Peer {
             self.clearance.was_near = Some(anchor.head);
         }
         let plan = self.round.as_ref().map_or(last, |round| &round.plan);
-        let mut all = expected.iter().chain(self.cx.anchors.voters_and_holders());
+        let mut all = expected.iter().chain(self.cx.anchors.keepers(self.replica.tip()));
         self.clearance.astray_since.is_some()
             && self.clearance.was_near == Some(anchor.head)
-            && all.all(|peer| plan.card_of(peer).is_some_and(|it| !it.disk_failed && !it.has_unread_disk()))
+            && !all.any(|peer| may_have_more(plan, peer))
     }
 
     pub(super) fn is_voter(&self) -> bool {
@@ -350,14 +349,14 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
     }
-    if log.lacks_backed(plan, head) {
+    if log.awaits_backed(plan, head) {
         return Some(Wait::Backed { epoch: anchor.lasting.epoch });
     }
     let marks = plan.elders().filter_map(|card| card.started).map(|started| started.mark);
     let mark = marks.filter(|&mark| mark <= anchor.epoch_limit()).max().unwrap_or(Epoch(0));
     let was_further = mark > head.epoch || anchor.tier(head) < Tier::HasHead;
-    let mut known = head.plan().elders().map(|card| &card.contact.id.key).chain(log.voters_and_holders());
-    let may_come = known.any(|peer| is_away(plan, peer)) && !anchor.is_order() && !has_met;
+    let mut known = head.plan().elders().map(|card| &card.contact.id.key).chain(log.keepers(head));
+    let may_come = known.any(|peer| may_have_more(plan, peer)) && !anchor.is_order() && !has_met;
     if was_further && may_come {
         return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });
     }

@@ -64,17 +64,14 @@ impl Round {
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
-                if verdict::is_outdated(cx, host, plan)
-                    || verdict::is_doubted(cx, host, plan, parent)
-                    || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
+                if verdict::is_outdated(cx, host, plan) || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
                 {
                     return Some(Outcome::Regroup(roster(false)));
                 }
             } else if verdict::predates_rollback(cx, host, plan, parent) {
                 return Some(Outcome::Regroup(roster(false)));
             } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
-                // Voters go by this roster to tell whether anybody is away who may have the backed epochs.
-                let roster = roster(matches!(ending, Ending::Skip(_)) && cx.anchors.skip_keeps_unheard(parent));
+                let roster = roster(matches!(ending, Ending::Skip(_)));
                 let body = verdict::body(cx, plan, parent, ending, roster);
                 match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
                     Ok(proposal) => decider.propose(proposal),
@@ -90,8 +87,7 @@ impl Round {
                     || verdict::guests_bring_quorum(cx, host, plan)
                     || verdict::needs_upkeep(cx, host, plan, upload)
                     || verdict::needs_new_cards(cx, host, plan, upload)
-                    || verdict::must_show_all_are_back(cx, host, plan, parent)
-                    || verdict::is_doubted(cx, host, plan, parent))
+                    || verdict::must_show_all_are_back(cx, host, plan, parent))
             {
                 return Some(Outcome::Regroup(roster(false)));
             }

@@ -165,11 +165,6 @@ pub(super) fn is_outdated(cx: &Context, host: &SwarmHost, plan: &Plan) -> bool {
         && (others().any(|id| !host.register.has(id)) || host.believed_cards(cx, plan).iter().any(has_changed))
 }
 
-/// Whether the round should begin again because its roster cannot show the voters that everybody is back.
-pub(super) fn is_doubted(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
-    host.age(cx) > YOUNG && is_gathered(cx, host, plan) && cx.anchors.doubts_roster(plan, parent)
-}
-
 /// Whether the round should begin again because voters that have just started wait for a head that nobody has, though
 /// all seem to be back. Only a new roster shows them so, and no seal will soon bring one.
 pub(super) fn must_show_all_are_back(cx: &Context, host: &SwarmHost, plan: &Plan, parent: &Seal) -> bool {
@@ -177,11 +172,11 @@ pub(super) fn must_show_all_are_back(cx: &Context, host: &SwarmHost, plan: &Plan
     // The voters count from when they came into the round, which is a little later.
     host.age(cx) > SHORT_GRACE + YOUNG
         && cx.anchors.lacks_head(parent)
-        && !cx.anchors.lacks_backed(plan, parent)
+        && !cx.anchors.awaits_backed(plan, parent)
         && host.outlook().within().is_none_or(|within| within > DISTANT)
         && is_gathered(cx, host, plan)
         && host.register.present().any(|card| card.started.is_some())
-        && cx.anchors.voters_and_holders().all(is_present)
+        && cx.anchors.keepers(parent).all(is_present)
 }
 
 /// Whether a rollback has come since the round's parent. Only a mustered round may seal under it.

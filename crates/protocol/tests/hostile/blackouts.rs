@@ -433,13 +433,13 @@ fn a_holder_without_a_vote_has_its_minute_beside_a_sleeper() {
     assert!(keeps_the_head_of_a_holder_that_the_voters_have_forgotten(true));
 }
 
-/// Eight peers back some epochs. Three holders are cut off and run on. The others are a quorum, and restart with only
+/// Eight peers back so many `epochs`. Three holders are cut off and run on. The others are a quorum, and restart with only
 /// their first states, at once or after they have dropped the three as voters. Gives the backed seal, and who is cut off.
-fn restarted_without_the_holders(seed: u64, hands_over: bool) -> (Swarm, Seal, Vec<usize>) {
+fn restarted_without_the_holders(seed: u64, hands_over: bool, epochs: u64) -> (Swarm, Seal, Vec<usize>) {
     const PEERS: usize = 8;
     let mut swarm = settled_with(seed, PEERS);
     let first_states = swarm.disk(0).states.clone();
-    assert!(swarm.closes(10, RECOVERY));
+    assert!(swarm.closes(epochs, 10 * RECOVERY));
     let told = swarm.history[&swarm.peer(0).snapshot().assurance.backed.expect("it has a quorum").seal].clone();
     let is_holder = |index: &usize| swarm.disk(*index).updates.values().any(|(seal, _)| seal.closed == told.closed);
     let cut = Vec::from_iter((0..PEERS).rev().filter(is_holder).take(3));
@@ -460,27 +460,64 @@ fn restarted_without_the_holders(seed: u64, hands_over: bool) -> (Swarm, Seal, V
     (swarm, told, cut)
 }
 
-#[test]
-fn restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off() {
-    for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
-        let (mut swarm, told, cut) = restarted_without_the_holders(seed, hands_over);
-        swarm.run(Duration::from_secs(200), |_| false, |_, _| {});
-        let restarted = swarm.peers().enumerate().filter(|(index, _)| !cut.contains(index));
-        let waits = Vec::from_iter(restarted.map(|(_, peer)| peer.snapshot().assurance.waits));
+/// Heals the cut after so many seconds, and fails unless the backed epochs are kept. Gives what the restarted waited for.
+fn waits_until_the_holders_are_back(seed: u64, hands_over: bool, epochs: u64, cut_s: u64) -> Vec<Option<Wait>> {
+    let (mut swarm, told, cut) = restarted_without_the_holders(seed, hands_over, epochs);
+    swarm.run(Duration::from_secs(cut_s), |_| false, |_, _| {});
+    let restarted = swarm.peers().enumerate().filter(|(index, _)| !cut.contains(index));
+    let waits = Vec::from_iter(restarted.map(|(_, peer)| peer.snapshot().assurance.waits));
 
-        swarm.tamper = Box::new(Some);
-        let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
-        // What the others anchored after a handover is on no disk, so that head has its minute first.
-        let limit = Duration::from_secs(if hands_over { 120 } else { 60 });
-        assert!(swarm.run(limit, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
-        assert!(descends(&swarm, &swarm.peer(0).snapshot().tip, &told), "seed {seed}: backed epochs are lost");
+    swarm.tamper = Box::new(Some);
+    let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    // What the others anchored after a handover is on no disk, so that head has its minute first.
+    let limit = Duration::from_secs(if hands_over { 120 } else { 60 });
+    assert!(swarm.run(limit, is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
+    assert!(descends(&swarm, &swarm.peer(0).snapshot().tip, &told), "seed {seed}: backed epochs are lost");
+    waits
+}
+
+#[test]
+fn restarted_voters_keep_a_few_backed_epochs_if_a_holder_is_back_within_the_minute() {
+    for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
+        let waits = waits_until_the_holders_are_back(seed, hands_over, 10, LATE.as_secs());
+        assert!(waits.iter().all(|it| matches!(it, Some(Wait::NewerState { .. }))), "seed {seed}: {waits:?}");
+    }
+}
+
+#[test]
+fn restarted_voters_go_on_without_a_few_backed_epochs_after_a_minute() {
+    for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
+        let (mut swarm, _, cut) = restarted_without_the_holders(seed, hands_over, 10);
+        let rest = Vec::from_iter((0..8).filter(|index| !cut.contains(index)));
+        let is_backed = |swarm: &Swarm| rest.iter().all(|&index| swarm.peer(index).snapshot().is_backed());
+        assert!(swarm.run(Duration::from_secs(80), is_backed, |_, _| {}), "seed {seed}: they still wait");
+    }
+}
+
+#[test]
+fn restarted_voters_keep_over_a_hundred_backed_epochs_for_as_long_as_their_holders_are_cut_off() {
+    for (seed, hands_over) in [(0, false), (1, false), (2, true), (3, true)] {
+        let waits = waits_until_the_holders_are_back(seed, hands_over, 110, 200);
         assert!(waits.iter().all(|it| matches!(it, Some(Wait::Backed { .. }))), "seed {seed}: {waits:?}");
     }
 }
 
 #[test]
+fn voters_give_up_no_more_than_a_hundred_backed_epochs_though_everybody_is_back_without_them() {
+    let (mut swarm, _, cut) = restarted_without_the_holders(0, false, 110);
+    for index in cut {
+        swarm.disk(index).updates.clear();
+        swarm.disk(index).states.clear();
+        swarm.reboot(index);
+    }
+    swarm.tamper = Box::new(Some);
+    swarm.run(Duration::from_secs(200), |_| false, |_, _| {});
+    assert!(swarm.peers().all(|peer| matches!(peer.snapshot().assurance.waits, Some(Wait::Backed { .. }))));
+}
+
+#[test]
 fn peers_that_lack_backed_epochs_show_that_the_voters_wait_for_those() {
-    let (mut swarm, told, cut) = restarted_without_the_holders(0, false);
+    let (mut swarm, told, cut) = restarted_without_the_holders(0, false, 10);
     swarm.run(NAP, |_| false, |_, _| {});
     for (index, peer) in swarm.peers().enumerate() {
         let awaited = peer.snapshot().round.expect("each side has a round").awaits_backed;
@@ -490,7 +527,7 @@ fn peers_that_lack_backed_epochs_show_that_the_voters_wait_for_those() {
 
 #[test]
 fn the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_without_them() {
-    let (mut swarm, _, cut) = restarted_without_the_holders(0, false);
+    let (mut swarm, _, cut) = restarted_without_the_holders(0, false, 10);
     swarm.run(Duration::from_secs(100), |_| false, |_, _| {});
     for index in cut {
         swarm.disk(index).updates.clear();
@@ -606,10 +643,14 @@ fn a_host_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_dial
 }
 
 #[test]
-fn two_backed_updates_on_a_disk_that_hangs_are_awaited_though_a_sound_dialable_peer_has_come() {
+fn two_backed_updates_on_a_disk_that_hangs_are_awaited_for_a_minute_in_all_if_a_sound_dialable_peer_comes() {
     let (mut swarm, told) = hosted_until_a_sound_peer_comes(0, 2);
-    swarm.run(Duration::from_secs(150), |_| false, |_, _| {});
-    assert_eq!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::Backed { epoch: told.epoch }));
+    swarm.run(LATE - NAP, |_| false, |_, _| {});
+    assert!(matches!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::NewerState { .. })));
+    let go_on = |swarm: &Swarm| swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed());
+    assert!(swarm.run(Duration::from_secs(40), go_on, |_, _| {}), "they still wait");
+    let before = &swarm.history[&swarm.history[&told.parent].parent];
+    assert!(descends(&swarm, &swarm.peer(1).snapshot().tip, before), "three updates are lost");
 }
 
 #[test]

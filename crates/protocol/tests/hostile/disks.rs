@@ -196,11 +196,35 @@ fn a_checkpoint_that_cannot_be_read_is_kept_and_tried_again() {
     assert_nothing_is_lost_to_failed_reads(swarm, saved.rank.seal, saved);
 }
 
+/// After a blackout the last update cannot be read on any disk. Gives how many updates there were.
+fn blackout_with_an_unreadable_update() -> (Swarm, Checkpoint, u64) {
+    let (mut swarm, saved) = ended(1);
+    let (closed, last) = (swarm.closed(), swarm.seals.values().rfind(|seal| seal.update.is_some()).unwrap().hash());
+    for index in 0..PEERS {
+        swarm.disk(index).unreadable.push(last);
+        swarm.reboot(index);
+    }
+    (swarm, saved, closed)
+}
+
 #[test]
-fn an_update_that_cannot_be_read_is_waited_for_and_replayed() {
-    let (swarm, saved) = ended(1);
-    let last = swarm.seals.values().rfind(|seal| seal.update.is_some()).unwrap().hash();
-    assert_nothing_is_lost_to_failed_reads(swarm, last, saved);
+fn an_update_that_cannot_be_read_for_under_a_minute_is_replayed() {
+    for seconds in [15, 50] {
+        let (mut swarm, saved, closed) = blackout_with_an_unreadable_update();
+        pass(&mut swarm, Duration::from_secs(seconds));
+        assert_eq!(sound_copies(&mut swarm, saved), PEERS);
+        assert!(swarm.peers().all(|peer| !peer.snapshot().assurance.has_quorum), "they went on from an older state");
+        (0..PEERS).for_each(|index| swarm.disk(index).unreadable.clear());
+        assert!(swarm.run(RECOVERY, |swarm| swarm.closed() == closed, |_, _| {}), "after {seconds} s");
+    }
+}
+
+#[test]
+fn the_run_goes_on_without_an_update_that_never_reads_again() {
+    let (mut swarm, saved, closed) = blackout_with_an_unreadable_update();
+    let is_backed = |swarm: &Swarm| swarm.closed() > 0 && swarm.peers().all(|peer| peer.snapshot().is_backed());
+    assert!(swarm.run(Duration::from_secs(100), is_backed, |_, _| {}), "they still wait");
+    assert_eq!((swarm.closed(), sound_copies(&mut swarm, saved)), (closed - 1, PEERS));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn blackout_beside_a_sleeper(swarm: &mut Swarm, before_head: u64) -> Seal {
 
 #[test]
 fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has_got_as_far() {
-    for (seed, before_head, unreadable_s) in [(0, 2, 20), (1, 3, 200), (2, 0, 20)] {
+    for (seed, before_head, unreadable_s) in [(0, 2, 20), (1, 3, 50), (2, 0, 20)] {
         let mut swarm = settled_with(seed, 5);
         let head = blackout_beside_a_sleeper(&mut swarm, before_head);
         swarm.tamper = Box::new(Some);
@@ -54,14 +54,14 @@ fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has
         swarm.relist(HOLDER);
         assert!(go_on(&mut swarm), "seed {seed}");
         assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}: backed epochs are lost");
-        assert!(matches!(waits, Some(Wait::Disk { .. })), "seed {seed}: {waits:?}");
+        assert!(matches!(waits, Some(Wait::Disk { .. } | Wait::NewerState { .. })), "seed {seed}: {waits:?}");
     }
 }
 
 /// It has no vote, and the anchors on its disk are so old that the sleeper's branch has their head.
 #[test]
 fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter() {
-    for (seed, unreadable_s) in [(0, 20), (1, 200), (2, 200)] {
+    for (seed, unreadable_s) in [(0, 20), (1, 50), (2, 50)] {
         let passes = Arc::new(NoVote(&[HOLDER, SLEEPER]));
         let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
             .with_passes(passes.clone());
@@ -79,6 +79,15 @@ fn such_a_holder_keeps_its_journal_though_it_meets_the_sleeper_before_any_voter(
         assert!(go_on(&mut swarm), "seed {seed}");
         assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_sleepers_branch_is_anchored_after_a_minute_if_the_holders_update_never_opens() {
+    let mut swarm = settled_with(1, 5);
+    blackout_beside_a_sleeper(&mut swarm, 3);
+    swarm.tamper = Box::new(Some);
+    let has_quorum = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
+    assert!(swarm.run(Duration::from_secs(90), has_quorum, |_, _| {}), "they still wait");
 }
 
 #[test]
@@ -155,7 +164,7 @@ fn a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it() {
         swarm.disk(HOLDER).states = base;
         swarm.reboot(HOLDER);
         stores_take(&mut swarm, store_s);
-        pass(&mut swarm, 90);
+        pass(&mut swarm, 50);
         swarm.meddle = Box::new(|_, _| None);
         swarm.relist(HOLDER);
         assert!(go_on(&mut swarm), "seed {seed}");
@@ -165,7 +174,6 @@ fn a_holder_that_lacks_the_floor_waits_for_a_file_from_before_it() {
 
 /// The updates after that file are gone as well, so it would not help.
 #[test]
-#[should_panic(expected = "known issue LOST 26")]
 fn nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone() {
     let mut swarm = settled_with(0, PEERS);
     assert!(swarm.closes(8, RECOVERY));
@@ -177,6 +185,7 @@ fn nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone(
     }
     pass(&mut swarm, 40);
     for peer in swarm.peers() {
-        assert!(!matches!(peer.snapshot().assurance.waits, Some(Wait::Disk { .. })), "known issue LOST 26: it waits");
+        assert!(!matches!(peer.snapshot().assurance.waits, Some(Wait::Disk { .. })), "it waits");
     }
+    assert!(go_on(&mut swarm));
 }
