@@ -112,7 +112,7 @@ impl Peer {
         let is_listed = self.anchoring.rounds.anchored(&self.cx).is_some_and(|round| lists_this_waking(&round.plan));
         // The smaller side of a cut sees that in its own roster, long before the last anchor is stale.
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
-        let is_quorate = self.cx.anchors.voters().have_quorum_in(plan);
+        let is_quorate = self.cx.anchors.have_quorum_in(plan);
         // What arrives when a cut heals may be as old as the cut, so losing the quorum counts as falling asleep.
         let listed_since = self.clearance.quorum_listed_since;
         self.cx.wakes += u32::from(listed_since.is_some() && !is_quorate);
@@ -261,7 +261,7 @@ impl Peer {
         let met = self.clearance.met_in.as_ref().filter(|(id, _)| *id == anchor.id);
         let met = met.filter(|_| anchor.tier(&round.parent) >= Tier::HasHead).map(|(_, plan)| plan);
         let of = (round.plan.id, anchor.id);
-        self.clearance.lack.take_if(|(known, _)| *known != of);
+        self.clearance.lack.take_if(|(known, _)| *known != of || !cx.anchors.warrants().is_empty());
         let work_out = || {
             // Guests vote too, so those who had seats may be too few to go on by themselves.
             let needs_others = met.is_some_and(|met| !share_a_quorum(&cx.anchors, met, &round.plan));
@@ -345,7 +345,7 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     let forgot = |voter: &Voter| Some(plan.card_of(&voter.peer)?.started?.file? != voter.file);
     let present =
         voters.list().iter().filter(|voter| voter.is_in(plan) && !is_away(plan, &voter.peer)).filter_map(forgot);
-    if !voters.suffice(present.clone()) {
+    if !log.suffice(|voter| forgot(voter).filter(|_| voter.is_in(plan) && !is_away(plan, &voter.peer))) {
         let present = present.filter(|forgot| !forgot).count() as u32;
         return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
     }
@@ -362,5 +362,5 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     }
     // Disks that have gone back to a snapshot cannot know that the run was further.
     let away = voters.list().iter().filter(|voter| is_away(plan, &voter.peer)).count() as u32;
-    (away > 0 && may_come).then_some(Wait::Voters { away })
+    (away > 0 && may_come && log.warrants().is_empty()).then_some(Wait::Voters { away })
 }
