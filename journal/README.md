@@ -13,6 +13,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [prior-work](prior-work.md) | what we take from hivemind and Moshpit SGD, and what we leave |
 | [one-commit-point](one-commit-point.md) | why only the seal commits, and where we left the first design |
 | [one-history](one-history.md) | how the longest branch lost saved checkpoints, and the anchors that replaced it |
+| [bounded-waits](bounded-waits.md) | why the voters wait a minute for up to 100 backed updates, and for ever beyond that |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 ## Speed, and the three failures

@@ -449,3 +449,10 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 
 | change | why was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
+| `restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off` becomes three tests on the same seeds, and a fourth with everybody back ("Wait a minute for up to 100 backed updates…") | It demanded an endless wait for ten epochs that can be computed again | Ten epochs are kept if the holders are back after 50 s. The run goes on within 80 s if not. 110 are kept through the old 200 s cut, with the old assertions |
+| `two_backed_updates_on_a_disk_that_hangs_are_awaited_…` demands a wait at 50 s and progress by 90 s, where it demanded a wait at 180 s (the same commit) | The same | It also demands that no third update is lost |
+| `an_update_that_cannot_be_read_is_waited_for_and_replayed` becomes two tests (the same commit) | It demanded a wait of five minutes for one update | The update is replayed after 15 s and 50 s. If it never reads, the run goes on without just that one, and every copy of the checkpoint stays. The test of an unreadable checkpoint is unchanged |
+| In `unlisted.rs`, files open again after 50 s, where they did after 90 s or 200 s, and the holder's wait may be `NewerState`. LOST 26's expected failure is a test (the same commit) | They demanded waits of over a minute for under ten updates | The same seeds, and the same count of lost epochs. A new test demands progress within 90 s if the file never opens. LOST 26's test now also demands that the run goes on |
+| In `long_absences.rs` the sleeper wakes at 120 s and 144 s, where it woke at 144 s and 175 s, and the wait is `NewerState` (the same commit) | At 175 s it demanded a wait of 90 s for some 20 updates | The same assertions within the minute. A new test demands that the swarm goes on between 145 s and 175 s |
+| `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers` trains ten times as fast (the same commit) | It demanded an endless wait for 27 updates | The same assertions, with over 100 updates lost |
+| The five unit tests of `anchor/absent.rs` are gone (the same commit) | They tested rules on rosters that only the endless wait needed, and that are deleted | Nothing is left for them to test |

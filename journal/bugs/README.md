@@ -32,7 +32,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
 | [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
 | [LOST 25](lost-25-file-not-found-in-the-replay.md) | a file that was not found for a moment during the replay gave up the backed epochs | fixed |
-| [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | **narrowed** |
+| [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | fixed |
 | [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | **narrowed** |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
 

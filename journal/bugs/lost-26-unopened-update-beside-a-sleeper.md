@@ -1,6 +1,6 @@
 # LOST 26: a holder that could not open one update took a sleeper's branch and deleted its journal
 
-**Narrowed.** The holder waits for the file while its branch lacks anchored updates that the file may lead to. It can also wait for one that turns out not to help, and that blocks `recover`.
+**Fixed.** The holder waits 20 s for the file, and the voters give it a minute more. Then the run goes on without up to 100 backed updates. [The limit](../bounded-waits.md) replaced the endless wait that this page describes.
 
 ## How it showed
 
@@ -43,9 +43,7 @@ A fourth tester, at c20566d, replayed both losses on five processes in 17 runs, 
 If two or more backed updates are nowhere else, a peer with a file that never opens waits until its user moves the file away, even if that file would not help. The voters wait with it, and `recover` gets no state from it. It shows `disk` meanwhile.
 Until a quorum is back, such a peer also keeps its old journal beside the new one.
 
-## What is left
+## What was left
 
-If backed epochs are gone for good, and every survivor has a file that does not open, `recover` can still find no sound state. That takes a file from after the floor, or a disk that lacks the floor. It works once that file is moved away.
-The expected failure is `nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone`.
-
-A peer might lend its state while it waits. That was thought through and not built: the peer cannot tell what the file leads to, so `recover` could then give up backed epochs that a passing fault had only hidden.
+If backed epochs were gone for good, and every survivor had a file that did not open, `recover` found no sound state until that file was moved away.
+The expected failure was `nobody_waits_for_a_file_that_cannot_lead_to_the_backed_updates_that_are_gone`, which now passes.

@@ -185,11 +185,11 @@ fn a_swarm_whose_holders_are_all_wiped_goes_on_from_a_later_state() {
 }
 
 /// A blackout from which only so many of the five holders come back. Most of the others restart once more.
-fn blackout_without_holders(back: usize, target_samples: u32, interventions: &[(f64, Intervention)]) -> Played {
+fn blackout_without_holders(back: usize, samples_per_s: u32, interventions: &[(f64, Intervention)]) -> Played {
     let text = "
         seed = 1
         duration_s = 260
-        run = { target_samples = TARGET, padding_mb = 0.1, checkpoint_every = 1000 }
+        run = { target_samples = 240, padding_mb = 0.1, checkpoint_every = 1000 }
         class = [{ name = 'holder', count = 5, samples_per_s = 4, up_mbit = 50, latency_ms = 10 },
                  { name = 'few', count = 0, spare = 3, samples_per_s = 4, up_mbit = 50, latency_ms = 10 },
                  { name = 'most', count = 0, spare = 12, samples_per_s = 4, up_mbit = 50, latency_ms = 10 }]
@@ -198,7 +198,7 @@ fn blackout_without_holders(back: usize, target_samples: u32, interventions: &[(
                  { at_s = 100, do = 'kill', class = 'holder', count = GONE },
                  { at_s = 100.01, do = 'kill', share = 1.0, for_s = 5 },
                  { at_s = 140, do = 'kill', class = 'most', share = 1.0, for_s = 25 }]";
-    let text = text.replace("GONE", &(5 - back).to_string()).replace("TARGET", &target_samples.to_string());
+    let text = text.replace("GONE", &(5 - back).to_string()).replace("per_s = 4", &format!("per_s = {samples_per_s}"));
     let scenario = Scenario::parse(&text, &[]).unwrap();
     let played = sim::play(&scenario, &Options { interventions: interventions.to_vec(), ..Options::default() });
     assert!(played.report.passed(), "{}", played.report);
@@ -207,7 +207,7 @@ fn blackout_without_holders(back: usize, target_samples: u32, interventions: &[(
 
 #[test]
 fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_recovers() {
-    let played = blackout_without_holders(0, 32, &[(245.0, Intervention::Recovery)]);
+    let played = blackout_without_holders(0, 40, &[(245.0, Intervention::Recovery)]);
     assert!(first_answer_s(&played, "few", 100.02) > 245.0);
     let is_theirs = |line: &&Line| line.t < 245.0 && line.peer.as_ref().is_some_and(|peer| peer.starts_with("few"));
     let mut waits = played.lines.iter().filter(is_theirs).filter(|line| matches!(line.entry, Entry::Waiting { .. }));
@@ -219,7 +219,7 @@ fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_reco
 
 #[test]
 fn a_peer_says_that_it_waits_for_as_long_as_a_quorum_that_came_back_later_does() {
-    let played = blackout_without_holders(1, 240, &[]);
+    let played = blackout_without_holders(1, 4, &[]);
     let answer_s = first_answer_s(&played, "few", 100.02);
     let mut ends = played.lines.iter().filter(|line| matches!(line.entry, Entry::Waiting { wait: None }));
     assert!(answer_s > 200.0 && ends.all(|line| line.t < 165.0 || line.t > answer_s - 10.0), "{answer_s}");

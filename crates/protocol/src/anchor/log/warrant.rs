@@ -117,7 +117,6 @@ impl AnchorLog {
     }
 
     /// Whether a quorum, or every signer of a known warrant, is in a round's roster.
-    #[allow(dead_code)]
     pub(crate) fn have_quorum_in(&self, plan: &Plan) -> bool {
         self.suffice(|voter| voter.is_in(plan).then_some(false))
     }
