@@ -9,12 +9,11 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{Anchor, Proof, VoteFile};
-use swarmstep_trust::SignedCharter;
 use tracing::warn;
 
 use super::error::FolderError;
-use super::file::{self, CHARTER_FILE};
 use super::place::{Place, Witness};
+use super::{file, format};
 
 /// The file that holds the newest anchor, and this peer's votes on the next.
 pub const VOTES_FILE: &str = "votes";
@@ -142,9 +141,7 @@ fn raise_format_for<'a>(folder: &Path, records: impl IntoIterator<Item = &'a Anc
     if records.into_iter().all(is_old) {
         return Ok(());
     }
-    let path = folder.join(CHARTER_FILE);
-    let raised = file::read(&path)?.and_then(|bytes| SignedCharter::raise_format(&bytes));
-    raised.map_or(Ok(()), |bytes| file::write(&path, &bytes))
+    format::raise(folder)
 }
 
 pub(crate) struct Votes {

@@ -11,6 +11,7 @@ use super::leader::SLOW_BALLOT_LIFE;
 use super::log::{ANCHOR_DELAY, ANCHOR_EVERY, Warrant};
 use super::resignations::{self, Resignation};
 use super::rounds::Rounds;
+use super::steward::Steward;
 use super::voters::{Consent, Voter, Voters};
 use super::votes::{Cast, Lock, Phase, Votes};
 use crate::context::{Context, HEARTBEAT, SILENCE};
@@ -63,12 +64,21 @@ pub(super) struct Follower {
     pub proposed_floor: Option<Rank>,
     /// Its ballot when it began on this anchor, and when that was.
     began: (Ballot, Time),
+    steward: Steward,
 }
 
 impl Follower {
     pub fn new(cx: &Context, file: &FileWriter) -> Self {
         let began = (file.votes().ballot(), cx.now);
-        Self { duties: None, following: None, passed_over: Vec::new(), pending: None, proposed_floor: None, began }
+        Self {
+            duties: None,
+            following: None,
+            passed_over: Vec::new(),
+            pending: None,
+            proposed_floor: None,
+            began,
+            steward: Steward::default(),
+        }
     }
 
     pub fn on_new_anchor(&mut self, cx: &Context) {
@@ -93,6 +103,9 @@ impl Follower {
         following.spoke = cx.now;
         following.is_slow = call.is_slow && call.newest == cx.anchors.id();
         following.slow_since = following.slow_since.or(following.is_slow.then_some(cx.now));
+        if cx.anchors.steward() == Some(cx.me.id.key) && call.newest == cx.anchors.id() {
+            self.steward.on_willing(cx, call.willing);
+        }
         if let Some(lock) = call.lock.filter(|lock| is_for_next(cx, lock)) {
             if !is_genuine(cx, &lock) {
                 return cx.refuse(Some(from), Refusal::Malformed);
@@ -113,6 +126,7 @@ impl Follower {
 
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
+        self.steward.is_current |= position.replica.assurance.has_quorum;
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
         let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
         if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {
@@ -158,7 +172,10 @@ impl Follower {
         let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
         // One that stays only to vote, or to serve its last update, must not be seated.
         let offered = file.voter(cx).filter(|_| may_join && !position.is_leaving && !file.is_out_of_order(cx));
-        let mut warrants = Vec::from_iter(cx.anchors.written_warrants().map(Warrant::digest));
+        // Two of the steward's warrants may share no other signer, so its vote must not count under them from an old disk.
+        let is_doubtful = cx.anchors.steward() == Some(cx.me.id.key) && !self.steward.is_current;
+        let counts = |warrant: &&Warrant| !is_doubtful || warrant.id != Warrant::BY_STEWARD;
+        let mut warrants = Vec::from_iter(cx.anchors.written_warrants().filter(counts).map(Warrant::digest));
         warrants.drain(..warrants.len().saturating_sub(Report::MAX_WARRANTS));
         let gist = (
             cx.anchors.id(),

@@ -173,7 +173,7 @@ impl Leader {
             let digest = warrant.digest();
             warrant.is_met(voters, |voter| forgot(self.able(cx, voter).filter(|it| it.warrants.contains(&digest))?))
         };
-        voters.suffice(self.voting(cx).flatten().filter_map(&forgot)) || cx.anchors.warrants().iter().any(is_met)
+        cx.anchors.is_quorum(voters, |voter| forgot(self.able(cx, voter)?)) || cx.anchors.warrants().iter().any(is_met)
     }
 
     /// Those who have just reported and would vote, each as it is now: as it is listed, or as it has consented.
@@ -422,6 +422,8 @@ impl Leader {
         let proposal = self.proposal.as_ref().map(|(proposal, _)| proposal);
         let latest = (proposal.map(|proposal| proposal.ballot), self.lock_ballot());
         let is_slow = latest.0.is_some() && latest.0 == self.slow_ballot;
+        let steward = cx.anchors.steward();
+        let mut willing = Vec::from_iter(steward.iter().flat_map(|_| self.willing(cx)).map(|(voter, _)| voter));
         for (key, reporter) in &mut self.reporters {
             let votes = cx.anchors.voters().get(key).is_some() && reporter.report.after == cx.anchors.id();
             let proposal = proposal.filter(|_| votes && reporter.told.0 != latest.0 && latest.0 > latest.1);
@@ -434,7 +436,14 @@ impl Leader {
                 for warrant in Vec::from_iter(cx.anchors.warrants().iter().filter(is_lacked).cloned()) {
                     cx.send_anchoring(reporter.id.into(), AnchorMessage::Warrant(warrant));
                 }
-                let call = Call { newest: cx.anchors.id(), proposal: proposal.cloned(), lock: lock.cloned(), is_slow };
+                let willing = if steward == Some(*key) { std::mem::take(&mut willing) } else { Vec::new() };
+                let call = Call {
+                    newest: cx.anchors.id(),
+                    proposal: proposal.cloned(),
+                    lock: lock.cloned(),
+                    is_slow,
+                    willing,
+                };
                 cx.send_anchoring(reporter.id.into(), AnchorMessage::Call(call));
             }
             if votes {

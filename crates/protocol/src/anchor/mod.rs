@@ -7,6 +7,7 @@
 //! [`body`] is what an anchor says, [`votes`] the rules that keep two from conflicting, and [`log`] what a peer knows.
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes in a [`file`].
 //! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named.
+//! Where too few are left, the organiser or the [`steward`] signs a [`Warrant`].
 
 mod absent;
 mod body;
@@ -19,6 +20,7 @@ mod models;
 mod nonces;
 mod resignations;
 mod rounds;
+mod steward;
 #[cfg(test)]
 mod tests;
 mod trail;

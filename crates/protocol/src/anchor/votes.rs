@@ -76,11 +76,6 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// Whether it has enough votes, if they are all genuine.
-    pub fn is_quorate(&self, voters: &Voters) -> bool {
-        self.votes.len() == voters.list().len() && voters.suffice(self.votes.iter().flatten().map(|vote| vote.forgot))
-    }
-
     /// Gives for each of `voters` whether it has lost its vote file, if it has voted.
     pub(super) fn marks(&self, voters: &Voters) -> impl Fn(&Voter) -> Option<bool> {
         move |voter| Some((*self.votes.get(voters.list().binary_search(voter).ok()?)?)?.forgot)

@@ -8,7 +8,7 @@ use swarmstep_tensor::Hash;
 
 use crate::anchor::{
     Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS, Nonce,
-    Resignation, Warrant,
+    Resignation, Voter, Warrant,
 };
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
@@ -17,6 +17,8 @@ use crate::time::Millis;
 
 /// Every voter may have changed, and every place be filled anew.
 const MAX_CONSENTS: usize = 128;
+/// A leader hears no more.
+const MAX_WILLING: usize = 5 * MAX_VOTERS;
 
 /// See [`Message::Anchoring`](super::Message::Anchoring).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,6 +117,9 @@ pub struct Call {
     pub lock: Option<Lock>,
     /// Whether this ballot has had to wait for a voter's disk. Another leader would have to begin again.
     pub is_slow: bool,
+    /// To the steward only: the voters and would-be voters who report to the leader.
+    #[serde(deserialize_with = "bounded::list::<MAX_WILLING, _, _, _>")]
+    pub willing: Vec<Voter>,
 }
 
 /// See [`Call::proposal`].

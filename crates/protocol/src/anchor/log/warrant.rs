@@ -75,6 +75,17 @@ impl Voters {
         steward.filter(|peer| self.get(peer).is_some() && self.list().len() <= MAX_STEWARDED)
     }
 
+    /// Those who have lost their vote files count only if everybody votes, and the rest are blocking: whoever has decided
+    /// before, one of them still remembers. So a steward that could have decided alone must keep its file.
+    pub(in crate::anchor) fn have_quorum(
+        &self,
+        steward: Option<PeerKey>,
+        forgot: impl Fn(&Voter) -> Option<bool>,
+    ) -> bool {
+        let remembers = |peer: &PeerKey| self.get(peer).and_then(&forgot) == Some(false);
+        self.suffice(self.list().iter().filter_map(&forgot)) && self.are_blocked_by(steward, remembers)
+    }
+
     /// Whether the voters who are not `included` could make no anchor, as a quorum or under a warrant of the `steward`.
     pub(in crate::anchor) fn are_blocked_by(
         &self,
@@ -88,6 +99,11 @@ impl Voters {
 }
 
 impl AnchorLog {
+    /// Whether some of `voters` can make an anchor with no warrant. See [`suffice`](Self::suffice) for `forgot`.
+    pub(in crate::anchor) fn is_quorum(&self, voters: &Voters, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
+        voters.have_quorum(self.steward, forgot)
+    }
+
     /// The known warrants for the present voters, oldest first.
     pub fn warrants(&self) -> &[Warrant] {
         &self.warrants
@@ -112,7 +128,7 @@ impl AnchorLog {
     /// Whether some voters can make an anchor, as a quorum or under a known warrant. `forgot` gives `None` for a voter that
     /// does not vote, and otherwise whether it has lost its vote file.
     pub fn suffice(&self, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
-        self.voters().suffice(self.voters().list().iter().filter_map(&forgot))
+        self.is_quorum(self.voters(), &forgot)
             || self.warrants.iter().any(|warrant| warrant.is_met(self.voters(), &forgot))
     }
 
@@ -184,7 +200,13 @@ impl AnchorLog {
     /// The proof of an anchor that has these precommits. They are a quorum's, or meet a known warrant.
     pub(in crate::anchor) fn proof_of(&self, votes: Certificate) -> Proof {
         let is_met = |warrant: &&Warrant| warrant.is_met(self.voters(), votes.marks(self.voters()));
-        match self.warrants.iter().find(is_met).filter(|_| !votes.is_quorate(self.voters())).cloned() {
+        match self
+            .warrants
+            .iter()
+            .find(is_met)
+            .filter(|_| !self.is_quorum(self.voters(), votes.marks(self.voters())))
+            .cloned()
+        {
             Some(warrant) => Proof::Warranted(votes, Box::new(warrant)),
             None => Proof::Votes(votes),
         }

@@ -2,7 +2,7 @@
 //!
 //! There is no leader here. Any voter may at any time be asked to prevote either value in any ballot, or be shown any
 //! lock that the votes so far could make. That covers every leader, honest or not, and messages that are lost, late or
-//! repeated.
+//! repeated. [`warrants`](super::warrants) runs the same model with warrants.
 
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -11,15 +11,15 @@ use stateright::{Model, Property};
 
 use super::{hash_in_any_order, refute, voter};
 use crate::anchor::votes::Votes;
-use crate::anchor::{AnchorBody, Certificate, Lock, Phase, Voters};
+use crate::anchor::{AnchorBody, Certificate, Lock, Phase, Voter, Voters, Warrant};
 use crate::fixtures::{CHARTER, explore};
 use crate::ids::Epoch;
 use crate::seal::Ballot;
 
-const ONE_ANCHOR: &str = "at most one value is decided";
+pub(super) const ONE_ANCHOR: &str = "at most one value is decided";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Kind {
+pub(super) enum Kind {
     Honest,
     /// It signs everything.
     Liar,
@@ -31,11 +31,17 @@ enum Kind {
     Forgot,
     /// It is honest, and any number of copies of its folder run beside it, each of any age. They sign as `Forgot` does.
     Copied,
+    /// It is honest, and may be restored from a backup. It then signs as `Forgot` does, and has lost its warrants too.
+    MayBeRestored,
+    /// It is honest, and may be started again on a snapshot of its disk. It is then an `OldDisk`.
+    MayRevert,
+    /// It has lost its vote file, and casts no vote.
+    Silent,
 }
 
 /// A value, 0 or 1, in a ballot.
 #[derive(Clone, Copy, Debug, PartialEq)]
-struct Choice {
+pub(super) struct Choice {
     ballot: u64,
     value: usize,
 }
@@ -52,29 +58,36 @@ struct Machine {
     votes: Votes,
     /// The choices that it has signed without a mark, in each phase.
     signed: [u16; 2],
+    /// A bit for each warrant that names it as a signer.
+    signs_for: u8,
+    is_steward: bool,
+    /// Whether it has written the warrants to its disk.
+    has_warrants: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-struct State(Vec<Machine>);
+pub(super) struct State(Vec<Machine>);
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         let lock = |lock: &Lock| (lock.certificate.ballot, lock.body.reached);
-        let gist = |it: &Machine| (it.kind, it.signed, it.votes.prevoted(), it.votes.lock().map(lock));
+        let role = |it: &Machine| (it.kind, it.signs_for, it.is_steward, it.has_warrants);
+        let gist = |it: &Machine| (role(it), it.signed, it.votes.prevoted(), it.votes.lock().map(lock));
         hash_in_any_order(self.0.iter().map(gist), hasher);
     }
 }
 
 #[derive(Clone, Debug, PartialEq)]
-enum Step {
+pub(super) enum Step {
     Prevote(usize, Choice),
     /// It is shown a lock, and precommits if it may.
     See(usize, Choice),
     LoseFile(usize),
+    WriteWarrants(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Rules {
+pub(super) enum Rules {
     Real,
     IgnoreLocks,
     PrecommitAfterALaterPrevote,
@@ -82,11 +95,18 @@ enum Rules {
     AnyNumberMarked,
     /// Stricter than the real ones: a certificate has one marked vote at most.
     OneMarked,
+    MarkedSigners,
+    CountsUnwrittenWarrants,
+    MarkedVotesDespiteAWarrant,
+    MarksIgnoreTheSteward,
+    RestartedStewardCounts,
 }
 
-struct Voting {
-    rules: Rules,
-    kinds: Vec<Kind>,
+pub(super) struct Voting {
+    pub rules: Rules,
+    pub kinds: Vec<Kind>,
+    pub warrants: Vec<Warrant>,
+    pub steward: Option<usize>,
     ballots: u64,
     voters: Voters,
     values: [Arc<AnchorBody>; 2],
@@ -94,13 +114,15 @@ struct Voting {
 
 impl Voting {
     /// `size` voters, of whom some are of these kinds and the rest are honest.
-    fn new(size: usize, faulty: &[(usize, Kind)], ballots: u64) -> Self {
+    pub fn new(size: usize, faulty: &[(usize, Kind)], ballots: u64) -> Self {
         let mut kinds: Vec<Kind> = faulty.iter().flat_map(|&(count, kind)| vec![kind; count]).collect();
         kinds.resize(size, Kind::Honest);
         let value = |value| Arc::new(AnchorBody { reached: Epoch(value), ..AnchorBody::genesis(&CHARTER) });
         Self {
             rules: Rules::Real,
             kinds,
+            warrants: Vec::new(),
+            steward: None,
             ballots,
             voters: Voters::new((0..size).map(voter)),
             values: [0, 1].map(value),
@@ -121,21 +143,40 @@ impl Voting {
     /// Whether the votes so far make a certificate, whether or not anybody has gathered them.
     fn is_certified(&self, state: &State, phase: Phase, choice: Choice) -> bool {
         let is_asked = phase == Phase::Prevote || self.is_certified(state, Phase::Prevote, choice);
-        let marks = || {
-            state.0.iter().filter_map(|machine| match machine.kind {
-                _ if machine.signed[phase as usize] & choice.bit() != 0 => Some(false),
-                Kind::Liar => Some(false),
-                Kind::OldDisk if is_asked => Some(false),
-                Kind::Forgot | Kind::Copied if is_asked => Some(self.rules != Rules::NoMarks),
-                _ => None,
-            })
+        let machine = |voter: &Voter| &state.0[voter.invitation.0 as usize];
+        let mark = |machine: &Machine| match machine.kind {
+            _ if machine.signed[phase as usize] & choice.bit() != 0 => Some(false),
+            Kind::Liar => Some(false),
+            Kind::OldDisk if is_asked => Some(false),
+            Kind::Forgot | Kind::Copied if is_asked => Some(self.rules != Rules::NoMarks),
+            _ => None,
         };
+        let marks = || state.0.iter().filter_map(mark);
         if self.rules == Rules::OneMarked {
             // Each certificate may have the stand-in of another voter, whose own machine signs the rest.
             let own = |it: &&Machine| it.signed[phase as usize] & choice.bit() != 0 || it.kind == Kind::OldDisk;
             return self.voters.suffice(marks()) && state.0.iter().filter(own).count() + 1 >= state.0.len();
         }
-        self.voters.suffice(marks()) || self.rules == Rules::AnyNumberMarked && marks().count() == state.0.len()
+        let is_met = |warrant: &Warrant| {
+            warrant.is_met(&self.voters, |signer| {
+                let machine = machine(signer);
+                let is_written = machine.has_warrants || self.rules == Rules::CountsUnwrittenWarrants;
+                let is_stewards = machine.is_steward && warrant.id == Warrant::BY_STEWARD;
+                match machine.kind {
+                    _ if machine.signed[phase as usize] & choice.bit() != 0 && is_written => Some(false),
+                    Kind::Liar => Some(false),
+                    Kind::OldDisk if is_asked && (!is_stewards || self.rules == Rules::RestartedStewardCounts) => {
+                        Some(false)
+                    }
+                    Kind::Forgot | Kind::Silent if is_asked => Some(self.rules != Rules::MarkedSigners),
+                    _ => None,
+                }
+            })
+        };
+        let steward = self.steward.filter(|_| self.rules != Rules::MarksIgnoreTheSteward).map(|it| voter(it).peer);
+        self.voters.have_quorum(steward, |voter| mark(machine(voter)))
+            || self.warrants.iter().any(is_met)
+            || self.rules == Rules::AnyNumberMarked && marks().count() == state.0.len()
     }
 
     fn is_decided(&self, state: &State, value: usize) -> bool {
@@ -162,22 +203,34 @@ impl Model for Voting {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State(self.kinds.iter().map(|&kind| Machine { kind, votes: Votes::default(), signed: [0; 2] }).collect())]
+        let machine = |(index, &kind): (usize, &Kind)| {
+            let Voter { peer, .. } = voter(index);
+            let signs_for = self.warrants.iter().fold(0, |bits, it| 2 * bits + u8::from(it.signers.contains(&peer)));
+            // When it writes them matters only if it can lose its vote file.
+            let has_warrants = signs_for != 0 && kind != Kind::MayForget;
+            let is_steward = self.steward == Some(index);
+            Machine { kind, votes: Votes::default(), signed: [0; 2], signs_for, is_steward, has_warrants }
+        };
+        vec![State(self.kinds.iter().enumerate().map(machine).collect())]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let locks: Vec<Choice> = self.choices().filter(|&it| self.is_certified(state, Phase::Prevote, it)).collect();
         for (index, machine) in state.0.iter().enumerate() {
-            if matches!(machine.kind, Kind::Honest | Kind::MayForget | Kind::Copied) {
+            let may_lose = matches!(machine.kind, Kind::MayForget | Kind::MayBeRestored | Kind::MayRevert);
+            if may_lose || matches!(machine.kind, Kind::Honest | Kind::Copied) {
                 steps.extend(self.choices().map(|choice| Step::Prevote(index, choice)));
                 steps.extend(locks.iter().map(|&choice| Step::See(index, choice)));
             }
-            steps.extend((machine.kind == Kind::MayForget).then_some(Step::LoseFile(index)));
+            steps.extend(may_lose.then_some(Step::LoseFile(index)));
+            steps.extend(
+                (may_lose && machine.signs_for != 0 && !machine.has_warrants).then_some(Step::WriteWarrants(index)),
+            );
         }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let (Step::Prevote(index, _) | Step::See(index, _) | Step::LoseFile(index)) = step;
+        let (Step::Prevote(index, _) | Step::See(index, _) | Step::LoseFile(index) | Step::WriteWarrants(index)) = step;
         let mut machine = state.0[index].clone();
         match step {
             Step::Prevote(_, choice) => {
@@ -193,7 +246,14 @@ impl Model for Voting {
                     machine.signed[Phase::Precommit as usize] |= choice.bit();
                 }
             }
-            Step::LoseFile(_) => (machine.kind, machine.votes) = (Kind::Forgot, Votes::default()),
+            Step::LoseFile(_) => {
+                let knows_warrant = machine.kind == Kind::MayForget && machine.has_warrants;
+                let withholds = knows_warrant && self.rules != Rules::MarkedVotesDespiteAWarrant;
+                let marked = if withholds { Kind::Silent } else { Kind::Forgot };
+                machine.kind = if machine.kind == Kind::MayRevert { Kind::OldDisk } else { marked };
+                machine.votes = Votes::default();
+            }
+            Step::WriteWarrants(_) => machine.has_warrants = true,
         }
         let mut state = state.clone();
         state.0[index] = machine;

@@ -10,6 +10,7 @@ mod keeping;
 mod lasting;
 mod receipts;
 mod succession;
+mod warrants;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};

@@ -1,0 +1,154 @@
+//! Too few voters are left, and the steward is among them.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Refusal, WarrantError};
+
+use crate::RECOVERY;
+use crate::known_issues::wait;
+use crate::swarm::{Swarm, charter, id};
+use crate::warrants::{
+    STALE, anchors, assert_all_rejoin, assert_one_history, cut_off, get_backed, give, save, settled_under, storm,
+    storm_seeds, strand, warrant,
+};
+
+const STEWARD: usize = 0;
+
+fn stewarded() -> Charter {
+    let mut charter = charter();
+    charter.clauses.steward = Some(id(STEWARD).key);
+    charter
+}
+
+fn settled(seed: u64, peers: usize) -> Swarm {
+    settled_under(stewarded(), seed, peers)
+}
+
+#[test]
+fn two_of_four_who_went_off_return_and_save_with_the_steward() {
+    for (seed, is_dialable) in [(0, true), (1, true), (2, false)] {
+        let mut swarm = settled(seed, 5);
+        if !is_dialable {
+            swarm.hide(STEWARD);
+        }
+        strand(&mut swarm, &[STEWARD]);
+        wait(&mut swarm, STALE);
+        swarm.tamper = Box::new(|it| (it.from < 3 && it.to < 3).then_some(it));
+        [1, 2].into_iter().for_each(|index| swarm.reboot(index));
+        let began = swarm.now;
+        assert!(
+            get_backed(&mut swarm, &[STEWARD, 1, 2], if is_dialable { Duration::from_secs(20) } else { RECOVERY }),
+            "seed {seed}"
+        );
+        println!("seed {seed}: backed after {:?}", swarm.now - began);
+        assert!(save(&mut swarm, &[STEWARD, 1, 2]), "seed {seed}");
+        assert_all_rejoin(&mut swarm);
+    }
+}
+
+/// The voters are the steward and peers 1 and 2, who are out of reach. Peers 3 and 4 have never voted.
+fn alone_among_three(seed: u64) -> Swarm {
+    let mut swarm = Swarm::of(seed, stewarded(), 5, |_| Box::new(crate::swarm::Steady));
+    cut_off(&mut swarm, &[STEWARD, 1, 2]);
+    assert!(save(&mut swarm, &[STEWARD, 1, 2]));
+    strand(&mut swarm, &[STEWARD]);
+    swarm
+}
+
+fn let_newcomers_in(swarm: &mut Swarm) {
+    cut_off(swarm, &[1, 2]);
+    [3, 4].into_iter().for_each(|index| swarm.restart(index, None));
+}
+
+#[test]
+fn a_steward_that_is_alone_signs_nothing_until_newcomers_come_and_then_seats_them() {
+    let mut swarm = alone_among_three(0);
+    assert!(!get_backed(&mut swarm, &[STEWARD], STALE) && swarm.peer(STEWARD).anchors().warrants().is_empty());
+    let_newcomers_in(&mut swarm);
+    assert!(get_backed(&mut swarm, &[STEWARD, 3, 4], Duration::from_secs(20)) && save(&mut swarm, &[STEWARD, 3, 4]));
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn a_steward_that_has_had_no_quorum_since_it_started_signs_nothing() {
+    let mut swarm = settled(1, 4);
+    strand(&mut swarm, &[STEWARD]);
+    swarm.reboot(STEWARD);
+    cut_off(&mut swarm, &[2, 3]);
+    assert!(!get_backed(&mut swarm, &[STEWARD], RECOVERY));
+    cut_off(&mut swarm, &[3]);
+    assert!(get_backed(&mut swarm, &[STEWARD, 1, 2], RECOVERY));
+    strand(&mut swarm, &[STEWARD, 1]);
+    assert!(get_backed(&mut swarm, &[STEWARD, 1], STALE), "it has had a quorum by now");
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn a_steward_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_it_has_replaced() {
+    for keeps_log in [true, false] {
+        let mut swarm = alone_among_three(2);
+        let backup = (swarm.disk(STEWARD).votes.clone(), swarm.disk(STEWARD).handovers.clone());
+        let_newcomers_in(&mut swarm);
+        assert!(save(&mut swarm, &[STEWARD, 3, 4]));
+        let restored = if keeps_log { (backup.0.map(|file| file.copied()), backup.1) } else { (None, Vec::new()) };
+        (swarm.disk(STEWARD).votes, swarm.disk(STEWARD).handovers) = restored;
+        cut_off(&mut swarm, &[3, 4]);
+        swarm.reboot(STEWARD);
+        wait(&mut swarm, RECOVERY);
+        assert_one_history(&swarm);
+        // It learns of the voters who followed. For all that it knows, it has replaced those too.
+        swarm.tamper = Box::new(Some);
+        assert!(!get_backed(&mut swarm, &[3], RECOVERY));
+        assert_eq!(swarm.peer(STEWARD).anchors().id(), swarm.peer(3).anchors().id());
+    }
+}
+
+#[test]
+fn a_lost_vote_file_is_borne_as_without_a_steward_unless_that_could_have_decided_alone() {
+    for (peers, loser) in [(4, STEWARD), (3, 1)] {
+        let mut swarm = settled(3, peers);
+        swarm.disk(loser).votes = None;
+        swarm.reboot(loser);
+        assert_all_rejoin(&mut swarm);
+    }
+}
+
+#[test]
+fn a_quorum_goes_on_without_the_steward_which_signs_nothing_with_too_few() {
+    let mut swarm = settled(4, 7);
+    cut_off(&mut swarm, &[STEWARD, 1]);
+    wait(&mut swarm, 2 * STALE);
+    assert!(save(&mut swarm, &[2, 3, 4, 5, 6]) && anchors(&swarm).all(|anchor| anchor.warrant().is_none()));
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn the_organisers_warrant_for_the_other_side_of_a_cut_is_refused() {
+    let mut swarm = settled(5, 5);
+    cut_off(&mut swarm, &[STEWARD, 1]);
+    wait(&mut swarm, Duration::from_secs(5));
+    let warrant = warrant(&swarm, &[2, 3, 4], &[2, 3, 4]);
+    give(&mut swarm, 2, &warrant);
+    assert_eq!(swarm.refusals.pop().map(|(_, reason)| reason), Some(Refusal::Warrant(WarrantError::NotBlocking)));
+    assert!(get_backed(&mut swarm, &[STEWARD, 1], 2 * STALE));
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn among_eight_voters_the_steward_is_a_voter_like_any_other() {
+    let mut swarm = settled(6, 8);
+    cut_off(&mut swarm, &[STEWARD, 1, 2, 3]);
+    wait(&mut swarm, STALE);
+    assert!(!get_backed(&mut swarm, &[STEWARD], STALE));
+    let warrant = warrant(&swarm, &[4, 5, 6, 7], &[4, 5, 6, 7]);
+    give(&mut swarm, 4, &warrant);
+    assert!(save(&mut swarm, &[4, 5, 6, 7]));
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn storms_with_a_steward_and_the_organisers_warrant_keep_one_history() {
+    let warranted = storm_seeds().filter(|&seed| storm(stewarded(), seed)).count();
+    println!("{warranted} needed a warrant");
+    assert!(warranted > 0);
+}
