@@ -12,8 +12,8 @@ pub fn coded(bytes: &[u8]) {
     let Ok(((codec, format, value_count), bytes)) = postcard::take_from_bytes::<Header>(bytes) else { return };
     let Some(codec) = Codec::all().nth(codec.into()) else { return };
     let Ok(part) = Coded::from_bytes(format, value_count, bytes) else { return };
-    let again = codec.encode(&part.decode(), 0);
-    let update = codec.sum(&[part.clone(), again.clone(), part.clone()], Some(3.0), Stage::Update);
+    let again = codec.encode(&part.decode(), &[], 0);
+    let update = codec.sum(&[part.clone(), again.clone(), part.clone()], &[], Some(3.0), Stage::Update);
     assert!(part.peak() > 1e33 || update.peak().is_finite());
     for coded in [part, again, update] {
         assert!(coded.decode().peak() <= coded.peak());
@@ -23,7 +23,7 @@ pub fn coded(bytes: &[u8]) {
 pub fn seeds() -> Seeds {
     let chunk = Chunk::from_values((0..300).map(|index| (index % 17) as f32 - 8.0).collect());
     let seed = |(index, codec): (u8, Codec)| {
-        let coded = codec.encode(&chunk, 0);
+        let coded = codec.encode(&chunk, &[], 0);
         let header: Header = (index, coded.format(), coded.value_count());
         ("coded", [&postcard::to_stdvec(&header).expect("plain data always encodes"), &*coded.bytes()].concat())
     };

@@ -98,6 +98,8 @@ pub enum Work {
     },
     /// Gives one chunk for each column: its parts summed from left to right.
     Sum {
+        /// Which chunks of a gradient they are.
+        indices: Vec<u32>,
         /// The parts of each chunk.
         columns: Vec<Vec<Payload>>,
         /// For a mean, the weight of all the parts.

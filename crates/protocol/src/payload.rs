@@ -17,6 +17,10 @@ pub trait Contents: Any + Send + Sync {
     fn hash(&self) -> Hash;
     /// The largest magnitude among its values, or infinity if any is NaN. See [`Format::peak_slack`].
     fn peak(&self) -> f32;
+    /// What it has beyond the [size that its format gives](Format::bytes).
+    fn gain_bytes(&self) -> usize {
+        0
+    }
     /// Whether its values are only on the disk just now.
     fn is_shelved(&self) -> bool {
         false
@@ -50,6 +54,9 @@ impl Contents for Coded {
     }
     fn peak(&self) -> f32 {
         Coded::peak(self)
+    }
+    fn gain_bytes(&self) -> usize {
+        Coded::gain_bytes(self)
     }
 }
 
@@ -106,7 +113,7 @@ impl Payload {
 
     /// Its size as it travels.
     pub fn bytes(&self) -> u64 {
-        self.format().bytes(self.value_count()) as u64
+        (self.format().bytes(self.value_count()) + self.gain_bytes()) as u64
     }
 }
 

@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         for _ in 0..contributors {
             for (index, parts) in parts.iter_mut().enumerate() {
                 let chunk = Chunk::read_from(&mut input, CHUNK_LEN.min(values - index * CHUNK_LEN))?;
-                parts.push(codec.encode(&chunk, next_seed + index as u64));
+                parts.push(codec.encode(&chunk, &[], next_seed + index as u64));
             }
         }
         next_seed += parts.len() as u64;
@@ -42,8 +42,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn average(codec: Codec, parts: &[Coded], group_size: usize, samples: f32) -> Coded {
-    let sums: Vec<_> = parts.chunks(group_size).map(|group| codec.sum(group, None, Stage::GroupSum)).collect();
-    codec.sum(&sums, Some(samples), Stage::Update)
+    let sums: Vec<_> = parts.chunks(group_size).map(|group| codec.sum(group, &[], None, Stage::GroupSum)).collect();
+    codec.sum(&sums, &[], Some(samples), Stage::Update)
 }
 
 fn size<'a>(chunks: impl IntoIterator<Item = &'a Coded>) -> [u8; 8] {

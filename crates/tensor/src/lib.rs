@@ -15,6 +15,7 @@ mod model;
 mod optimizer;
 mod place;
 mod plane;
+mod rows;
 mod rule;
 mod schedule;
 mod state;

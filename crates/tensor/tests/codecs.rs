@@ -38,7 +38,7 @@ fn error(found: &[f64], exact: &Chunk) -> f64 {
 }
 
 fn round_trip_error(codec: Codec, chunk: &Chunk) -> f64 {
-    error(&wide(&codec.encode(chunk, 1).decode()), chunk)
+    error(&wide(&codec.encode(chunk, &[], 1).decode()), chunk)
 }
 
 /// The error of the mean of many estimates, and what that would be if their errors were independent and unbiased.
@@ -71,10 +71,15 @@ fn sizes_are_known_beforehand() {
     assert_eq!(["f32", "bf16", "int8"].map(|name| codec(name).bytes(Stage::Update, 1024)), [4096, 2056, 1040]);
     for codec in Codec::all() {
         for len in [0, 1, 255, 256, 257, 4096, 4097] {
-            let part = codec.encode(&gaussian(0, len), 0);
-            let sums = STAGES.map(|to| (to, codec.sum(std::slice::from_ref(&part), None, to)));
+            let part = codec.encode(&gaussian(0, len), &[], 0);
+            assert_eq!(part.gain_bytes(), 0);
+            let zeros = part.decode().values().iter().filter(|&&value| value == 0.0).count();
+            let sums = STAGES.map(|to| (to, codec.sum(std::slice::from_ref(&part), &[], None, to)));
             for (stage, coded) in sums.into_iter().chain([(Stage::Contribution, part)]) {
-                assert_eq!((coded.format(), coded.bytes().len()), (codec.format(stage), codec.bytes(stage, len)));
+                // A decoded value is now and then exactly zero, which costs a sum an entry of seven bytes.
+                let bytes = codec.bytes(stage, len) + coded.gain_bytes();
+                assert_eq!((coded.format(), coded.bytes().len()), (codec.format(stage), bytes));
+                assert!(coded.gain_bytes() <= 7 * zeros, "{codec}");
                 assert_eq!((coded.value_count(), coded.decode().len()), (len, len));
             }
         }
@@ -84,10 +89,10 @@ fn sizes_are_known_beforehand() {
 #[test]
 fn f32_copies_nothing_and_changes_no_hash() {
     let chunks = [1, 2, 3].map(|seed| gaussian(seed, 1000));
-    let parts = chunks.each_ref().map(|chunk| Codec::F32.encode(chunk, 7));
+    let parts = chunks.each_ref().map(|chunk| Codec::F32.encode(chunk, &[], 7));
     assert_eq!(parts[0].decode().values().as_ptr(), chunks[0].values().as_ptr());
     assert_eq!((Coded::root(&parts), parts[0].peak()), (Chunk::root(&chunks), chunks[0].peak()));
-    assert_eq!(Codec::F32.sum(&parts, Some(7.0), Stage::Update).hash(), sum(&chunks, Some(7.0)).hash());
+    assert_eq!(Codec::F32.sum(&parts, &[], Some(7.0), Stage::Update).hash(), sum(&chunks, Some(7.0)).hash());
 }
 
 #[test]
@@ -135,9 +140,14 @@ fn hard_blocks() -> Vec<(&'static str, Chunk)> {
 fn errors_cancel_over_seeds_whatever_the_values() {
     for codec in lossy() {
         for (name, chunk) in hard_blocks() {
-            let (found, expected) = error_of_mean(&chunk, 4000, |seed| codec.encode(&chunk, seed));
+            // Zeros take no noise. With tiny values in their place, a rotation's noise is spread over the whole block.
+            let is_rotated = matches!(codec, Codec::Rot { .. });
+            let fill = |&value: &f32| if value == 0.0 && is_rotated { 1e-30 } else { value };
+            let filled = Chunk::from_values(chunk.values().iter().map(fill).collect());
+            let (found, expected) = error_of_mean(&filled, 4000, |seed| codec.encode(&filled, &[], seed));
+            let found = found.max(error_of_mean(&chunk, 4000, |seed| codec.encode(&chunk, &[], seed)).0);
             // An error that rests on a value or two strays far further from its mean than one that 256 share.
-            let is_spread = matches!(codec, Codec::Rot { .. }) && chunk.len() == BLOCK_LEN;
+            let is_spread = is_rotated && chunk.len() == BLOCK_LEN;
             let slack = if is_spread { 1.4 } else { 12.0 };
             assert!(found < slack * expected, "{codec}, {name}: {found} against {expected}");
         }
@@ -150,9 +160,9 @@ fn errors_cancel_over_seeds_through_all_three_stages() {
     let exact = sum(&chunks, Some(3.0));
     for codec in lossy() {
         let (found, expected) = error_of_mean(&exact, 1000, |seed| {
-            let parts = chunks.each_ref().map(|chunk| codec.encode(chunk, seed));
-            let groups = [&parts[..2], &parts[2..]].map(|parts| codec.sum(parts, None, Stage::GroupSum));
-            codec.sum(&groups, Some(3.0), Stage::Update)
+            let parts = chunks.each_ref().map(|chunk| codec.encode(chunk, &[], seed));
+            let groups = [&parts[..2], &parts[2..]].map(|parts| codec.sum(parts, &[], None, Stage::GroupSum));
+            codec.sum(&groups, &[], Some(3.0), Stage::Update)
         });
         assert!(found < 1.3 * expected, "{codec}: {found} against {expected}");
     }
@@ -168,7 +178,7 @@ fn contributors_that_share_a_seed_round_independently() {
         Chunk::from_values(values)
     };
     for codec in [Codec::Bf16, Codec::Int8] {
-        let (found, expected) = error_of_mean(&exact, 100, |peer| codec.encode(&gradient(peer), 5));
+        let (found, expected) = error_of_mean(&exact, 100, |peer| codec.encode(&gradient(peer), &[], 5));
         assert!(found < 1.3 * expected, "{codec}: {found} against {expected}");
     }
 }
@@ -180,8 +190,8 @@ fn noise_stays_in_its_block_and_zero_blocks_stay_zero() {
     values[BLOCK_LEN..2 * BLOCK_LEN].fill(0.0);
     let chunk = Chunk::from_values(values);
     for codec in Codec::all() {
-        let group = codec.sum(&[codec.encode(&chunk, 1), codec.encode(&chunk, 2)], None, Stage::GroupSum);
-        let update = codec.sum(&[group], Some(2.0), Stage::Update).decode();
+        let group = codec.sum(&[1, 2].map(|seed| codec.encode(&chunk, &[], seed)), &[], None, Stage::GroupSum);
+        let update = codec.sum(&[group], &[], Some(2.0), Stage::Update).decode();
         assert!(update.values()[BLOCK_LEN..2 * BLOCK_LEN].iter().all(|value| *value == 0.0), "{codec}");
         assert!(update.values()[2 * BLOCK_LEN..].iter().all(|value| value.abs() < 10.0), "{codec}");
     }
@@ -191,20 +201,20 @@ fn noise_stays_in_its_block_and_zero_blocks_stay_zero() {
 fn parts_of_any_seeds_and_formats_add_up() {
     let kinds = [("rot2-2", 1), ("rot2-2", 2), ("int8", 1), ("rot2-2", 1), ("rot4-4", 2), ("f32", 0), ("bf16", 3)];
     let parts: Vec<_> =
-        (0..).zip(kinds).map(|(i, (name, seed))| codec(name).encode(&gaussian(i, 5000), seed)).collect();
+        (0..).zip(kinds).map(|(i, (name, seed))| codec(name).encode(&gaussian(i, 5000), &[], seed)).collect();
     let exact = sum(&parts.iter().map(Coded::decode).collect::<Vec<_>>(), Some(7.0));
-    let found = Codec::Bf16.sum(&parts, Some(7.0), Stage::Update);
+    let found = Codec::Bf16.sum(&parts, &[], Some(7.0), Stage::Update);
     assert!(error(&wide(&found.decode()), &exact) < 1e-5);
-    assert_eq!(found, Codec::Bf16.sum(&parts, Some(7.0), Stage::Update));
+    assert_eq!(found, Codec::Bf16.sum(&parts, &[], Some(7.0), Stage::Update));
 }
 
 #[test]
 fn a_value_that_is_not_finite_shows_in_the_peak_at_every_stage() {
     for codec in Codec::all() {
         for bad in [f32::NAN, -f32::NAN, f32::from_bits(0x7fff_ffff), f32::INFINITY, f32::NEG_INFINITY] {
-            let part = codec.encode(&Chunk::from_values([vec![1.0; 300], vec![bad]].concat()), 0);
+            let part = codec.encode(&Chunk::from_values([vec![1.0; 300], vec![bad]].concat()), &[], 0);
             assert_eq!(part.peak(), f32::INFINITY, "{codec}");
-            assert_eq!(codec.sum(&[part], Some(2.0), Stage::Update).peak(), f32::INFINITY, "{codec}");
+            assert_eq!(codec.sum(&[part], &[], Some(2.0), Stage::Update).peak(), f32::INFINITY, "{codec}");
         }
     }
 }
@@ -214,7 +224,7 @@ fn the_peak_is_no_looser_than_it_says() {
     for (codec, looseness) in lossy().into_iter().zip([1.01, 1.02, 64.0, 64.0, 64.0, 64.0]) {
         for (name, chunk) in hard_blocks() {
             assert!(
-                (0..200).all(|seed| codec.encode(&chunk, seed).peak() < looseness * chunk.peak()),
+                (0..200).all(|seed| codec.encode(&chunk, &[], seed).peak() < looseness * chunk.peak()),
                 "{codec} {name}"
             );
         }
@@ -223,9 +233,9 @@ fn the_peak_is_no_looser_than_it_says() {
 
 #[test]
 fn the_same_bytes_read_in_another_way_have_another_hash() {
-    let coded = Codec::Int8.encode(&gaussian(0, 256), 0);
+    let coded = Codec::Int8.encode(&gaussian(0, 256), &[], 0);
     assert_ne!(Coded::from_bytes(Format::Int8, 255, &coded.bytes()).unwrap().hash(), coded.hash());
-    let coded = codec("rot2-2").encode(&gaussian(0, 1), 0);
+    let coded = codec("rot2-2").encode(&gaussian(0, 1), &[], 0);
     assert!(Coded::from_bytes(coded.format(), usize::MAX, &coded.bytes()).is_err());
 }
 
@@ -243,7 +253,7 @@ proptest! {
     fn any_bytes_decode_to_no_more_than_their_peak((codec, len, bytes) in hostile()) {
         let coded = Coded::from_bytes(codec.format(Stage::Update), len, &bytes).unwrap();
         prop_assert!(coded.decode().peak() <= coded.peak());
-        let total = codec.sum(&[coded.clone(), coded.clone()], Some(2.0), Stage::GroupSum);
+        let total = codec.sum(&[coded.clone(), coded.clone()], &[], Some(2.0), Stage::GroupSum);
         prop_assert!(total.decode().peak() <= total.peak());
         prop_assert!(coded.peak() > 1e33 || total.peak().is_finite());
     }
@@ -251,9 +261,10 @@ proptest! {
     #[test]
     fn only_bytes_of_the_right_length_are_taken((codec, len, bytes) in hostile(), wrong_len in 0..3000usize) {
         let format = codec.format(Stage::Update);
-        let mut buffer = CodedBuffer::new(format, len);
+        let mut buffer = CodedBuffer::new(format, len, 0).unwrap();
         buffer.bytes_mut().copy_from_slice(&bytes);
         prop_assert_eq!(Coded::from_bytes(format, len, &bytes), Ok(buffer.finish()));
-        prop_assert_eq!(Coded::from_bytes(format, len, &vec![0; wrong_len]).is_ok(), wrong_len == bytes.len());
+        let is_right = (bytes.len()..=bytes.len() + format.max_gain_bytes(len)).contains(&wrong_len);
+        prop_assert_eq!(Coded::from_bytes(format, len, &vec![0; wrong_len]).is_ok(), is_right);
     }
 }

@@ -146,12 +146,13 @@ impl Past<'_> {
         }
         let codec = self.stand_in.codec();
         let next_chunk = |index| {
-            let encode = |chunk| codec.encode(&chunk, Charter::codec_seed(Epoch(epoch), index));
+            let starts = self.stand_in.model().row_starts(index);
+            let encode = |chunk| codec.encode(&chunk, &starts, Charter::codec_seed(Epoch(epoch), index));
             let group_sums = groups.iter_mut().map(|group| {
                 let parts: Vec<Coded> = group.iter_mut().filter_map(Iterator::next).map(encode).collect();
-                codec.sum(&parts, None, Stage::GroupSum)
+                codec.sum(&parts, &starts, None, Stage::GroupSum)
             });
-            codec.sum(&group_sums.collect::<Vec<_>>(), Some(samples as f32), Stage::Update)
+            codec.sum(&group_sums.collect::<Vec<_>>(), &starts, Some(samples as f32), Stage::Update)
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
     }

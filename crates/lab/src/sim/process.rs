@@ -153,7 +153,7 @@ impl Process {
             Work::Gather { pile, contribution } => {
                 (Some(self.trainer.gather(charter, pile, &contribution)?), costs::gather(charter))
             }
-            Work::Sum { columns, divisor, stage } => {
+            Work::Sum { columns, divisor, stage, .. } => {
                 let format = charter.codec.format(stage);
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
                 (sums, costs::sum(charter, &columns, format))

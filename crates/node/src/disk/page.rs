@@ -37,6 +37,7 @@ pub(super) struct Spot {
     file: Arc<Mutex<File>>,
     offset: u64,
     len: usize,
+    gain_bytes: usize,
     format: Format,
     hash: Hash,
     peak: f32,
@@ -44,11 +45,20 @@ pub(super) struct Spot {
 
 impl Spot {
     pub(super) fn new(file: Arc<Mutex<File>>, offset: u64, chunk: &impl Contents) -> Self {
-        Self { file, offset, len: chunk.value_count(), format: chunk.format(), hash: chunk.hash(), peak: chunk.peak() }
+        Self {
+            file,
+            offset,
+            len: chunk.value_count(),
+            gain_bytes: chunk.gain_bytes(),
+            format: chunk.format(),
+            hash: chunk.hash(),
+            peak: chunk.peak(),
+        }
     }
 
     fn read(&self) -> io::Result<Coded> {
-        let (mut buffer, mut file) = (CodedBuffer::new(self.format, self.len), lock(&self.file));
+        let mut buffer = CodedBuffer::new(self.format, self.len, self.gain_bytes).map_err(io::Error::other)?;
+        let mut file = lock(&self.file);
         file.seek(SeekFrom::Start(self.offset))?;
         file.read_exact(buffer.bytes_mut())?;
         drop(file);
@@ -131,6 +141,9 @@ impl Contents for Page {
     }
     fn peak(&self) -> f32 {
         self.ask(Coded::peak, |spot| spot.peak)
+    }
+    fn gain_bytes(&self) -> usize {
+        self.ask(Coded::gain_bytes, |spot| spot.gain_bytes)
     }
     fn is_shelved(&self) -> bool {
         self.ask(|_| false, |_| true)

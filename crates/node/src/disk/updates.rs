@@ -1,10 +1,13 @@
 //! A holder's journal on the disk: a file for each epoch, with its seal and then its update as that travelled.
+//!
+//! If any chunk has gains, the chunks are preceded by the length of each one's (32 bits, little endian). A file that
+//! is no longer than its chunks without gains has no such list.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
-use swarmstep_protocol::{Charter, Seal, UncheckedSeal};
+use swarmstep_protocol::{Charter, Contents, Seal, UncheckedSeal};
 use swarmstep_tensor::{Coded, CodedBuffer, Hash, Stage};
 use tracing::warn;
 
@@ -62,8 +65,13 @@ impl Updates {
         let header = file::checksummed(&seal.unchecked());
         file::restore_folder(&self.0)?;
         super::format::raise_for_seal(&self.0, &seal.unchecked())?;
+        let mut gain_lengths = Vec::new();
+        if update.iter().any(|page| page.gain_bytes() > 0) {
+            super::format::raise_around(&self.0)?;
+            gain_lengths.extend(update.iter().flat_map(|page| (page.gain_bytes() as u32).to_le_bytes()));
+        }
         file::replace(&self.path(seal), |file| {
-            file.write_all(&[&(header.len() as u32).to_le_bytes()[..], &header].concat())?;
+            file.write_all(&[&(header.len() as u32).to_le_bytes()[..], &header, &gain_lengths].concat())?;
             update.into_iter().try_for_each(|page| file.write_all(&page.read()?.bytes()))
         })
     }
@@ -71,12 +79,19 @@ impl Updates {
     pub(crate) fn load(&self, charter: &Charter, seal: &Seal) -> io::Result<Vec<Coded>> {
         let mut file = file::open_stored(&self.path(seal))?;
         read_seal(&mut file)?;
-        let chunk = |index| {
+        let mut gain_lengths = vec![[0; size_of::<u32>()]; charter.model.gradient_chunks() as usize];
+        if file.metadata()?.len() > file.stream_position()? + charter.bytes(Stage::Update) {
+            file.read_exact(gain_lengths.as_flattened_mut())?;
+        }
+        let chunk = |(index, gain_bytes)| {
             let format = charter.codec.format(Stage::Update);
-            let mut buffer = CodedBuffer::new(format, charter.model.gradient_chunk_len(index));
+            let (len, gain_bytes) = (charter.model.gradient_chunk_len(index), u32::from_le_bytes(gain_bytes) as usize);
+            // This kind tells a damaged file from one that may yet be read.
+            let damaged = |error| io::Error::new(io::ErrorKind::UnexpectedEof, error);
+            let mut buffer = CodedBuffer::new(format, len, gain_bytes).map_err(damaged)?;
             file.read_exact(buffer.bytes_mut()).map(|()| buffer.finish())
         };
-        (0..charter.model.gradient_chunks()).map(chunk).collect()
+        (0..).zip(gain_lengths).map(chunk).collect()
     }
 
     pub(crate) fn delete(&self, seal: Hash) -> io::Result<()> {

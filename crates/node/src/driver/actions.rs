@@ -83,8 +83,9 @@ impl Driver {
     fn begin(&self, job: JobId, work: Work) {
         match work {
             Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
-            Work::Sum { columns, divisor, stage } => {
-                let columns = columns.iter().map(|parts| parts.iter().map(page).collect()).collect();
+            Work::Sum { indices, columns, divisor, stage } => {
+                let columns =
+                    indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
             Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), all(&update), number),

@@ -14,7 +14,7 @@ use crate::disk::{Page, Shelf};
 use crate::{Counters, StopError};
 
 pub(super) enum Task {
-    Sum { job: JobId, columns: Vec<Vec<Page>>, divisor: Option<Weight>, stage: Stage },
+    Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage },
     Step(JobId, Step),
 }
 
@@ -35,12 +35,13 @@ pub(super) fn spawn(
     Worker::spawn("arithmetic", reports, move |task, reports| match task {
         Task::Sum { job, columns, divisor, stage } => {
             // Each column's parts are let go as soon as they are summed.
-            let sums = cores::map(&charter.model, columns, |_, pages| {
+            let sums = cores::map(&charter.model, columns, |_, (index, pages)| {
                 let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
                 let even = parts
                     .first()
                     .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-                let sum = || measured(charter.codec.sum(&parts, divisor.map(Weight::divisor), stage));
+                let starts = charter.model.row_starts(index);
+                let sum = || measured(charter.codec.sum(&parts, &starts, divisor.map(Weight::divisor), stage));
                 even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
             });
             match sums.into_iter().collect::<Result<_, _>>() {

@@ -84,8 +84,9 @@ pub(super) fn spawn<T: Trainer>(
 fn encode(charter: &Charter, counters: &Counters, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
     let limit = charter.limit_for(contribution.amount());
     cores::map(&charter.model, chunks, |index, chunk| {
+        let seed = Charter::codec_seed(contribution.epoch, index);
         counters.charge(Labour::Encode, || match chunk.peak() <= limit {
-            true => measured(charter.codec.encode(&chunk, Charter::codec_seed(contribution.epoch, index))),
+            true => measured(charter.codec.encode(&chunk, &charter.model.row_starts(index), seed)),
             false => measured(chunk),
         })
     })

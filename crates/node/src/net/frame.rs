@@ -1,7 +1,8 @@
 //! The bytes on a stream: frames.
 //!
 //! A frame is a kind (one byte, which also says in what format its chunk is), the length of its body in bytes and of its
-//! chunk in values (32 bits each, little endian), the body, and the chunk.
+//! chunk in values (32 bits each, little endian), the body, and the chunk. If the chunk has gains, its kind says so, and
+//! their length in bytes (32 bits) comes before it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,7 +10,7 @@ use std::net::SocketAddr;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Signature};
-use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash};
+use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash, WrongLength};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
@@ -24,6 +25,8 @@ const SIGNAL: u8 = 0;
 const MESSAGE: u8 = 1;
 /// The kinds from this one on carry a chunk, in each of `FORMATS` in turn.
 const MESSAGE_WITH_CHUNK: u8 = 2;
+/// Added to such a kind if the chunk has gains.
+const HAS_GAINS: u8 = 64;
 const FORMATS: [Format; 7] = [
     Format::F32,
     Format::Bf16,
@@ -135,6 +138,8 @@ pub(super) enum FrameError {
     TooLong { body_bytes: usize, chunk_values: usize },
     #[error("it sent a signal that cannot be decoded")]
     Signal,
+    #[error("it sent a chunk that is too long: {0}")]
+    Gains(#[from] WrongLength),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -155,7 +160,7 @@ impl Frame {
     /// The part of that which is its chunk.
     pub(super) fn chunk_bytes(&self) -> u64 {
         let Self::Message { chunk: Some(chunk), .. } = self else { return 0 };
-        chunk.format().bytes(chunk.value_count()) as u64
+        (chunk.format().bytes(chunk.value_count()) + chunk.gain_bytes()) as u64
     }
 
     /// Writes the frame without flushing, and gives its length in bytes.
@@ -175,7 +180,11 @@ impl Frame {
         };
         // One write, so that a small message is one packet.
         let lengths = [body.len(), chunk.map_or(0, Coded::value_count)].map(|len| (len as u32).to_le_bytes());
-        let head = [&[kind], lengths.as_flattened(), body].concat();
+        let mut head = [&[kind], lengths.as_flattened(), body].concat();
+        if let Some(gain_bytes @ 1..) = chunk.map(Coded::gain_bytes) {
+            head[0] += HAS_GAINS;
+            head.extend((gain_bytes as u32).to_le_bytes());
+        }
         stream.write_all(&head).await?;
         let values = chunk.map(Coded::bytes).unwrap_or_default();
         stream.write_all(&values).await?;
@@ -205,7 +214,8 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         self.stream.read_exact(&mut header).await?;
         let [kind, lengths @ ..] = header;
         let [body_bytes, chunk_values] = [0, 1].map(|field| u32::from_le_bytes(lengths.as_chunks().0[field]) as usize);
-        let format = kind.checked_sub(MESSAGE_WITH_CHUNK).and_then(|place| FORMATS.get(usize::from(place)));
+        let format =
+            (kind & !HAS_GAINS).checked_sub(MESSAGE_WITH_CHUNK).and_then(|place| FORMATS.get(usize::from(place)));
         let (max_body_bytes, max_chunk_values) = match kind {
             SIGNAL => (MAX_SIGNAL_BYTES, 0),
             MESSAGE => (MAX_MESSAGE_BYTES, 0),
@@ -231,7 +241,11 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
             None if kind == SIGNAL => postcard::from_bytes(&body).map(Frame::Signal).map_err(|_| FrameError::Signal),
             None => Ok(Frame::Message { body, chunk: None }),
             Some(format) => {
-                let mut buffer = CodedBuffer::new(format, chunk_values);
+                let mut gain_bytes = [0; size_of::<u32>()];
+                if kind & HAS_GAINS != 0 {
+                    self.fill(&mut gain_bytes).await?;
+                }
+                let mut buffer = CodedBuffer::new(format, chunk_values, u32::from_le_bytes(gain_bytes) as usize)?;
                 self.fill(buffer.bytes_mut()).await?;
                 Ok(Frame::Message { body, chunk: Some(buffer.finish()) })
             }
@@ -285,7 +299,7 @@ mod tests {
     fn frames() -> impl Strategy<Value = Vec<Frame>> {
         let formats: Vec<Format> = Codec::all().map(|codec| codec.format(Stage::Update)).collect();
         let chunk = (prop::sample::select(formats), 0..=MAX_VALUES).prop_flat_map(|(format, values)| {
-            vec(any::<u8>(), format.bytes(values))
+            vec(any::<u8>(), format.bytes(values)..=format.bytes(values) + format.max_gain_bytes(values).min(3))
                 .prop_map(move |bytes| Coded::from_bytes(format, values, &bytes).unwrap())
         });
         let message = (vec(any::<u8>(), 0..100), proptest::option::of(chunk));

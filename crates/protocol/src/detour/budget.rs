@@ -83,7 +83,9 @@ impl Budget {
     }
 }
 
-/// What one epoch earns.
+/// What one epoch earns. A gradient with zeros all over it has a bit more for each value, where the codec needs gains.
 pub(super) fn epoch_bytes(charter: &Charter) -> u64 {
-    charter.bytes(Stage::Contribution) + charter.bytes(Stage::Update) + CONTROL_BYTES_PER_EPOCH
+    let masks = |stage| charter.model.parameters() / 8 * u64::from(charter.codec.format(stage).max_gain_bytes(1) > 0);
+    let bytes = |stage| charter.bytes(stage) + masks(stage);
+    bytes(Stage::Contribution) + bytes(Stage::Update) + CONTROL_BYTES_PER_EPOCH
 }

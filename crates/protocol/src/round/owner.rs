@@ -175,7 +175,8 @@ impl Owner {
         {
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
             let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
-            let work = Work::Sum { columns, divisor: set.divisor.map(|_| amount.weight()), stage };
+            let divisor = set.divisor.map(|_| amount.weight());
+            let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage };
             self.summing = Some((cx.run(work), id, amount, self.slice.clone()));
         }
     }

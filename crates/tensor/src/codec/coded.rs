@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use fearless_simd::dispatch;
 
+use super::block::BLOCK_LEN;
 use super::format::{Format, Stage};
+use super::gains;
 use super::level::level;
 use super::noise::draw;
 use super::packed::{Packed, Packer};
@@ -28,7 +30,7 @@ struct Shared {
     /// Never `F32`.
     format: Format,
     value_count: usize,
-    /// Exactly `format.bytes(value_count)` long.
+    /// `format.bytes(value_count)` of them, and then the gains.
     bytes: Vec<u8>,
     hash: OnceLock<Hash>,
     peak: OnceLock<f32>,
@@ -53,10 +55,9 @@ impl Coded {
     /// Copies untrusted bytes. Only their length can be wrong; whether the values are sane, [`peak`](Self::peak) says.
     pub fn from_bytes(format: Format, value_count: usize, bytes: &[u8]) -> Result<Self, WrongLength> {
         // No format has less than a bit a value. Asking that first keeps a huge count from overflowing.
-        if value_count / 8 > bytes.len() || format.bytes(value_count) != bytes.len() {
-            return Err(WrongLength { format, value_count, bytes: bytes.len() });
-        }
-        let mut buffer = CodedBuffer::new(format, value_count);
+        let gain_bytes = (value_count / 8 <= bytes.len()).then(|| bytes.len().checked_sub(format.bytes(value_count)));
+        let gain_bytes = gain_bytes.flatten().ok_or(WrongLength { format, value_count, bytes: bytes.len() })?;
+        let mut buffer = CodedBuffer::new(format, value_count, gain_bytes)?;
         buffer.bytes_mut().copy_from_slice(bytes);
         Ok(buffer.finish())
     }
@@ -66,27 +67,32 @@ impl Coded {
         Self(Contents::Packed(Arc::new(shared)))
     }
 
-    fn pack(mut total: Total, format: Format, seed: u64) -> Self {
-        let mut bytes = vec![0; format.bytes(total.value_count)];
-        let mut packer = Packer::new(format, total.value_count, seed, &mut bytes);
+    fn pack(mut total: Total, format: Format, row_starts: &[u32], seed: u64) -> Self {
+        let value_count = total.value_count;
+        let mut bytes = vec![0; format.bytes(value_count)];
+        let mut packer = Packer::new(format, value_count, seed, &mut bytes);
+        let mut gains = gains::Writer::new(format, row_starts);
         dispatch!(level(), simd => while let Some((first_block, blocks)) = total.next_blocks(simd) {
             for (index, block) in (first_block..).zip(blocks) {
+                gains.level(simd, index, block, BLOCK_LEN.min(value_count - index * BLOCK_LEN));
                 packer.write_block(simd, index, block);
             }
         });
-        Self::packed(format, total.value_count, bytes)
+        bytes.reserve_exact(gains.bytes.len());
+        bytes.extend(gains.bytes);
+        Self::packed(format, value_count, bytes)
     }
 
-    pub(super) fn encode(format: Format, chunk: &Chunk, seed: u64) -> Self {
+    pub(super) fn encode(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
         if format == Format::F32 {
             return chunk.clone().into();
         }
         let total = Total::new([Term::Plain(chunk.values())], chunk.len(), None);
         // Scrambled, because callers' seeds may follow a pattern.
-        Self::pack(total, format, draw(seed, 0))
+        Self::pack(total, format, row_starts, draw(seed, 0))
     }
 
-    pub(super) fn sum(format: Format, parts: &[Self], divide_by: Option<f32>, to: Stage) -> Self {
+    pub(super) fn sum(format: Format, parts: &[Self], row_starts: &[u32], divide_by: Option<f32>, to: Stage) -> Self {
         let (first, rest) = parts.split_first().expect("a sum has at least one part");
         let value_count = first.value_count();
         assert!(rest.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
@@ -102,7 +108,7 @@ impl Coded {
             Term::Plain(_) => first.hash().prefix(),
             Term::Packed(packed) => draw(!packed.seed, to as u64),
         };
-        Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, seed)
+        Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, row_starts, seed)
     }
 
     fn term(&self) -> Term<'_> {
@@ -135,6 +141,14 @@ impl Coded {
         match &self.0 {
             Contents::Plain(chunk) => chunk.len(),
             Contents::Packed(shared) => shared.value_count,
+        }
+    }
+
+    /// How many of its [`bytes`](Self::bytes) are gains. They come last, after as many as [`Format::bytes`] says.
+    pub fn gain_bytes(&self) -> usize {
+        match &self.0 {
+            Contents::Plain(_) => 0,
+            Contents::Packed(shared) => shared.bytes.len() - shared.format.bytes(shared.value_count),
         }
     }
 
@@ -205,12 +219,16 @@ enum Room {
 }
 
 impl CodedBuffer {
-    /// Room for `value_count` values. The caller bounds that number.
-    pub fn new(format: Format, value_count: usize) -> Self {
-        Self(match format {
+    /// Room for `value_count` values and their gains, unless those are too long. The caller bounds the values.
+    pub fn new(format: Format, value_count: usize, gain_bytes: usize) -> Result<Self, WrongLength> {
+        let bytes = format.bytes(value_count).saturating_add(gain_bytes);
+        if gain_bytes > format.max_gain_bytes(value_count) {
+            return Err(WrongLength { format, value_count, bytes });
+        }
+        Ok(Self(match format {
             Format::F32 => Room::Plain(ChunkBuffer::new(value_count)),
-            _ => Room::Packed { format, value_count, bytes: vec![0; format.bytes(value_count)] },
-        })
+            _ => Room::Packed { format, value_count, bytes: vec![0; bytes] },
+        }))
     }
 
     /// Where the bytes go.

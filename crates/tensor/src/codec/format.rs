@@ -1,12 +1,14 @@
 //! The formats in which a chunk travels, and their sizes.
 //!
 //! `f32` is the values and nothing else. The others cut the chunk into blocks of 256 values, pad the last with zeros,
-//! and are an 8-byte seed, then a 2-byte scale for each block (not `bf16`), then each block's codes. Numbers are
-//! little-endian. Any bytes of the right length mean something, if only "not finite".
+//! and are an 8-byte seed, then a 2-byte scale for each block (not `bf16`), then each block's codes, then the
+//! [gains](super::gains) of the few blocks that have any (not `bf16`). Numbers are little-endian.
+//! Any bytes of the right length mean something, if only "not finite".
 
 use serde::{Deserialize, Serialize};
 
 use super::block::BLOCK_LEN;
+use super::gains::MAX_ENTRY_BYTES;
 
 pub(super) const SEED_BYTES: usize = size_of::<u64>();
 
@@ -55,11 +57,25 @@ impl Bits {
 }
 
 impl Format {
-    /// The exact size of a chunk of `value_count` values.
+    /// The size of a chunk of `value_count` values without its gains, of which a dense gradient has next to none.
     pub fn bytes(self, value_count: usize) -> usize {
         match self {
             Self::F32 => value_count * size_of::<f32>(),
             _ => SEED_BYTES + value_count.div_ceil(BLOCK_LEN) * (self.scale_bytes() + self.code_bytes()),
+        }
+    }
+
+    /// The most that gains add to that.
+    pub fn max_gain_bytes(self, value_count: usize) -> usize {
+        self.least_shift().map_or(0, |_| value_count.div_ceil(BLOCK_LEN) * MAX_ENTRY_BYTES)
+    }
+
+    /// A row gets a gain if it is at least `2^this` times smaller than its block's peak. `None` if values share no noise.
+    pub(super) fn least_shift(self) -> Option<u32> {
+        match self {
+            Self::F32 | Self::Bf16 => None,
+            Self::Int8 => Some(4),
+            Self::Rot(_) => Some(2),
         }
     }
 

@@ -31,11 +31,13 @@ mod tests {
         [Level::baseline(), Level::new()].into_iter().chain(between.into_iter().flatten()).collect()
     }
 
-    /// More than a tile, with a short last block. Magnitudes go from subnormal to 1e28, with zeros among them.
+    /// More than a tile, with a short last block. Magnitudes go from subnormal to 1e28, with zeros and small rows
+    /// among them.
     fn gradient(peer: u64) -> Chunk {
         let value = |index: u64| {
             let bits = draw(peer, index);
             let exponent = (index / 256 * 11 + bits % 4) as u32;
+            let exponent = exponent.saturating_sub(if index / 100 % 5 == 4 { 9 } else { 0 });
             if index / 256 == 5 || index.is_multiple_of(7) {
                 return 0.0;
             }
@@ -45,9 +47,12 @@ mod tests {
     }
 
     fn digest(codec: Codec) -> String {
-        let contributions = [(1, 9), (2, 9), (3, 8), (4, 9)].map(|(peer, seed)| codec.encode(&gradient(peer), seed));
-        let groups = [&contributions[..3], &contributions[3..]].map(|parts| codec.sum(parts, None, Stage::GroupSum));
-        let update = codec.sum(&groups, Some(12.0), Stage::Update);
+        let starts = Vec::from_iter((0..5000).step_by(100));
+        let contributions =
+            [(1, 9), (2, 9), (3, 8), (4, 9)].map(|(peer, seed)| codec.encode(&gradient(peer), &starts, seed));
+        let groups =
+            [&contributions[..3], &contributions[3..]].map(|parts| codec.sum(parts, &starts, None, Stage::GroupSum));
+        let update = codec.sum(&groups, &starts, Some(12.0), Stage::Update);
         let all = contributions.iter().chain(&groups).chain([&update]);
         let facts: Vec<_> = all.map(|coded| (coded.hash(), coded.decode().hash(), coded.peak())).collect();
         format!("{:.12}", Hash::of_value("golden", &facts))
@@ -81,13 +86,13 @@ mod tests {
     #[test]
     fn every_instruction_set_gives_the_recorded_bits() {
         let recorded = [
-            ("f32", "ce952287b653"),
-            ("bf16", "5fc536ec7617"),
-            ("int8", "df02ed177292"),
-            ("rot1-2", "c4824ed9da31"),
-            ("rot2-3", "67d1dd01d4df"),
-            ("rot3-4", "2bbc42543b1b"),
-            ("rot4-1", "d9641fa50d07"),
+            ("f32", "fbc58cb34df0"),
+            ("bf16", "44893d55e427"),
+            ("int8", "726db3c9db29"),
+            ("rot1-2", "b2c5b2f2e05f"),
+            ("rot2-3", "45b0b5e0e241"),
+            ("rot3-4", "0da44871f998"),
+            ("rot4-1", "47458859b51e"),
         ];
         for level in levels() {
             FORCED.set(Some(level));

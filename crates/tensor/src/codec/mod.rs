@@ -9,6 +9,7 @@ mod block;
 mod coded;
 mod eden;
 mod format;
+mod gains;
 mod int8;
 mod level;
 mod noise;
@@ -71,7 +72,7 @@ impl Codec {
         }
     }
 
-    /// The exact size of a chunk of `value_count` values at `stage`.
+    /// The size of a chunk of `value_count` values at `stage`. See [`Format::bytes`].
     pub fn bytes(self, stage: Stage, value_count: usize) -> usize {
         self.format(stage).bytes(value_count)
     }
@@ -80,8 +81,11 @@ impl Codec {
     ///
     /// `seed` must differ from epoch to epoch and from chunk to chunk, or the same error comes back each time. It
     /// should be the same for all contributors, which makes their sum several times cheaper.
-    pub fn encode(self, chunk: &Chunk, seed: u64) -> Coded {
-        Coded::encode(self.format(Stage::Contribution), chunk, seed)
+    ///
+    /// Zeros stay zero. A small row is kept free of its neighbours' noise if [`row_starts`](crate::Model::row_starts)
+    /// says where it is.
+    pub fn encode(self, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Coded {
+        Coded::encode(self.format(Stage::Contribution), chunk, row_starts, seed)
     }
 
     /// Adds the parts, divides by `divide_by`, and encodes the result for the stage `to`. The same parts in the same
@@ -89,8 +93,8 @@ impl Codec {
     ///
     /// # Panics
     /// If there are no parts or their lengths differ. Lengths are checked where chunks arrive.
-    pub fn sum(self, parts: &[Coded], divide_by: Option<f32>, to: Stage) -> Coded {
-        Coded::sum(self.format(to), parts, divide_by, to)
+    pub fn sum(self, parts: &[Coded], row_starts: &[u32], divide_by: Option<f32>, to: Stage) -> Coded {
+        Coded::sum(self.format(to), parts, row_starts, divide_by, to)
     }
 }
 

@@ -6,18 +6,19 @@ use super::block::{BLOCK_LEN, Block};
 use super::format::{Format, SEED_BYTES};
 use super::noise::block_seed;
 use super::scale::Scale;
-use super::{bf16, eden, int8};
+use super::{bf16, eden, gains, int8};
 
-/// The bytes of a chunk, cut into their three sections.
+/// The bytes of a chunk, cut into their sections.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'a> {
     format: Format,
     pub seed: u64,
     scales: &'a [[u8; 2]],
     codes: &'a [u8],
+    pub gains: gains::Reader<'a>,
 }
 
-/// The same, while they are written.
+/// The same but for the gains, while they are written.
 pub(super) struct Packer<'a> {
     format: Format,
     seed: u64,
@@ -26,11 +27,18 @@ pub(super) struct Packer<'a> {
 }
 
 impl<'a> Packed<'a> {
-    /// `bytes` must be as long as `format` says.
+    /// `bytes` must be at least as long as `format` says.
     pub fn new(format: Format, value_count: usize, bytes: &'a [u8]) -> Self {
+        let (bytes, gains) = bytes.split_at(format.bytes(value_count));
         let (seed, rest) = bytes.split_first_chunk().expect("the length was checked");
         let (scales, codes) = rest.split_at(value_count.div_ceil(BLOCK_LEN) * format.scale_bytes());
-        Self { format, seed: u64::from_le_bytes(*seed), scales: scales.as_chunks().0, codes }
+        Self {
+            format,
+            seed: u64::from_le_bytes(*seed),
+            scales: scales.as_chunks().0,
+            codes,
+            gains: gains::Reader(gains),
+        }
     }
 
     pub fn rotation_seed(&self) -> Option<u64> {

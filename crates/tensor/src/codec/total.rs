@@ -14,6 +14,10 @@ const TILE_BLOCKS: usize = 16;
 #[repr(align(64))]
 struct Tile([Block; TILE_BLOCKS]);
 
+/// The same for one block.
+#[repr(align(64))]
+struct Aligned(Block);
+
 /// One of the things that are added up.
 #[derive(Clone, Copy)]
 pub(super) enum Term<'a> {
@@ -65,7 +69,7 @@ impl<'a> Total<'a> {
         self.next_block += TILE_BLOCKS;
         let blocks = &mut self.tile.0[..len.div_ceil(BLOCK_LEN)];
         self.batches[0].write(simd, first_block, blocks);
-        for batch in &self.batches[1..] {
+        for batch in &mut self.batches[1..] {
             let mut other = Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS]);
             batch.write(simd, first_block, &mut other.0[..blocks.len()]);
             add(other.0.as_flattened(), blocks);
@@ -90,22 +94,44 @@ impl<'a> Total<'a> {
 
 impl Batch<'_> {
     #[inline(always)]
-    fn write<S: Simd>(&self, simd: S, first_block: usize, blocks: &mut [Block]) {
+    fn write<S: Simd>(&mut self, simd: S, first_block: usize, blocks: &mut [Block]) {
         blocks.as_flattened_mut().fill(0.0);
-        for term in &self.terms {
+        // Gains apply after the rotation is undone, so blocks that have them are decoded one by one and added here.
+        let mut with_gains: Option<Box<Tile>> = None;
+        // Which blocks have had anything else added.
+        let mut is_rotated = [false; TILE_BLOCKS];
+        for term in &mut self.terms {
             match term {
                 Term::Plain(values) => add(&values[first_block * BLOCK_LEN..], blocks),
                 Term::Packed(packed) => {
-                    for (index, block) in (first_block..).zip(&mut *blocks) {
-                        packed.add_block(simd, index, block);
+                    for (at, block) in blocks.iter_mut().enumerate() {
+                        let index = first_block + at;
+                        let Some(gains) = packed.gains.take(index) else {
+                            packed.add_block(simd, index, block);
+                            is_rotated[at] = true;
+                            continue;
+                        };
+                        let Aligned(own) = &mut Aligned([0.0; BLOCK_LEN]);
+                        packed.add_block(simd, index, own);
+                        if let Some(seed) = self.rotation_seed {
+                            rotate_back(simd, own, block_seed(seed, index));
+                        }
+                        gains.apply(simd, own);
+                        let tile = with_gains.get_or_insert_with(|| Box::new(Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS])));
+                        add(own, &mut tile.0[at..=at]);
                     }
                 }
             }
         }
         if let Some(seed) = self.rotation_seed {
-            for (index, block) in (first_block..).zip(blocks) {
-                rotate_back(simd, block, block_seed(seed, index));
+            for (at, block) in blocks.iter_mut().enumerate() {
+                if is_rotated[at] {
+                    rotate_back(simd, block, block_seed(seed, first_block + at));
+                }
             }
+        }
+        if let Some(tile) = with_gains {
+            add(tile.0.as_flattened(), blocks);
         }
     }
 }

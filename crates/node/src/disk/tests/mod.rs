@@ -370,7 +370,7 @@ fn pages() -> Vec<Page> {
 
 #[test]
 fn an_encoded_chunk_comes_back_from_the_shelf_as_it_was() {
-    let (coded, folder) = (Codec::Int8.encode(&state()[0], 1), tempdir().unwrap());
+    let (coded, folder) = (Codec::Int8.encode(&state()[0], &[], 1), tempdir().unwrap());
     let page = Page::new(coded.clone());
     Shelf::new(folder.path().into()).put(&page).unwrap();
     assert!(page.is_shelved() && page.format() == coded.format());
