@@ -2,6 +2,7 @@
 
 import functools
 import json
+import math
 import multiprocessing.util
 import os
 import secrets
@@ -14,7 +15,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 from types import TracebackType
-from typing import TYPE_CHECKING, Any, TypedDict, TypeVar
+from typing import TYPE_CHECKING, Any, SupportsFloat, TypedDict, TypeVar
 
 import numpy as np
 
@@ -79,6 +80,11 @@ class Member:
     """A random 32-bit number, new at each start. A loop with data of its own seeds its stream with it."""
     _STEP_DEPTH = 1
     """How many frames a call of `step` takes, so that a warning names the user's line."""
+    _weight_per_sample: float | None = None
+    """The mean in the last epoch in which another peer's weights were not its samples."""
+    _counted = (0.0, 0)
+    """The tokens that this peer has counted by itself, and the samples that they were in."""
+    _has_estimated = False
     _unanchored_since: float | None = None
     """Since when each read of `backed` has come before its epoch's anchor."""
 
@@ -146,17 +152,44 @@ class Member:
             raise
 
     def _hand_in(
-        self, parts: Sequence[tuple[int, Values]], scale: float, batches: Sequence[Batch] | int, loss: float | None
+        self,
+        parts: Sequence[tuple[int, Values]],
+        scale: float,
+        batches: Sequence[Batch] | int,
+        loss: float | None,
+        weight: float | None,
     ) -> None:
         """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
-        self._check_count(batches if isinstance(batches, int) else sum(len(run) for one in batches for run in one.ids))
+        self._check_count(samples := count_samples(batches))
         # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
-        turn, self._turn = self._turn, None
-        if turn is None:
-            return
+        if self._turn is None:
+            return self._drop("interrupted") if samples else None
+        if weight is None and samples:
+            weight = self._estimate_weight(samples)
+        self._turn = None
         ids = batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
-        if reason := self._node.hand_in(parts, scale, ids, loss):
+        if reason := self._node.hand_in(parts, scale, ids, loss, weight):
             self._tell_of_drop(reason)
+
+    def _note_weight(self, weight: float, samples: int) -> None:
+        """This peer has counted a batch's tokens by itself."""
+        if samples:
+            self._counted = (self._counted[0] + weight, self._counted[1] + samples)
+
+    def _estimate_weight(self, samples: int) -> float | None:
+        """The weight of a batch that has none. Weighed by its rows beside others' tokens, it would hardly count."""
+        own_mean = self._counted[0] / self._counted[1] if self._counted[0] else None
+        mean = own_mean or self._weight_per_sample
+        if mean is None or mean == 1:
+            return None
+        if not self._has_estimated:
+            self._has_estimated = True
+            warnings.warn(
+                f"other batches of this run weigh {mean:.3g} for each sample, as if by tokens, so those that have no "
+                "weight are given that mean: for an exact result call step(weight=...)",
+                stacklevel=self._STEP_DEPTH + 3,
+            )
+        return mean * samples
 
     def _check_count(self, samples: int) -> None:
         if samples > (most := max(MOST_TARGETS_IN_A_BATCH * self.run.target, SAMPLES_ALWAYS_ALLOWED)):
@@ -180,7 +213,11 @@ class Member:
 
     def _pass(self) -> None:
         """Ends the turn with nothing."""
-        self._hand_in([], 1.0, [], None)
+        self._hand_in([], 1.0, [], None, None)
+
+    def _drop(self, reason: str) -> None:
+        """Ends the turn with nothing, and counts a dropped batch."""
+        self._pass()
 
     @property
     def epoch(self) -> int:
@@ -278,6 +315,17 @@ class Member:
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: TracebackType | None) -> None:
         self.close()
+
+
+def count_samples(batches: Sequence[Batch] | int) -> int:
+    return batches if isinstance(batches, int) else sum(len(run) for one in batches for run in one.ids)
+
+
+def checked_weight(weight: SupportsFloat | None) -> float | None:
+    number = None if weight is None else float(weight)
+    if number is not None and not 0 <= number < math.inf:
+        raise ValueError(f"a batch's weight is a count, such as of its tokens, and cannot be {number}")
+    return number
 
 
 def _leave(node: _core.Node) -> None:

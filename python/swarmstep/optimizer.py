@@ -8,17 +8,20 @@ import sys
 import warnings
 import weakref
 from collections.abc import Callable, Sequence, Sized
-from typing import TYPE_CHECKING, Any, TypeVar, cast
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 
 import torch
 from torch import nn
 
-from . import _core, fingerprint
+from . import _core, clipping, fingerprint
 from .errors import DataSetError
+from .gradients import Gradients
 from .local_model import LocalModel
-from .member import Invitation, Member, Settings
+from .member import Invitation, Member, Settings, checked_weight, count_samples
+from .ranks import Ranks
 from .records import Batch, Run
 from .sampler import Sampler
+from .tokens import Tokens
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -28,6 +31,14 @@ DROPS_BEFORE_WARNING = 5
 OVERFLOWS_BEFORE_WARNING = 50
 
 _Method = TypeVar("_Method", bound=Callable[..., Any])
+
+
+class _Flaw(NamedTuple):
+    """Why a batch cannot be handed in."""
+
+    reason: str
+    """As `status()` counts it."""
+    advice: str
 
 
 def _leaving_nothing_behind(method: _Method) -> _Method:
@@ -45,7 +56,7 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
             if call := _scalers_call():
                 # Or it would take the next batch's gradients to be unscaled already.
                 call["optimizer_state"]["stage"] = type(call["optimizer_state"]["stage"]).READY
-            self.zero_grad()
+            self.zero_grad(set_to_none=False)
             if self._sampler is not None:
                 self._sampler.spoil()
             raise
@@ -86,6 +97,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._model = model
         self._dropped = 0
         self._sampler: Sampler | None = None
+        self._ranks = Ranks(model)
         self._join(invitation, False, **settings)
 
     def _unwrapped(self) -> "Optimizer":
@@ -108,10 +120,20 @@ class Optimizer(Member, torch.optim.Optimizer):
         # Schedulers that cycle the momentum look for this key.
         self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
+        self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
+        self._tokens = Tokens(self._model, self._gradients.are_unset)
+        exemption = clipping.Exemption(self._model.parameters(), getattr(run, "clip_norm", None))
+        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption)
+
+    def close(self) -> None:
+        """Leaves as `Peer.close` does, and takes its hooks off the model."""
+        if hasattr(self, "_unhook"):
+            self._unhook()
+        super().close()
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         self._local.load(parameters, fixed)
-        self.zero_grad()
+        self.zero_grad(set_to_none=False)
 
     def _take_turn(self, reload: bool = False) -> None:
         try:
@@ -137,7 +159,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         self = self._unwrapped()
         self._node.use_rows(len(data))
         check = functools.partial(fingerprint.check, self.run.fingerprint, data)
-        sampler = Sampler(self._draw, self.zero_grad, check, len(data), batch_size, batches, ahead)
+        clear = functools.partial(self.zero_grad, set_to_none=False)
+        sampler = Sampler(self._draw, clear, check, len(data), batch_size, batches, ahead)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
             replaced.is_replaced = True
@@ -166,43 +189,62 @@ class Optimizer(Member, torch.optim.Optimizer):
         loss: torch.Tensor | float | None = None,
         batches: int = 1,
         samples: int | None = None,
+        weight: torch.Tensor | float | None = None,
     ) -> torch.Tensor | float | None:
         """Hands in the gradients and clears them, waits while the swarm wants no batch, and loads any new state.
 
         The gradients must be of the *mean* loss over the rows since the last step: one of the sampler's batches, or
         `batches` of them if they were accumulated. A loop without the sampler gives their number as `samples`.
         `loss` is that mean, for the run's loss curve.
+
+        If the loss is a mean over something else than rows, such as tokens, `weight` is how many of those there are.
+        They are counted here if the model is called with `labels`, as in `transformers`.
         """
         if closure is not None:
             if not callable(closure):
                 raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
             with torch.enable_grad():
                 loss = closure()
+        self._ranks.check()
         self._local.check()
+        batch_weight = checked_weight(weight)
         mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
         used = self._used(batches, samples)
-        overflowed, scale = self._scaling()
-        parts = self._local.gradient()
+        overflowed, loss_scale = self._scaling()
+        scale = 1.0 if loss_scale is None else 1.0 / float(loss_scale)
+        if weighing := self._tokens.weigh(batches, count_samples(used)):
+            scale *= weighing.scale
+            mean_loss = mean_loss if mean_loss is None or weighing.loss is None else weighing.loss
+            if batch_weight is None:
+                batch_weight = weighing.tokens
+                self._note_weight(batch_weight, count_samples(used))
+        parts = self._local.gradient() if self._gradients.collect() else []
         edited = self._local.is_edited()
         if edited:
             warnings.warn(
                 "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=4
             )
-        flaw = self._doubt_the_scaler() or _flaw(bool(parts), mean_loss, bool(overflowed))
+        # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
+        flaw = None if batch_weight == 0 else _flaw(bool(parts), mean_loss, bool(overflowed))
+        flaw = self._doubt_the_scaler() or flaw
+        if weighing and weighing.is_spoiled:
+            flaw = flaw or _Flaw("mixed_losses", "steps that accumulate batches alternate with steps that do not")
+        if self._ranks.may_be_mixed(parts):
+            flaw = flaw or _Flaw("repeated", "another rank of the process group had the same gradient")
         self._dropped = self._dropped + 1 if flaw else 0
-        if self._dropped == (OVERFLOWS_BEFORE_WARNING if overflowed else DROPS_BEFORE_WARNING):
-            message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw}"
+        if flaw and self._dropped == (OVERFLOWS_BEFORE_WARNING if overflowed else DROPS_BEFORE_WARNING):
+            message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw.advice}"
             warnings.warn(message, stacklevel=4)
         try:
-            if not math.isfinite(mean_loss or 0.0):
+            if batch_weight != 0 and not math.isfinite(mean_loss or 0.0):
                 self._drop_not_finite()
             elif edited or flaw or not used:
-                self._pass()
+                self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                self._hand_in(parts, 1.0 if scale is None else 1.0 / float(scale), used, mean_loss)
+                self._hand_in(parts, scale, used, mean_loss, batch_weight)
         finally:
             del parts
-            self.zero_grad()
+            self.zero_grad(set_to_none=False)
         self._take_turn(reload=edited)
         return loss
 
@@ -212,7 +254,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._local.check()
         if self._sampler is not None:
             self._sampler.take(batches)
-        self.zero_grad()
+        self.zero_grad(set_to_none=False)
         self._pass()
         self._take_turn(reload=self._local.is_edited())
 
@@ -227,7 +269,11 @@ class Optimizer(Member, torch.optim.Optimizer):
             if self._sampler is not None:
                 self._sampler.spoil()
             vars(interrupt)["_heeded"] = True
-        super().zero_grad(set_to_none)
+        self._tokens.clear()
+        if set_to_none:
+            self._gradients.release()
+        else:
+            self._gradients.clear()
         self._local.clear_frozen_gradients()
 
     def add_param_group(self, param_group: dict[str, Any]) -> None:
@@ -258,7 +304,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         is_scaled = call["optimizer_state"]["stage"].name == "READY"
         return getattr(call["optimizer"], "found_inf", overflowed), call["self"].get_scale() if is_scaled else None
 
-    def _doubt_the_scaler(self) -> str | None:
+    def _doubt_the_scaler(self) -> _Flaw | None:
         """Why the gradients may still be scaled, though a GradScaler believes that it has unscaled them.
 
         If a batch is given up after it was unscaled, as on an interrupt, the scaler takes the next to be unscaled too.
@@ -275,9 +321,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         if state["stage"].name == "READY":
             return None
         if scaler not in known and not is_heir:
-            return "the GradScaler is new: make one before the loop, and keep it"
+            return _Flaw("scaler", "the GradScaler is new: make one before the loop, and keep it")
         if any(state["found_inf_per_device"] is record for record in self._cleared_records):
-            return "zero_grad() came between the GradScaler's unscaling and the step"
+            return _Flaw("scaler", "zero_grad() came between the GradScaler's unscaling and the step")
         return None
 
     def _used(self, batches: int, samples: int | None) -> list[Batch] | int:
@@ -298,6 +344,11 @@ class Optimizer(Member, torch.optim.Optimizer):
             group.update(shown)
 
 
+def _close_all(*hooks: Gradients | Tokens | clipping.Exemption) -> None:
+    for one in hooks:
+        one.close()
+
+
 def _scalers_call() -> dict[str, Any] | None:
     """The local variables of a `GradScaler.step` that is under way on this thread."""
     frame, code = inspect.currentframe(), torch.amp.GradScaler.step.__code__
@@ -307,10 +358,11 @@ def _scalers_call() -> dict[str, Any] | None:
     return frame.f_locals if frame is not None and "optimizer_state" in frame.f_locals else None
 
 
-def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> str | None:
+def _flaw(has_gradients: bool, loss: float | None, overflowed: bool) -> _Flaw | None:
     """Why a batch cannot be handed in, if it cannot."""
     if not has_gradients:
-        return "there are no gradients: call backward() before step(), and zero_grad() only after it"
+        advice = "there are no gradients: call backward() before step(), and zero_grad() only after it"
+        return _Flaw("no_gradient", advice)
     if not math.isfinite(loss or 0.0):
-        return "the loss is not finite: check the data, and whether the run has diverged"
-    return "the gradients overflow at every scale" if overflowed else None
+        return _Flaw("not_finite", "the loss is not finite: check the data, and whether the run has diverged")
+    return _Flaw("scaler", "the gradients overflow at every scale") if overflowed else None

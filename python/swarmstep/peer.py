@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 
 from . import _core, fingerprint
 from .errors import DataSetError, ModelMismatchError
-from .member import Invitation, Member, Settings, read
+from .member import Invitation, Member, Settings, checked_weight, read
 from .records import Batch, Values
 
 if TYPE_CHECKING:
@@ -63,17 +63,27 @@ class Peer(Member):
         batch, self._has_drawn = self._draw(count), True
         return batch
 
-    def step(self, gradient: ArrayLike, batch: Batch | Iterable[Batch] | int, *, loss: float | None = None) -> Values:
+    def step(
+        self,
+        gradient: ArrayLike,
+        batch: Batch | Iterable[Batch] | int,
+        *,
+        loss: float | None = None,
+        weight: float | None = None,
+    ) -> Values:
         """Hands in the *mean* gradient of a batch at `parameters`, and returns the parameters for the next.
 
         `batch` is what `draw` gave, or several of those. A loop with data of its own gives the number of samples
         instead, and must itself see to it that they are distinct: two peers' equal gradients count once. A gradient
         that is not finite, or over the run's limit, is dropped with a warning. Waits while the swarm wants no batch.
+
+        If the gradient is a mean over something else than rows, such as tokens, `weight` is how many there are.
         """
         values = np.ascontiguousarray(gradient, dtype=np.float32)
         if values.shape != (self.run.size,):
             raise ModelMismatchError(f"the gradient's shape is {values.shape}, and must be ({self.run.size},)")
-        self._hand_in([(0, values)], 1.0, self._used(batch), loss)
+        weight = checked_weight(weight)
+        self._hand_in([(0, values)], 1.0, self._used(batch), loss, weight)
         self._take_turn()
         return self.parameters
 

@@ -141,7 +141,7 @@ def test_nor_is_that_of_a_step_for_which_no_batch_was_drawn(office):
     with pytest.raises(swarmstep.DataSetError):
         optimizer.step()
     next(iter(loader))
-    assert model["second"].grad is None
+    assert not model["second"].grad.any()
 
 
 def test_nor_is_that_of_a_step_whose_loss_was_no_number(office):
@@ -152,7 +152,7 @@ def test_nor_is_that_of_a_step_whose_loss_was_no_number(office):
     with pytest.raises(RuntimeError):
         optimizer.step(loss=torch.ones(16))
     next(iter(loader))
-    assert model["second"].grad is None
+    assert not model["second"].grad.any()
 
 
 def test_a_gradient_that_is_made_before_a_pass_draws_its_first_batch_is_kept(office):
@@ -213,7 +213,7 @@ def test_behind_a_prefetcher_no_gradient_is_handed_in_with_other_rows_than_its_o
     sampler = optimizer.sampler(DATA, 1, batches=5, ahead=1)
     loader = DataLoader(range(len(DATA)), batch_sampler=sampler, num_workers=workers)
     named = []
-    optimizer._hand_in = lambda _parts, _scale, batches, _loss: named.append([it.rows for it in batches])
+    optimizer._hand_in = lambda _parts, _scale, batches, *_: named.append([it.rows for it in batches])
     for index, rows in enumerate(one_ahead(iter(loader))):
         if index == left_out:
             continue
@@ -230,7 +230,7 @@ def test_behind_a_prefetcher_no_gradient_is_handed_in_with_other_rows_than_its_o
 def rows_named(optimizer):
     """Keeps the rows that each step names, in place of handing them in."""
     named = []
-    optimizer._hand_in = lambda _parts, _scale, batches, _loss: named.append([it.rows for it in batches])
+    optimizer._hand_in = lambda _parts, _scale, batches, *_: named.append([it.rows for it in batches])
     return named
 
 
@@ -506,7 +506,7 @@ def test_an_interrupted_skip_clears_its_gradient(office, monkeypatch):
     model["second"].sum().backward()
     with pytest.raises(KeyboardInterrupt):
         optimizer.skip()
-    assert model["second"].grad is None
+    assert not model["second"].grad.any()
 
 
 def test_a_grad_scaler_that_is_interrupted_just_before_the_step_does_not_scale_the_next_twice(office, monkeypatch):

@@ -451,7 +451,7 @@ def test_parameters_are_written_only_when_the_state_has_changed(office):
         version, state = model.hidden.weight._version, optimizer.state_hash
         optimizer.step()
         steps[model.hidden.weight._version != version, optimizer.state_hash != state] += 1
-        assert model.hidden.weight.grad is None
+        assert not model.hidden.weight.grad.any()
     assert set(steps) == {(True, True), (False, False)}
 
 

@@ -1,0 +1,75 @@
+"""Clears the parameters' gradients after a step, and leaves each `.grad` tensor where it is.
+
+A loop may keep those tensors and write to them again. A captured CUDA graph does, and so does a flat gradient buffer.
+"""
+
+from collections.abc import Iterable
+
+import torch
+
+# Set on the gradient tensors that may be zeroed: true once autograd has written to one, false once it is cleared.
+_IS_FRESH = "_swarmstep_is_fresh"
+
+
+class Gradients:
+    """The `.grad` tensors of the trained parameters.
+
+    Those that autograd has written are zeroed in place. One that the loop has assigned itself may be a constant or a
+    part of its data, so it is only set aside, and comes back if the loop writes to it.
+    """
+
+    def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
+        self._parameters = list(parameters)
+        self._hooks = [
+            it.register_post_accumulate_grad_hook(_mark_fresh)  # type: ignore[no-untyped-call]
+            for it in self._parameters
+        ]
+        # Each with its parameter, the zeros that stand in for it, and its version then.
+        self._set_aside: list[tuple[torch.Tensor, torch.Tensor, torch.Tensor, int]] = []
+        for parameter in self._parameters:
+            _mark_fresh(parameter)
+
+    def close(self) -> None:
+        for hook in self._hooks:
+            hook.remove()
+
+    def are_unset(self) -> bool:
+        """Whether every `.grad` is `None`, as after `model.zero_grad()`."""
+        return all(parameter.grad is None for parameter in self._parameters)
+
+    def collect(self) -> bool:
+        """Puts back the tensors that the loop has refilled, and says whether there is a gradient to hand in."""
+        for tensor, parameter, zeros, version in self._set_aside:
+            if parameter.grad is zeros and not getattr(zeros, _IS_FRESH) and tensor._version != version:
+                parameter.grad = tensor
+        gradients = [parameter.grad for parameter in self._parameters if parameter.grad is not None]
+        # A replayed graph leaves no trace but the values. Only such a loop waits for the device here.
+        return any(getattr(it, _IS_FRESH, True) for it in gradients) or any(map(_has_values, gradients))
+
+    def clear(self) -> None:
+        """Makes every gradient zero."""
+        self._set_aside = [entry for entry in self._set_aside if entry[1].grad is entry[2]]
+        for parameter in self._parameters:
+            if (tensor := parameter.grad) is None:
+                continue
+            if hasattr(tensor, _IS_FRESH) and not tensor.requires_grad:
+                tensor.zero_()
+            elif tensor.requires_grad or _has_values(tensor):
+                parameter.grad = torch.zeros_like(tensor)
+                self._set_aside.append((tensor.detach(), parameter, parameter.grad, tensor._version))
+            setattr(parameter.grad, _IS_FRESH, False)
+
+    def release(self) -> None:
+        """Sets every `.grad` to `None`."""
+        self._set_aside.clear()
+        for parameter in self._parameters:
+            parameter.grad = None
+
+
+def _mark_fresh(parameter: torch.Tensor) -> None:
+    if parameter.grad is not None:
+        setattr(parameter.grad, _IS_FRESH, True)
+
+
+def _has_values(tensor: torch.Tensor) -> bool:
+    return bool((tensor if tensor.layout == torch.strided else tensor.to_dense()).any())

@@ -1,0 +1,163 @@
+"""Refuses ranks of a `torch.distributed` job that mix their gradients and are each a peer.
+
+Each peer names its own rows, and loads a new state in its own time. So a gradient that ranks have averaged has rows
+that its seal does not name, and parts that were computed on another state. Ranks that share only a process group are
+right, and so is a job with one `Optimizer`, whose rank counts all ranks' samples and broadcasts the parameters.
+"""
+
+import gc
+import time
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, NoReturn
+
+import torch
+import torch.distributed as dist
+from torch import nn
+
+from . import _core
+from .errors import ModelMismatchError
+from .records import Values
+
+PATIENCE_S = 5.0
+"""How long a rank waits to hear from others that have just taken part in a collective call with it."""
+
+
+def refuse_shards(model: nn.Module) -> None:
+    """Raises if this process has only a part of some parameter."""
+    for name, parameter in model.named_parameters():
+        is_flat = getattr(parameter, "_is_flat_param", False) or getattr(parameter, "_fsdp_flattened", False)
+        if is_flat or hasattr(parameter, "device_mesh"):
+            raise ModelMismatchError(
+                f"{name} is sharded, as by fully_shard, FullyShardedDataParallel or tensor parallelism, and a peer "
+                "needs whole parameters: give each process its own unsharded model, and a folder of its own"
+            )
+
+
+class Ranks:
+    """This rank's view of the other ranks that have an `Optimizer`. They meet in the process group's store."""
+
+    def __init__(self, model: nn.Module) -> None:
+        self._model = model
+        self._store: Any = None
+        self._wrappers: list[tuple[str, Any]] = []
+        self._has_stepped = False
+        # Each group's count of collective calls at the last step.
+        self._calls: dict[str, int] = {}
+        # The hash of the last step's gradient, if another rank had the same.
+        self._shared: int | None = None
+        self._silent: set[int] = set()
+        refuse_shards(model)
+        if self._enrol():
+            self._find_wrappers()
+            # The other ranks are about as far on. Without the wait, the first to get here would be told only later.
+            if self._wrappers:
+                _wait_for(lambda: any(self._partners(group) for _, group in self._wrappers))
+            self._refuse_wrappers()
+
+    def check(self) -> None:
+        """Raises if the model has been sharded or wrapped since, as frameworks do once they have the optimizer."""
+        if not self._has_stepped:
+            refuse_shards(self._model)
+        if self._enrol():
+            if not self._has_stepped:
+                self._find_wrappers()
+            self._refuse_wrappers()
+        self._has_stepped = True
+
+    def may_be_mixed(self, gradient: Sequence[tuple[int, Values]]) -> bool:
+        """Whether a loop's own `all_reduce` may have mixed this gradient. Raises once that is sure.
+
+        It has if ranks have the same gradient after a collective call, twice running. One that never changes is exempt.
+        """
+        if not self._enrol():
+            return False
+        groups = [(group, partners) for group in self._used_groups() if (partners := self._partners(group))]
+        if not groups or not any(values.any() for _, values in gradient):
+            return False
+        ours = hash(tuple(_core.fingerprint(values) for _, values in gradient))
+        for group, _ in groups:
+            self._store.set(f"{group.group_name}/{dist.get_rank()}", f"{self._calls[group.group_name]} {ours}")
+        is_shared = any(self._gradient_of(rank, group) == ours for group, partners in groups for rank in partners)
+        before, self._shared = self._shared, ours if is_shared else None
+        if is_shared and before not in (None, ours):
+            _refuse("these ranks have the very same gradient, as after an all_reduce or with one seed")
+        return is_shared and before is None
+
+    def _enrol(self) -> bool:
+        """Tells the other ranks of this one's `Optimizer`. False if there are none."""
+        if not (dist.is_available() and dist.is_initialized() and dist.get_world_size() > 1):
+            self._store, self._wrappers = None, []
+        elif self._store is None:
+            self._store = torch._C._distributed_c10d.PrefixStore(
+                "swarmstep", dist.distributed_c10d._get_default_store()
+            )
+            self._store.set(f"optimizer/{dist.get_rank()}", "")
+        return self._store is not None
+
+    def _partners(self, group: Any) -> list[int]:
+        """The group's other ranks that have an `Optimizer`."""
+        others = (rank for rank in dist.get_process_group_ranks(group) if rank != dist.get_rank())
+        return [rank for rank in others if self._store.check([f"optimizer/{rank}"])]
+
+    def _find_wrappers(self) -> None:
+        ours = set(map(id, self._model.parameters()))
+        # A module does not know what wraps it.
+        wrappers = [it for it in gc.get_objects() if issubclass(type(it), nn.parallel.DistributedDataParallel)]
+        groups = [
+            ("DistributedDataParallel averages gradients", it.process_group)
+            for it in wrappers
+            if hasattr(it, "reducer") and ours.intersection(map(id, it.parameters()))
+        ]
+        groups += [
+            ("SyncBatchNorm mixes batches", it.process_group or dist.group.WORLD)
+            for it in self._model.modules()
+            if isinstance(it, nn.SyncBatchNorm)
+        ]
+        self._wrappers = [(what, group) for what, group in groups if dist.get_world_size(group) > 1]
+
+    def _refuse_wrappers(self) -> None:
+        for what, group in self._wrappers:
+            if self._partners(group):
+                _refuse(f"{what} between ranks")
+
+    def _used_groups(self) -> Iterator[Any]:
+        """The groups in which this rank has made a collective call since its last step."""
+        group: Any
+        for group in list(dist.distributed_c10d._world.pg_names):
+            try:
+                calls = group._get_sequence_number_for_group()
+            except RuntimeError:
+                # This backend does not count them.
+                continue
+            before, self._calls[group.group_name] = self._calls.get(group.group_name, 0), calls
+            if calls != before:
+                yield group
+
+    def _gradient_of(self, rank: int, group: Any) -> int | None:
+        """The hash of a rank's gradient after the same collective call. One that does not step then is not awaited."""
+        key = f"{group.group_name}/{rank}"
+
+        def posted() -> list[int]:
+            return list(map(int, self._store.get(key).split())) if self._store.check([key]) else [-1, 0]
+
+        if rank not in self._silent and not _wait_for(lambda: posted()[0] >= self._calls[group.group_name]):
+            self._silent.add(rank)
+        calls, gradient = posted()
+        if calls != self._calls[group.group_name]:
+            return None
+        self._silent.discard(rank)
+        return gradient
+
+
+def _wait_for(condition: Callable[[], bool]) -> bool:
+    deadline = time.monotonic() + PATIENCE_S
+    while not (is_met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.001)
+    return is_met
+
+
+def _refuse(cause: str) -> NoReturn:
+    raise ModelMismatchError(
+        f"{cause}, and each rank is a peer, so an epoch would have rows and states that it does not name: let each "
+        "process train on its own, with its own folder and data, and the swarm does the averaging"
+    )

@@ -1,0 +1,274 @@
+"""Batches weigh as much as they have labelled tokens, so padded rows train as they would in one process."""
+
+import copy
+import io
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from torch import nn
+from torch.utils.checkpoint import checkpoint
+from torch.utils.data import DataLoader
+
+ROWS, WIDTH, VOCABULARY = 256, 8, 16
+_random = torch.Generator().manual_seed(0)
+INPUTS = torch.randint(1, VOCABULARY, (ROWS, WIDTH), generator=_random)
+# A row of one token has nothing for a causal model to predict.
+LENGTHS = torch.tensor([1, 2, 3, WIDTH])[torch.randint(4, (ROWS, 1), generator=_random)]
+LABELS = INPUTS.masked_fill(torch.arange(WIDTH) >= LENGTHS, -100)
+SGD = '[optimizer]\nkind = "sgd"\nlr = 0.5\n'
+SMALL = {"vocab_size": VOCABULARY, "hidden_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+NO_DROPOUT = {"hidden_dropout_prob": 0, "attention_probs_dropout_prob": 0}
+BART = {"vocab_size": VOCABULARY, "d_model": 8, "dropout": 0, "max_position_embeddings": WIDTH} | {
+    f"{side}_{key}": value
+    for side in ("encoder", "decoder")
+    for key, value in {"layers": 1, "attention_heads": 2, "ffn_dim": 8}.items()
+}
+
+
+class OwnCausal(nn.Module):
+    """Nothing but its loss shows that it shifts its labels."""
+
+    def __init__(self):
+        super().__init__()
+        self.table = nn.Embedding(VOCABULARY, VOCABULARY)
+
+    def forward(self, input_ids, labels):
+        return (nn.functional.cross_entropy(self.table(input_ids)[:, :-1].flatten(0, 1), labels[:, 1:].flatten()),)
+
+
+class Wrapper(nn.Module):
+    def __init__(self, inner):
+        super().__init__()
+        self.inner = inner
+
+    def forward(self, *arguments, **keywords):
+        return self.inner(*arguments, **keywords)
+
+
+def llama():
+    return transformers.LlamaForCausalLM(transformers.LlamaConfig(**SMALL, intermediate_size=8, use_cache=False))
+
+
+def bert(kind, **more):
+    return kind(transformers.BertConfig(**SMALL, **NO_DROPOUT, intermediate_size=8, **more))
+
+
+MODELS = {
+    "causal": llama,
+    "masked": lambda: bert(transformers.BertForMaskedLM),
+    "seq2seq": lambda: transformers.BartForConditionalGeneration(transformers.BartConfig(**BART)),
+    "decoder": lambda: transformers.BartForCausalLM(transformers.BartConfig(**BART)),
+    "own": OwnCausal,
+    "wrapped": lambda: Wrapper(llama()),
+}
+
+
+def loss_of(model, rows, **more):
+    return model(input_ids=INPUTS[rows], labels=LABELS[rows], **more)[0]
+
+
+def causal_tokens(rows):
+    return (LABELS[rows, 1:] != -100).sum()
+
+
+def begin(office, build=llama, **keys):
+    torch.manual_seed(0)
+    model = build()
+    reference = copy.deepcopy(model)
+    office.init(model, SGD, rows=ROWS, codec="f32", **keys)
+    return model, reference, office.first(model)
+
+
+def batches(optimizer, sizes=(1, 3)):
+    return iter(DataLoader(range(ROWS), batch_sampler=optimizer.sampler(range(ROWS), sizes)))
+
+
+def replay(reference, optimizer, seals, loss=loss_of, clip_norm=None):
+    """One process's steps on the rows of each seal."""
+    sgd = torch.optim.SGD(reference.parameters(), lr=0.5)
+    for seal in filter(lambda seal: seal.contributions, seals):
+        sgd.zero_grad()
+        mean = loss(reference, optimizer.rows_of(at for one in seal.contributions for at in one.ids))
+        mean.backward()
+        assert seal.loss in (None, pytest.approx(mean.item(), rel=1e-4))
+        if clip_norm:
+            assert nn.utils.clip_grad_norm_(reference.parameters(), clip_norm) > clip_norm
+        sgd.step()
+
+
+def assert_matches(model, reference, optimizer, loss=loss_of):
+    assert optimizer.epoch >= 2
+    replay(reference, optimizer, optimizer.seals(), loss)
+    torch.testing.assert_close(list(model.parameters()), list(reference.parameters()), atol=1e-5, rtol=0)
+
+
+def train(optimizer, loss):
+    for rows in batches(optimizer):
+        mean = loss(rows)
+        mean.backward()
+        optimizer.step(loss=mean)
+        if optimizer.epoch >= 2:
+            return
+
+
+@pytest.mark.parametrize("kind", MODELS)
+def test_a_model_that_is_called_with_labels_trains_as_in_one_process(office, kind):
+    model, reference, optimizer = begin(office, MODELS[kind])
+    train(optimizer, lambda rows: loss_of(model, rows))
+    assert_matches(model, reference, optimizer)
+
+
+@pytest.mark.parametrize("kind", ["causal", "masked", "seq2seq", "decoder", "wrapped"])
+def test_it_does_if_autograd_hides_its_loss(office, kind):
+    model, reference, optimizer = begin(office, MODELS[kind])
+    with torch.autograd.graph.save_on_cpu():
+        train(optimizer, lambda rows: loss_of(model, rows))
+    assert_matches(model, reference, optimizer)
+
+
+@pytest.mark.parametrize("compiles", ["model", "function"])
+def test_it_does_if_it_is_compiled_whole(office, compiles):
+    model, reference, optimizer = begin(office)
+    whole = model if compiles == "model" else lambda **batch: (model(**batch).loss,)
+    compiled = torch.compile(whole, backend="aot_eager", fullgraph=True)
+    loader = batches(optimizer, 2)
+    while optimizer.epoch < 2:
+        for _ in range(2):
+            (loss_of(compiled, next(loader)) / 2).backward()
+        optimizer.step(batches=2)
+    assert_matches(model, reference, optimizer)
+
+
+@pytest.mark.parametrize(
+    "labels", [torch.arange(ROWS) % 3, torch.rand(ROWS, 3, generator=_random)], ids=["class", "float"]
+)
+def test_a_classifier_weighs_each_row_alike(office, labels):
+    def loss(model, rows):
+        return model(INPUTS[rows], labels=labels[rows]).loss
+
+    model, reference, optimizer = begin(office, lambda: bert(transformers.BertForSequenceClassification, num_labels=3))
+    train(optimizer, lambda rows: loss(model, rows))
+    seals = optimizer.seals()
+    assert all(one.weight == one.samples for seal in seals for one in seal.contributions)
+    replay(reference, optimizer, seals, loss)
+    torch.testing.assert_close(list(model.parameters()), list(reference.parameters()), atol=1e-5, rtol=0)
+
+
+def with_shift_labels(model, rows):
+    return model(
+        INPUTS[rows],
+        labels=INPUTS[rows],
+        shift_labels=LABELS[rows].roll(-1, 1).index_fill(1, torch.tensor(WIDTH - 1), -100),
+    ).loss
+
+
+def from_logits(model, rows):
+    logits = model(INPUTS[rows], labels=LABELS[rows]).logits
+    return nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1), LABELS[rows, 1:].flatten())
+
+
+def after_evaluating(model, rows):
+    with torch.no_grad():
+        loss_of(model, [0, 1, 2])
+    loss_of(model, [3, 4, 5])
+    return loss_of(model, rows)
+
+
+def after_a_discarded_pass(model, rows):
+    loss_of(model, [0, 1, 2]).backward()
+    model.zero_grad()
+    return loss_of(model, rows)
+
+
+def with_checkpointed_layers(model, rows):
+    model.gradient_checkpointing_enable()
+    return loss_of(model, rows)
+
+
+def checkpointed(use_reentrant):
+    def loss(model, rows):
+        return checkpoint(
+            lambda _: loss_of(model, rows), torch.ones(1, requires_grad=True), use_reentrant=use_reentrant
+        )
+
+    return loss
+
+
+WAYS = [with_shift_labels, from_logits, after_evaluating, after_a_discarded_pass, with_checkpointed_layers]
+
+
+@pytest.mark.parametrize("way", [*WAYS, checkpointed(True), checkpointed(False)])
+def test_only_the_labels_that_went_into_the_gradient_count_and_each_once(office, way):
+    model, reference, optimizer = begin(office)
+    train(optimizer, lambda rows: way(model, rows))
+    assert_matches(model, reference, optimizer)
+
+
+ACCUMULATIONS = {
+    "alike": lambda model, rows, every: loss_of(model, rows) / 3,
+    "by rows": lambda model, rows, every: loss_of(model, rows) * len(rows) / len(every),
+    "by tokens": lambda model, rows, every: loss_of(model, rows) * causal_tokens(rows) / causal_tokens(every),
+    "num_items_in_batch": lambda model, rows, every: loss_of(model, rows, num_items_in_batch=causal_tokens(every)),
+}
+
+
+@pytest.mark.parametrize("way", ACCUMULATIONS)
+@pytest.mark.parametrize("scales", [False, True])
+def test_accumulated_batches_give_the_mean_over_all_their_tokens(office, way, scales):
+    model, reference, optimizer = begin(office, target_samples=40)
+    loader, scaler = batches(optimizer), torch.amp.GradScaler("cpu", enabled=scales)
+    while optimizer.epoch < 2:
+        parts, total = [next(loader) for _ in range(3)], 0
+        for rows in parts:
+            loss = ACCUMULATIONS[way](model, rows, torch.cat(parts))
+            scaler.scale(loss).backward()
+            total += loss.detach()
+        scaler.step(optimizer, batches=3, loss=total)
+        scaler.update()
+    assert_matches(model, reference, optimizer)
+
+
+def test_a_loop_that_adds_up_objectives_keeps_its_own_coefficients(office):
+    def loss(model, rows):
+        first_two = INPUTS[rows].index_fill(1, torch.arange(2, WIDTH), -100)
+        return model(INPUTS[rows], labels=INPUTS[rows]).loss - 0.3 * model(INPUTS[rows], labels=first_two).loss
+
+    model, reference, optimizer = begin(office)
+    train(optimizer, lambda rows: loss(model, rows))
+    assert_matches(model, reference, optimizer, loss)
+
+
+def test_a_loop_with_a_loss_of_its_own_says_its_weight(office):
+    model, reference, optimizer = begin(office)
+    for rows in batches(optimizer):
+        logits = model(INPUTS[rows]).logits
+        loss = nn.functional.cross_entropy(logits[:, :-1].flatten(0, 1), LABELS[rows, 1:].flatten())
+        loss.backward()
+        optimizer.step(loss=loss, weight=causal_tokens(rows))
+        if optimizer.epoch >= 2:
+            break
+    assert_matches(model, reference, optimizer)
+
+
+def test_a_peer_weighs_its_gradients_as_it_is_told_and_refuses_a_weight_that_is_no_count(office):
+    office.init(1, target_samples=3, codec="f32")
+    peer = office.first()
+    for weight in (-1, np.nan, np.inf):
+        with pytest.raises(ValueError, match="weight"):
+            peer.step([1], 1, weight=weight)
+    for gradient, weight in [(1, 30), (np.nan, 0), (5, 10)]:
+        peer.step([gradient], 1, weight=weight)
+    assert (peer.epoch, peer.parameters.tolist()) == (1, [-2])
+
+
+def test_a_copy_of_the_model_is_not_watched_and_one_that_is_saved_needs_no_swarmstep(office):
+    model, reference, optimizer = begin(office, OwnCausal)
+    teacher = copy.deepcopy(model)
+    train(optimizer, lambda rows: loss_of(model, rows) + 0 * loss_of(teacher, [0, 1, 2, 3]))
+    assert_matches(model, reference, optimizer)
+    torch.save(model, file := io.BytesIO())
+    assert b"swarmstep." not in file.getvalue()
+    optimizer.close()
+    assert not model._forward_hooks
