@@ -114,11 +114,14 @@ impl Command {
         self.may_replace(&destination, Some(fetched.charter.id()))?;
         // Unless the user has named it, an older state is better only if a quorum says so, as after a rollback.
         let is_guarded = matches!(wish, Wish::Saved | Wish::Newest) && !self.force;
-        if is_guarded && destination.era().is_some_and(|theirs| theirs > fetched.era) {
+        if is_guarded && destination.era().is_some_and(|theirs| !fetched.first.follows_era(theirs)) {
             return Err(Problem::MissedOrder(self.file).into());
         }
-        // A recovery's voters say nothing of what was saved before it, until they have moved the floor.
-        let may_be_stale = is_guarded && (!fetched.is_current || fetched.is_at_recovery);
+        // A forced recovery's voters say nothing of what was saved before it, until they have moved the floor.
+        let order = &fetched.first.body;
+        let is_at_recovery = order.is_order() && fetched.seal.closed <= order.floor.rank.closed;
+        let is_undone = destination.era().is_some_and(|theirs| theirs < order.rollback);
+        let may_be_stale = is_guarded && (!fetched.is_current || is_at_recovery && !is_undone);
         let ours = fetched.seal.epoch;
         if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
             return Err(Problem::Later { file: self.file, theirs, ours }.into());

@@ -13,6 +13,7 @@ mod meter;
 mod orders;
 mod revoke;
 mod status;
+mod warrants;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -39,7 +40,7 @@ enum Command {
     Invite(invite::Command),
     /// Expel a volunteer from the running swarm
     Revoke(revoke::Command),
-    /// Name new voters, when too many of the old are gone for good
+    /// Let the voters who are online go on without the others. Without --force it gives up nothing saved
     Recover(orders::Recover),
     /// Take the run back to an earlier saved checkpoint, and undo all training since
     Rollback(orders::Rollback),

@@ -36,7 +36,7 @@ impl Meter {
             Tidings::Finished => self.bar.finish_and_clear(),
             Tidings::Conflict(name) => self.bar.suspend(|| {
                 eprintln!(
-                    "Warning: {} peer has anchors that conflict with those used here. A quorum has signed both, so the \
+                    "Warning: {} peer has anchors that conflict with those used here. Both are genuine, so the \
                      run has two histories: see \"Recover\" in docs/organiser.md.",
                     whose(name)
                 );

@@ -1,23 +1,23 @@
-//! `swarmstep recover`, `rollback` and `sign`: the organiser's orders, from the survey of the swarm to their effect.
+//! `swarmstep recover`, `rollback` and `sign`: from the survey of the swarm to the effect of a warrant or an order.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
-use swarmstep_node::office::{Office, OfficeError};
-use swarmstep_node::trust::{Approval, Name, Place, Request};
+use swarmstep_node::office::{Office, Risk};
+use swarmstep_node::trust::{Approval, Name, Place, Request, Subject};
 use swarmstep_node::visit::{FetchError, Visit};
 use swarmstep_node::{JoinError, StartError, text_or_file};
 use swarmstep_protocol::{
-    Anchor, AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError,
-    Voter, Wish,
+    AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError, Voter, Wish,
 };
 
 use crate::Failure;
 use crate::meter::Meter;
+use crate::warrants::{self, Obstacle};
 
 /// How long the new voters get to make an anchor, besides the time to fetch a state over a slow link.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -26,9 +26,12 @@ const SLOW_LINK: BytesPerSecond = BytesPerSecond(3_000_000);
 const UNDOES_ORDER: &str = "  AN EARLIER ORDER IS UNDONE, and any SAVED EPOCHS ARE GIVEN UP that came after it: no peer in reach has \
     heard of the last order that this key signed. If that was ever delivered, wait for a peer that has it, or name one with --peer.";
 
-const MAY_UNDO_ORDER: &str = "  AN EARLIER ORDER MAY BE UNDONE, and SAVED EPOCHS GIVEN UP that came after it: the organiser's folder has \
-    been copied or restored, so it may have forgotten an order or a revocation that the peers in reach have missed. If the key has \
-    signed one since, wait for a peer that has it. If the folder was only moved, run `swarmstep claim --dir DIR`.";
+const MAY_UNDO_WARRANT: &str = "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: an earlier recovery has let voters go on \
+    who are out of reach now. Wait for one of them, or name it with --peer.";
+
+const MAY_SPLIT: &str = "  THE RUN MAY SPLIT IN TWO: the organiser's folder has been copied or restored, so it may have forgotten an order \
+    or a recovery that the peers in reach have missed. Peers that have such a one would not follow this, and would warn. If the key \
+    has signed one since, wait for a peer that has it. If the folder was only moved, run `swarmstep claim --dir DIR`.";
 
 const REPEATS: &str = "  THE RUN HAS ALREADY BEEN ROLLED BACK to that checkpoint: that order is in force. This one would undo \
     all that has been trained and saved since.";
@@ -39,36 +42,18 @@ const MAY_REPEAT: &str = "  THE RUN MAY ALREADY HAVE BEEN ROLLED BACK to that ch
 const MAY_NAME_REVOKED: &str = "  A NEW VOTER MAY HAVE BEEN REVOKED: the organiser's folder is a copy, or its list of volunteers is out of date. If a \
     revocation has been signed since and was never delivered, revoke that name again first. If the list is whole, run `swarmstep claim --dir DIR`.";
 
-/// Whether an order undoes an earlier one, as far as the organiser's folder knows.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum UndoesOrder {
-    No,
-    Perhaps,
-    Yes,
-}
-
-impl UndoesOrder {
-    fn of(request: &Request, office: &Office) -> Result<Self, OfficeError> {
-        Ok(match (office.has_later_order(request)?, office.knows_all_orders()?) {
-            (true, _) => Self::Yes,
-            (false, false) => Self::Perhaps,
-            (false, true) => Self::No,
-        })
-    }
-
-    fn warning(self) -> Option<&'static str> {
-        match self {
-            Self::No => None,
-            Self::Perhaps => Some(MAY_UNDO_ORDER),
-            Self::Yes => Some(UNDOES_ORDER),
-        }
+fn warning(risk: Risk) -> &'static str {
+    match risk {
+        Risk::FolderIsCopy => MAY_SPLIT,
+        Risk::EarlierWarrant => MAY_UNDO_WARRANT,
+        Risk::MissedOrder => UNDOES_ORDER,
     }
 }
 
 type Answer<T> = Result<T, FetchError>;
 
 /// Whose each invitation is, as far as the organiser's folder says.
-type Invited = BTreeMap<InvitationId, Name>;
+pub type Invited = BTreeMap<InvitationId, Name>;
 
 #[derive(Args)]
 pub struct Recover {
@@ -98,7 +83,8 @@ struct Options {
     peers: Vec<Place>,
     /// Do not ask first
     // Lets a script give an order; nothing was measured. Off so that the organiser first reads what would be given up.
-    // Turn it on only where nobody can answer. See journal/bugs/lost-03-recover-gives-up-unsaid.md.
+    // Turn it on where nobody can answer, as for `recover` on a timer.
+    // See journal/bugs/lost-03-recover-gives-up-unsaid.md.
     #[arg(long)]
     yes: bool,
     /// Go ahead even if that gives up saved checkpoints or an earlier order, repeats a rollback, or the voters need no recovery
@@ -137,10 +123,23 @@ enum Problem {
     #[error("a quorum is making anchors, so the run needs no recovery: to replace its voters anyway, give --force")]
     Working,
     #[error(
-        "enough voters are online, so the run should go on by itself within minutes, unless it waits for a holder of its \
-         backed epochs. Start those who are away if you can. If it still does not go on, give --force"
+        "enough voters are online, so the run should go on by itself within minutes, and nothing was signed. If it does \
+         not, give --force"
     )]
     InReach,
+    #[error(
+        "{0}. Going on without that could give up saved work, so nothing was signed: if it cannot be helped, give --force"
+    )]
+    NeedsForce(Obstacle),
+    #[error(
+        "{0}. Nothing was signed: if it cannot be helped, give the waiting command --force, and answer it with an empty line"
+    )]
+    NeedsOrder(Obstacle),
+    #[error(
+        "the warrant is signed, but the new voters have made no anchor yet. Nothing is lost. `swarmstep status` shows when \
+         the run goes on; if it does not, run `swarmstep recover` again"
+    )]
+    WarrantPending,
     #[error("no peer in reach can vote: start one whose invitation may vote, and name it with --peer HOST:PORT")]
     NoVoters,
     #[error("that could give up saved work, so nothing was signed: if it cannot be helped, give --force")]
@@ -153,7 +152,7 @@ enum Problem {
         "the swarm has changed since it was surveyed, so nothing was ordered: run this again, with the trainers stopped if a quorum is at work"
     )]
     Stale,
-    #[error("the swarm has a later order, so this one has no effect")]
+    #[error("the swarm has another order that outranks this one, so this one has no effect")]
     Outranked,
     #[error(
         "THE ORDER MAY BE IN FORCE: no peer in reach has it, but one may have taken it before it went out of reach. To \
@@ -169,24 +168,43 @@ enum Problem {
 
 impl Recover {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let (mut visit, quorum) = self.options.visit(Wish::Best, Visit::quorum)?;
-        match quorum? {
-            Quorum::Unknown => Err(Problem::NoAnswer.into()),
-            Quorum::Working if !self.options.force => Err(Problem::Working.into()),
-            Quorum::InReach if !self.options.force => Err(Problem::InReach.into()),
-            _ => {
-                let draft = visit.draft();
-                self.options.order(visit, draft)
-            }
+        let options = &self.options;
+        let (mut visit, quorum) = options.visit(None, Visit::quorum)?;
+        let (quorum, newest) = (quorum?, visit.newest());
+        if quorum == Quorum::Unknown {
+            return Err(Problem::NoAnswer.into());
         }
+        let office = options.office()?;
+        let invited = office.as_ref().map(Office::names).transpose()?.unwrap_or_default();
+        let request = warrants::draft(&visit, &invited);
+        let risk =
+            request.as_ref().ok().zip(office).map(|(request, office)| office.risk(request)).transpose()?.flatten();
+        let had_no_warrant = request.is_err();
+        match request.and_then(|request| warrants::allow(risk, options.force).map(|()| request)) {
+            Err(obstacle @ (Obstacle::TwoLogs | Obstacle::Risk(Risk::MissedOrder))) if !options.force => {
+                return Err(Problem::NeedsForce(obstacle).into());
+            }
+            _ if quorum == Quorum::Working && !options.force => return Err(Problem::Working.into()),
+            _ if quorum == Quorum::InReach && !options.force => return Err(Problem::InReach.into()),
+            Err(obstacle) if !options.force => return Err(Problem::NeedsForce(obstacle).into()),
+            Err(obstacle) => println!("It takes an order, since {obstacle}."),
+            Ok(request) if options.warrant(&mut visit, &invited, &request, risk)? => return Ok(ExitCode::SUCCESS),
+            Ok(_) if options.force && (options.offline || visit.newest() == newest) => {
+                println!("The warrant has had no effect, so it takes an order.");
+            }
+            Ok(_) => return Err(Problem::WarrantPending.into()),
+        }
+        visit.verify(Wish::Best);
+        let draft = visit.draft();
+        options.order(visit, draft, had_no_warrant)
     }
 }
 
 impl Rollback {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let wish = self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal);
-        let (visit, draft) = self.options.visit(wish, Visit::draft)?;
-        self.options.order(visit, draft)
+        let (visit, draft) = self.options.visit(Some(wish), Visit::draft)?;
+        self.options.order(visit, draft, false)
     }
 }
 
@@ -195,32 +213,52 @@ impl Sign {
         let request: Request = text_or_file(&self.request)?;
         let office = Office::open(&self.dir)?;
         office.check(&request)?;
-        let undoes_order = UndoesOrder::of(&request, &office)?;
-        eprintln!("{}", summary(&office.charter().charter().name, &request.0));
-        if !office.knows_all_volunteers()? {
+        let (risk, knows_all_volunteers) = (office.risk(&request)?, office.knows_all_volunteers()?);
+        let run = office.charter().charter().name.clone();
+        drop(office);
+        match &request.subject {
+            Subject::Warrant(warrant) => {
+                let (signers, next) = (warrant.signers.len(), warrant.next.list().len());
+                eprintln!("A recovery of {run:?} that gives up nothing saved: {signers} voters hand over to {next}.");
+                warrants::allow(risk, true).map_err(Problem::NeedsOrder)?;
+            }
+            Subject::Order(order) => {
+                eprintln!("{}", summary(&run, order));
+                eprintln!(
+                    "  Saved checkpoints may be lost by it: the command that made the request has said what is known."
+                );
+            }
+        }
+        if !knows_all_volunteers {
             eprintln!("{MAY_NAME_REVOKED}");
         }
-        drop(office);
-        eprintln!("  Saved checkpoints may be lost by it: the command that made the request has said what is known.");
-        if let Some(warning) = undoes_order.warning() {
-            eprintln!("{warning}");
+        if let Some(risk) = risk {
+            eprintln!("{}", warning(risk));
             self.force.then_some(()).ok_or(Problem::Loss)?;
         }
         if !self.yes {
             confirm()?;
         }
-        writeln!(io::stdout(), "{}", approve(&self.dir, &request, undoes_order)?)?;
+        writeln!(io::stdout(), "{}", Office::open(&self.dir)?.approve(&request, risk)?)?;
         eprintln!("Not in force yet. Paste that line into the command that made the request, which is waiting for it.");
         Ok(ExitCode::SUCCESS)
     }
 }
 
 impl Options {
-    /// Begins a visit that verifies the state of `wish`, and gives it with the answer to its first `question`.
-    fn visit<T>(&self, wish: Wish, question: fn(&mut Visit) -> Answer<T>) -> Result<(Visit, Answer<T>), Failure> {
+    fn office(&self) -> Result<Option<Office>, Failure> {
+        Ok((!self.offline).then(|| Office::open(&self.dir)).transpose()?)
+    }
+
+    /// Begins a visit that verifies the state of any `wish`, and gives it with the answer to its first `question`.
+    fn visit<T>(
+        &self,
+        wish: Option<Wish>,
+        question: fn(&mut Visit) -> Answer<T>,
+    ) -> Result<(Visit, Answer<T>), Failure> {
         // Each further turn takes a revocation that the key has signed.
         loop {
-            let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
+            let office = self.office()?;
             let invitation = office.as_ref().map(|office| office.passing_invitation(&self.peers)).transpose()?;
             let own = invitation.as_ref().map(|invitation| invitation.volunteer().key);
             let revocations = office.map(|office| office.revocations()).transpose()?.unwrap_or_default();
@@ -228,7 +266,7 @@ impl Options {
             let mut meter = Meter::new();
             let mut visit = Visit::begin(&self.dir, invitation, &self.peers, move |tidings| meter.show(tidings))?;
             visit.exclude(revocations);
-            visit.verify(wish);
+            wish.into_iter().for_each(|wish| visit.verify(wish));
             let answer = question(&mut visit);
             let (Some(own), Err(FetchError::Start(StartError::Join(JoinError::Revoked(name))))) = (own, &answer) else {
                 return Ok((visit, answer));
@@ -242,8 +280,56 @@ impl Options {
         }
     }
 
-    /// Takes a visit that has tried to draft an order through all the other steps.
-    fn order(&self, mut visit: Visit, draft: Answer<Option<Draft>>) -> Result<ExitCode, Failure> {
+    /// Has a warrant signed and delivered. True if it takes effect.
+    fn warrant(
+        &self,
+        visit: &mut Visit,
+        invited: &Invited,
+        request: &Request,
+        risk: Option<Risk>,
+    ) -> Result<bool, Failure> {
+        let (run, next) = (visit.charter().run(), request.voters().map_or(&[][..], |voters| voters.list()));
+        println!("A recovery of {:?}: the voters who are online hand over.", visit.charter().charter().name);
+        println!("{}", risk.map_or("  Nothing that is saved is lost.", warning));
+        self.warn_of_revocations()?;
+        println!("  The new voters: {}.", names(visit, invited, next));
+        let approval = match self.ask(visit, request)? {
+            Some(line) if line.is_empty() && self.force => return Ok(false),
+            Some(line) => text_or_file(&line)?,
+            None => Office::open(&self.dir)?.approve(request, risk)?,
+        };
+        let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
+        eprintln!("Delivering the warrant, and waiting for the new voters' first anchor.");
+        let is_in_effect = visit.deliver_warrant(warrant, patience(visit))?;
+        if is_in_effect {
+            println!("In effect: the new voters have made an anchor, and the run goes on.");
+        }
+        Ok(is_in_effect)
+    }
+
+    fn warn_of_revocations(&self) -> Result<(), Failure> {
+        if self.office()?.map(|office| office.knows_all_volunteers()).transpose()? == Some(false) {
+            println!("{MAY_NAME_REVOKED}");
+        }
+        Ok(())
+    }
+
+    /// Asks the organiser to agree. If the key is offline, gives the line that is pasted back.
+    fn ask(&self, visit: &mut Visit, request: &Request) -> Result<Option<String>, Failure> {
+        if self.offline {
+            println!("{request}");
+            eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
+            return Ok(Some(visit.meanwhile(read_line)??.trim().into()));
+        }
+        if !self.yes {
+            visit.meanwhile(confirm)??;
+        }
+        Ok(None)
+    }
+
+    /// Takes a visit that has tried to draft an order through all the other steps. If the order is wanted only because the
+    /// swarm `had_no_warrant`, it is not given once a warrant will do.
+    fn order(&self, mut visit: Visit, draft: Answer<Option<Draft>>, had_no_warrant: bool) -> Result<ExitCode, Failure> {
         let repeat = visit.repeat();
         match repeat {
             Repeat::No => {}
@@ -254,31 +340,28 @@ impl Options {
             Err(FetchError::Visit(VisitError::NoAnswer)) => Err(Problem::NoAnswer)?,
             draft => draft?.ok_or(Problem::NoVoters)?,
         };
-        // A quorum may have come back during the download.
-        if !draft.order.is_rollback() && draft.is_at_work && !self.force && visit.quorum()? == Quorum::Working {
-            return Err(Problem::Working.into());
-        }
-        let request = Request(draft.order.clone());
-        let office = if self.offline { None } else { Some(Office::open(&self.dir)?) };
-        let undoes_order = office.as_ref().map(|office| UndoesOrder::of(&request, office)).transpose()?;
-        let knows_all_volunteers = office.as_ref().map(Office::knows_all_volunteers).transpose()?;
+        let request = Request { basis: draft.basis.clone(), subject: Subject::Order(draft.order.clone().into()) };
+        let office = self.office()?;
+        let risk = office.as_ref().map(|office| office.risk(&request)).transpose()?.flatten();
         let invited = office.map(|office| office.names()).transpose()?.unwrap_or_default();
-        explain(&visit, &invited, &draft, undoes_order);
-        if knows_all_volunteers == Some(false) {
-            println!("{MAY_NAME_REVOKED}");
-        }
-        let undoes_order = undoes_order.unwrap_or(UndoesOrder::No);
-        if (draft.stakes.is_loss() || repeat != Repeat::No || undoes_order != UndoesOrder::No) && !self.force {
+        explain(&visit, &invited, &draft, risk);
+        self.warn_of_revocations()?;
+        if (draft.stakes.is_loss() || repeat != Repeat::No || risk.is_some()) && !self.force {
             return Err(Problem::Loss.into());
         }
-        let order = self.sign(&mut visit, &draft, undoes_order)?;
+        let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
+        if !visit.still_holds(&draft)? || had_no_warrant && visit.warrant().is_ok() {
+            return Err(Problem::Stale.into());
+        }
+        let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve(&request, risk), Ok)?;
+        let order = request.signed_order(&visit.charter().run(), &approval).ok_or(Problem::Forged)?;
         let epoch = order.body.head.epoch;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
-        let patience = PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes());
+        let patience = patience(&visit);
         match visit.deliver(order, patience)? {
-            Delivery::InEffect if draft.is_head_away => {
+            Delivery::InEffect if draft.is_head_unverified() => {
                 println!(
-                    "In effect: the new voters have made an anchor, with epoch {epoch} only if a holder came back."
+                    "In effect: the new voters have made an anchor, with epoch {epoch} if a holder of that was there."
                 );
                 Ok(ExitCode::SUCCESS)
             }
@@ -297,34 +380,10 @@ impl Options {
             }
         }
     }
-
-    /// Has the order signed, if it still does what was said once the organiser has answered.
-    fn sign(&self, visit: &mut Visit, draft: &Draft, undoes_order: UndoesOrder) -> Result<Anchor, Failure> {
-        let (request, approval) = if self.offline {
-            let request = Request(draft.order.clone());
-            println!("{request}");
-            eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
-            let approval = text_or_file(visit.meanwhile(read_line)??.trim())?;
-            visit.still_holds(draft)?.then_some((request, approval)).ok_or(Problem::Stale)?
-        } else {
-            if !self.yes {
-                visit.meanwhile(confirm)??;
-            }
-            let request = Request(visit.renew(draft)?.ok_or(Problem::Stale)?.order);
-            let approval = approve(&self.dir, &request, undoes_order)?;
-            (request, approval)
-        };
-        Ok(request.approved(&visit.charter().run(), approval).ok_or(Problem::Forged)?)
-    }
 }
 
-/// Signs, unless another order has been signed since the organiser was told that this one undoes none.
-fn approve(dir: &Path, request: &Request, undoes_order: UndoesOrder) -> Result<Approval, Failure> {
-    let office = Office::open(dir)?;
-    if UndoesOrder::of(request, &office)? > undoes_order {
-        return Err(Problem::Stale.into());
-    }
-    Ok(office.approve(request)?)
+fn patience(visit: &Visit) -> Duration {
+    PATIENCE + SLOW_LINK.time_for(visit.charter().charter().state_bytes())
 }
 
 /// What an order says, for somebody who has nothing else to go by.
@@ -338,7 +397,7 @@ fn summary(run: &str, order: &AnchorBody) -> String {
 }
 
 /// Says what an order will do, and what will be lost. Whether it undoes an earlier one is known only where the key is.
-fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option<UndoesOrder>) {
+fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) {
     let Draft { order, overruled, run_epoch, voters, stakes, .. } = draft;
     println!("{}", summary(&visit.charter().charter().name, order));
     let (epoch, floor, reached) = (order.head.epoch, overruled.floor.rank.epoch, order.reached.max(*run_epoch));
@@ -353,9 +412,9 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
              whatever its epoch. Its newest is that of epoch {floor}."
         );
     }
-    if draft.is_head_away {
+    if draft.is_head_unverified() {
         println!(
-            "  NO PEER IN REACH HAS THAT STATE. The new voters wait a minute for it at most, and then go on from the best \
+            "  THAT STATE HAS NOT BEEN VERIFIED, and may be out of reach. The new voters wait a minute for it at most, and then go on from the best \
              that they have, unless that lacks the checkpoint of epoch {floor}. What follows is said of the state of epoch {}.",
             draft.state.epoch
         );
@@ -378,23 +437,18 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
             "  SAVED EPOCHS ARE GIVEN UP: the run has a second history, which this ends with all that it has saved."
         );
     }
-    let warning = undoes_order.and_then(UndoesOrder::warning);
-    if let Some(warning) = warning {
-        println!("{warning}");
+    if let Some(risk) = risk {
+        println!("{}", warning(risk));
     }
     if !stakes.is_complete && !draft.is_at_work {
         println!(
             "  LATER CHECKPOINTS MAY HAVE BEEN SAVED, and would be given up: those who answered know of none after epoch \
              {floor}, but cannot rule it out. If the other voters are only switched off or cut off, wait for them."
         );
-    } else if !order.is_rollback() && !draft.is_head_away && !stakes.is_loss() && warning.is_none() && floor > Epoch(0)
-    {
-        match undoes_order {
-            Some(_) if stakes.is_complete => println!(
-                "  Nothing that is known to be saved is lost: that state descends from the checkpoint of epoch {floor}."
-            ),
-            _ => println!("  That state descends from the checkpoint of epoch {floor}. A later one may be given up."),
-        }
+    } else if !order.is_rollback() && !stakes.is_loss() && floor > Epoch(0) {
+        println!(
+            "  The checkpoint of epoch {floor} is kept. One that is saved while the order is on its way may be given up."
+        );
     }
     if let Some(backed) = draft.lacks_backed {
         println!(
@@ -413,7 +467,7 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, undoes_order: Option
     }
 }
 
-fn names(visit: &Visit, invited: &Invited, voters: &[Voter]) -> String {
+pub fn names(visit: &Visit, invited: &Invited, voters: &[Voter]) -> String {
     let name = |voter: &Voter| {
         let name = visit.name_of(&voter.peer).or_else(|| invited.get(&voter.invitation).cloned());
         name.map_or_else(|| format!("peer {:.8}", voter.peer), |name| name.to_string())
@@ -424,7 +478,7 @@ fn names(visit: &Visit, invited: &Invited, voters: &[Voter]) -> String {
 }
 
 fn confirm() -> Result<(), Problem> {
-    eprint!("Sign this order? Type yes: ");
+    eprint!("Sign this? Type yes: ");
     read_line().is_ok_and(|line| line.trim() == "yes").then_some(()).ok_or(Problem::Declined)
 }
 

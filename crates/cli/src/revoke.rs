@@ -12,7 +12,7 @@ use swarmstep_node::visit::Visit;
 use swarmstep_node::{Unconfirmed, deliver, is_delivered, text_or_file};
 use swarmstep_protocol::Handover;
 
-use crate::Failure;
+use crate::{Failure, warrants};
 
 /// A handover takes a few round trips and writes, or some seconds more if the revoked voter was the leader.
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(30);
@@ -61,13 +61,8 @@ enum Problem {
     Unasked,
     #[error("that name has been revoked too often for all of it to fit in a line: run this without --offline")]
     TooLong,
-}
-
-/// What the swarm says of the revoked voters.
-enum Word {
-    Sure(Handover),
-    /// It goes by a list of voters that may not be the last.
-    Unsure(Handover),
+    #[error("the others have a warrant to drop them, and have not done so yet")]
+    NoHandover,
 }
 
 impl Command {
@@ -115,40 +110,39 @@ impl Command {
             _ if is_old == Some(true) => return Err(Problem::Old.into()),
             taken => println!("Revoked. {taken} of {} peers have it on disk, and are passing it on.", outcomes.len()),
         }
-        match self.name.as_ref().and_then(|_| self.await_handover(&notice)) {
-            Some(Word::Sure(Handover::Done { voters })) => eprintln!("No voter is revoked now. The run has {voters}."),
-            Some(Word::Sure(Handover::Impossible { left, needed })) => eprintln!(
-                "NOTHING MORE IS SAVED, and no peer that starts can train: that takes {needed} voters, and the revocations \
-                 leave {left}. Run `swarmstep recover`, which names new ones."
-            ),
-            Some(Word::Sure(Handover::Pending)) => eprintln!(
-                "NOTHING IS SAVED until the other voters have dropped the revoked, and they have not yet. Revoke no other \
-                 voter meanwhile if that can wait. Start those who are away; if that does not help, run `swarmstep recover`."
-            ),
-            Some(Word::Unsure(Handover::Impossible { left, needed })) => eprintln!(
-                "THE SAVING MAY HAVE ENDED: it takes {needed} of the voters that the peers in reach know of, and the \
-                 revocations leave {left}. But those peers may have missed a change of voters.\n{IF_IT_VOTED}"
-            ),
-            Some(Word::Unsure(_)) | None => eprintln!("{IF_IT_VOTED}"),
+        match self.name.as_ref().map(|_| self.drop_revoked_voters(&notice)) {
+            Some(Ok(Some(voters))) => eprintln!("No voter is revoked now. The run has {voters}."),
+            Some(Err(reason)) => {
+                eprintln!("THE SAVING MAY HAVE ENDED, as revoked voters are still listed: {reason}.\n{IF_IT_VOTED}")
+            }
+            Some(Ok(None)) | None => eprintln!("{IF_IT_VOTED}"),
         }
         Ok(ExitCode::SUCCESS)
     }
 
-    /// A vote ends at once, but dropping the voter takes a quorum of the old list. So the next revocation must not come
-    /// before that. `None` if the swarm cannot say who its voters are, which does not undo this one.
-    fn await_handover(&self, notice: &Notice) -> Option<Word> {
-        let office = Office::open(&self.dir).ok()?;
-        let invitation = office.passing_invitation(&notice.peers).ok()?;
-        let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop).ok()?;
-        visit.exclude(notice.revocations().collect());
-        let handover = visit.handover(HANDOVER_PATIENCE).ok()?;
-        // Voters who have missed an order take their own list for the last. A copied folder may not list that order.
-        let (has_missed_order, knows_all_orders) =
-            (office.last_era().ok()? > visit.era(), office.knows_all_orders().ok()?);
-        match handover {
-            _ if has_missed_order => None,
-            Some(handover) if knows_all_orders => Some(Word::Sure(handover)),
-            _ => visit.supposed_handover().map(Word::Unsure),
+    /// A vote ends at once, but dropping the voter takes a quorum of the old list, or else a warrant. Gives the number of
+    /// voters after that. `None` if the swarm cannot say who they are, which does not undo the revocation.
+    fn drop_revoked_voters(&self, notice: &Notice) -> Result<Option<usize>, Failure> {
+        let begin = || -> Result<_, Failure> {
+            let office = Office::open(&self.dir)?;
+            let (invitation, revocations) = (office.passing_invitation(&notice.peers)?, office.revocations()?);
+            drop(office);
+            let mut visit = Visit::begin(&self.dir, Some(invitation), &notice.peers, drop)?;
+            visit.exclude(revocations);
+            Ok((visit.handover(HANDOVER_PATIENCE)?, visit))
+        };
+        let Ok((mut handover, mut visit)) = begin() else { return Ok(None) };
+        if matches!(handover, Some(Handover::Pending | Handover::NeedsWarrant)) {
+            let warrant = warrants::sign(&visit, &self.dir)?;
+            eprintln!(
+                "The other voters have not dropped the revoked by themselves, so this has signed a warrant for them."
+            );
+            visit.deliver_warrant(warrant, HANDOVER_PATIENCE)?.then_some(()).ok_or(Problem::NoHandover)?;
+            handover = visit.handover(HANDOVER_PATIENCE)?;
         }
+        // Voters who have missed an order take their own list for the last. A copied folder may not list that order.
+        let office = Office::open(&self.dir)?;
+        let is_sure = office.knows_all_orders()? && !office.has_missed_order(&visit.basis())?;
+        Ok(if let (Some(Handover::Done { voters }), true) = (handover, is_sure) { Some(voters) } else { None })
     }
 }

@@ -7,21 +7,25 @@
 //! | `peers` | the places that invitations name, one to a line; it may be edited |
 //! | `members-seen` | the members that answered when the last invitation was made, and whose they are, one to a line |
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
-//! | `orders` | the era of each recovery and rollback that has been signed, one to a line |
+//! | `orders` | the era of each forced recovery and rollback that has been signed, one to a line |
+//! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
 //! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |
 //! | `office.lock` | nothing; locked while a command works here |
+
+mod orders;
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use swarmstep_protocol::{Charter, InvitationId};
 use swarmstep_trust::{
-    Approval, Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Request, Revocation, SignedCharter, VolunteerKey,
+    Invitation, MAX_PLACES, Name, Notice, Organiser, Place, Revocation, SignedCharter, VolunteerKey,
 };
 
+pub use self::orders::Risk;
+use self::orders::{ORDERS_FILE, WARRANTS_FILE};
 use crate::Member;
 use crate::admission::invitation_id;
 use crate::disk::{self, Certainty, FolderError, ORIGINAL_FILE, file};
@@ -33,15 +37,10 @@ pub const FIRST_PEER_FOLDER: &str = "first-peer";
 /// The name on the first peer's invitation, and on the one with which the organiser calls on the swarm.
 pub const OWN_NAME: &str = "organiser";
 const CHARTER_FRAGMENT: &str = "charter.unfinished";
-const ORDERS_FILE: &str = "orders";
 const PEERS_FILE: &str = "peers";
 const MEMBERS_FILE: &str = "members-seen";
 const VOLUNTEERS_FILE: &str = "volunteers";
 const LOCK_FILE: &str = "office.lock";
-/// A copy's eras are so far ahead of its clock, which is 136 years. So they outrank the original's whatever its clock says.
-const COPY_LEAD_SECONDS: u64 = 1 << 32;
-/// A clock that is behind an earlier order's era is put forward in steps of this size, which is 68 minutes.
-const ERA_STEP_SECONDS: u64 = 1 << 12;
 
 /// Why the organiser's folder cannot do what was asked.
 #[derive(Debug, thiserror::Error)]
@@ -71,10 +70,14 @@ pub enum OfficeError {
     #[error("that request is for another run: name its organiser's folder with --dir")]
     AnotherRun,
     #[error(
-        "that order names \"{0}\" as a voter, by an invitation that is revoked, so nothing was signed: deliver the \
+        "that request names \"{0}\" as a voter, by an invitation that is revoked, so nothing was signed: deliver the \
          revocation, or name a peer that has it with --peer HOST:PORT, and begin again"
     )]
     RevokedVoter(Name),
+    #[error("the key has signed another order or warrant meanwhile, so nothing was signed: begin again")]
+    SignedMeanwhile,
+    #[error("that request lists an order whose era is the highest that there is, so nothing was signed")]
+    NoIdLeft,
     #[error("the file system of {0} keeps nothing by which to tell a folder from its copies: move it to another")]
     Unclaimable(PathBuf),
     #[error(transparent)]
@@ -126,8 +129,16 @@ impl Office {
         if file::read(&folder.join(KEY_FILE))?.is_some() {
             return Err(OfficeError::Taken(folder.into()));
         }
-        let written =
-            [KEY_FILE, PEERS_FILE, MEMBERS_FILE, VOLUNTEERS_FILE, ORDERS_FILE, ORIGINAL_FILE, CHARTER_FRAGMENT];
+        let written = [
+            KEY_FILE,
+            PEERS_FILE,
+            MEMBERS_FILE,
+            VOLUNTEERS_FILE,
+            ORDERS_FILE,
+            WARRANTS_FILE,
+            ORIGINAL_FILE,
+            CHARTER_FRAGMENT,
+        ];
         written.iter().try_for_each(|name| file::refuse_if_there(&folder.join(name)))?;
         let organiser = Organiser::new(charter);
         disk::keep_charter(folder, organiser.charter())?;
@@ -150,7 +161,7 @@ impl Office {
 
     /// Takes the organiser's word that this copy of the folder has all that the key has signed.
     pub fn claim(&self) -> Result<(), OfficeError> {
-        let (last_era, volunteer_lines) = (Some(self.last_era()?), self.volunteer_lines()?.len());
+        let (last_era, volunteer_lines) = (Some(self.last_id()?), self.volunteer_lines()?.len());
         Certainty { last_era, has_all_volunteers: true, volunteer_lines }.write(&self.folder)?;
         self.knows_all_orders()?.then_some(()).ok_or_else(|| OfficeError::Unclaimable(self.folder.clone()))
     }
@@ -275,53 +286,6 @@ impl Office {
         Ok(invitation.with_peers(self.or_usual(peers)?))
     }
 
-    /// Refuses an order that is never to be signed: one for another run, or with a voter who is revoked.
-    pub fn check(&self, request: &Request) -> Result<(), OfficeError> {
-        if request.0.handover != self.charter().charter().id() {
-            return Err(OfficeError::AnotherRun);
-        }
-        let voters = request.0.voters.as_ref().map_or(&[][..], |voters| voters.list());
-        let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
-        let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
-        named.map_or(Ok(()), |(name, _)| Err(OfficeError::RevokedVoter(name)))
-    }
-
-    /// Signs an order, in an era above that of every earlier one, even if the peers in reach never saw that.
-    ///
-    /// The era is on the disk before the signature exists. It is also no less than the time in seconds, and far more
-    /// if this folder may be an old backup. The orders that such a folder has forgotten are then outranked.
-    pub fn approve(&self, request: &Request) -> Result<Approval, OfficeError> {
-        self.check(request)?;
-        let mut eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
-        // Once an era has the lead, the next must have it too, or the clock would no longer tell two orders apart.
-        let has_lead = eras.iter().chain([&request.0.id.era]).any(|&era| era >= COPY_LEAD_SECONDS);
-        let lead = if self.knows_all_orders()? && !has_lead { 0 } else { COPY_LEAD_SECONDS };
-        let seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() + lead;
-        let era = era_at(seconds, eras.iter().map(|era| era.saturating_add(1)).fold(request.0.id.era, u64::max));
-        eras.push(era);
-        let lines: String = eras.iter().map(|era| format!("{era}\n")).collect();
-        file::write(&self.folder.join(ORDERS_FILE), lines.as_bytes())?;
-        Certainty { last_era: Some(era), ..self.certainty()? }.write(&self.folder)?;
-        Ok(self.organiser.approve(request, era))
-    }
-
-    /// False if the folder has been copied or restored since its last order, so that the key may have signed a later one.
-    pub fn knows_all_orders(&self) -> Result<bool, OfficeError> {
-        let listed = self.last_era()?;
-        Ok(self.certainty()?.last_era.is_some_and(|era| era <= listed))
-    }
-
-    /// The era of the last order that this folder lists, or 0.
-    pub fn last_era(&self) -> Result<u64, OfficeError> {
-        Ok(self.lines(ORDERS_FILE, |line| line.parse().ok())?.into_iter().max().unwrap_or(0))
-    }
-
-    /// Whether an order has been signed here that the peers who were surveyed for `request` had not heard of.
-    pub fn has_later_order(&self, request: &Request) -> Result<bool, OfficeError> {
-        let eras: Vec<u64> = self.lines(ORDERS_FILE, |line| line.parse().ok())?;
-        Ok(eras.into_iter().any(|era| era >= request.0.id.era))
-    }
-
     /// Whose each invitation is that has been given here.
     pub fn names(&self) -> Result<BTreeMap<InvitationId, Name>, OfficeError> {
         let (mut names, mut revocations) = (BTreeMap::new(), BTreeMap::<String, u32>::new());
@@ -418,12 +382,6 @@ impl Office {
     }
 }
 
-/// The era for an order that is signed at `seconds`, and may be no less than `lowest`. If the clock is behind that, `lowest`
-/// itself will not do: another folder that knows the same orders would choose it too, and two orders of one era split the run.
-fn era_at(seconds: u64, lowest: u64) -> u64 {
-    seconds.saturating_add(lowest.saturating_sub(seconds).div_ceil(ERA_STEP_SECONDS).saturating_mul(ERA_STEP_SECONDS))
-}
-
 fn bounded(peers: Vec<Place>) -> Result<Vec<Place>, OfficeError> {
     (peers.len() <= MAX_PLACES).then_some(peers).ok_or(OfficeError::TooManyPeers)
 }
@@ -432,29 +390,4 @@ fn lock(folder: &Path) -> Result<File, FolderError> {
     let path = folder.join(LOCK_FILE);
     let file = File::options().write(true).create(true).truncate(false).open(&path);
     file.and_then(|file| file.lock().map(|()| file)).map_err(|cause| FolderError::Io { path, cause })
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeSet;
-
-    use super::*;
-
-    const NOW: u64 = 1_800_000_000;
-
-    #[test]
-    fn orders_of_one_hour_get_eras_of_their_own_however_far_ahead_the_last_one_is() {
-        for lowest in [1, NOW + 600, NOW + 3600, NOW + 365 * 86_400] {
-            let eras = BTreeSet::from_iter((NOW..NOW + 3600).map(|seconds| era_at(seconds, lowest)));
-            assert_eq!(eras.len(), 3600);
-            assert!(eras.iter().all(|era| (lowest..lowest.max(NOW) + ERA_STEP_SECONDS).contains(era)));
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue LOST 16")]
-    fn of_two_orders_after_one_on_a_fast_clock_the_later_outranks_the_other() {
-        let [earlier, later] = [NOW, NOW + 1200].map(|seconds| era_at(seconds, NOW + 600));
-        assert!(earlier < later, "known issue LOST 16: only the earlier was put forward");
-    }
 }

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Anchor, AnchorLog, Arrival, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover, Message, Note,
-    OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier, VisitError, Visitor, Wish,
+    Action, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover,
+    Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier,
+    VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -74,16 +75,14 @@ pub struct Fetched {
     pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
-    /// See [`StateCopy::is_at_recovery`].
-    pub is_at_recovery: bool,
     /// See [`StateCopy::has_conflict`].
     pub has_conflict: bool,
     /// See [`StateCopy::has_answer`].
     pub has_answer: bool,
     /// The newest epoch that has been heard of.
     pub run_epoch: Epoch,
-    /// The era of the last order that has been heard of.
-    pub era: u64,
+    /// See [`StateCopy::first`].
+    pub first: Anchor,
 }
 
 /// Why there is no state. Each message is one line for the user.
@@ -175,8 +174,8 @@ impl Visit {
         self.visitor.fetch(wish, wanted);
         loop {
             let copy = self.outcome()?;
-            let StateCopy { has_conflict, has_answer, run_epoch, era, .. } = copy;
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
+            let StateCopy { has_conflict, has_answer, run_epoch, first, .. } = copy;
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -194,11 +193,10 @@ impl Visit {
                     is_saved,
                     is_newest,
                     is_current,
-                    is_at_recovery,
                     has_conflict,
                     has_answer,
                     run_epoch,
-                    era,
+                    first,
                 });
             }
         }
@@ -215,21 +213,33 @@ impl Visit {
         self.until(|visitor| visitor.quorum())
     }
 
-    /// Waits so long at most for the voters to drop those who are revoked. `None` if it is not sure who they are.
+    /// Waits so long at most for the voters to drop those who are revoked. `None` if no peer has answered.
     pub fn handover(&mut self, patience: Duration) -> Result<Option<Handover>, FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
         let is_over = |it: &Option<Handover>| it.is_some_and(|it| it != Handover::Pending) || clock.now() > deadline;
         self.until(|visitor| Some(visitor.handover()).filter(is_over))
     }
 
-    /// See [`Visitor::supposed_handover`].
-    pub fn supposed_handover(&self) -> Option<Handover> {
-        self.visitor.supposed_handover()
+    /// See [`Visitor::warrant`].
+    pub fn warrant(&self) -> Result<Warrant, NoWarrant> {
+        self.visitor.warrant()
     }
 
-    /// See [`Visitor::era`].
-    pub fn era(&self) -> u64 {
-        self.visitor.era()
+    /// See [`Visitor::basis`].
+    pub fn basis(&self) -> Basis {
+        self.visitor.basis()
+    }
+
+    /// See [`Visitor::newest`].
+    pub fn newest(&self) -> AnchorId {
+        self.visitor.newest()
+    }
+
+    /// Hands over a signed warrant, and waits so long at most for it to take effect. True if it does.
+    pub fn deliver_warrant(&mut self, warrant: Warrant, patience: Duration) -> Result<bool, FetchError> {
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.visitor.deliver_warrant(warrant);
+        self.until(|visitor| Some(visitor.is_warrant_in_effect()).filter(|&done| done || clock.now() > deadline))
     }
 
     /// Waits until that state has been verified, and drafts the order. See [`Visitor::draft`].
@@ -256,16 +266,6 @@ impl Visit {
         self.visitor.tick(self.clock.now());
         self.visitor.look_again();
         self.until(|visitor| visitor.still_holds(draft))
-    }
-
-    /// The same for a draft that is not signed yet, and so can be [renewed](Visitor::renewed). Gives it if it holds.
-    pub fn renew(&mut self, draft: &Draft) -> Result<Option<Draft>, FetchError> {
-        self.visitor.tick(self.clock.now());
-        self.visitor.look_again();
-        self.until(|visitor| {
-            let draft = visitor.renewed(draft);
-            visitor.still_holds(&draft).map(|holds| holds.then_some(draft))
-        })
     }
 
     /// Hands over a signed order, and waits so long at most for it to take effect.
@@ -415,18 +415,6 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
     let (is_current, has_conflict, has_answer) = (false, false, false);
-    let era = anchor.id.era;
-    Ok(Fetched {
-        charter,
-        seal,
-        state,
-        is_saved,
-        is_newest,
-        is_current,
-        is_at_recovery: false,
-        has_conflict,
-        has_answer,
-        run_epoch,
-        era,
-    })
+    let first = log.first_anchor().clone();
+    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, first })
 }

@@ -89,11 +89,11 @@ impl Destination {
 
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
-        let Fetched { charter, seal, state, era, .. } = fetched;
+        let Fetched { charter, seal, state, first, .. } = fetched;
         let facts = [
             ("run", charter.id().to_string()),
             ("epoch", seal.epoch.to_string()),
-            ("era", era.to_string()),
+            ("era", first.body.id.era.to_string()),
             ("steps", seal.closed.to_string()),
             ("seal_hash", seal.hash().to_string()),
             ("state_root", seal.state_root().to_string()),

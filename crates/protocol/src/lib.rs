@@ -76,6 +76,7 @@ pub use start::{Start, StoredState};
 pub use time::Time;
 pub use transfer::Download;
 pub use visit::{
-    Arrival, Delivery, Draft, Handover, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError, Visitor, Wish,
+    Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
+    Visitor, Wish, warrant_for,
 };
 pub use weight::{Amount, BadWeight, Weight};

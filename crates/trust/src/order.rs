@@ -1,10 +1,12 @@
-//! The organiser's recoveries and rollbacks, as two strings: one to carry to the key, and one to carry back.
+//! The organiser's warrants and orders, as two strings: one to carry to the key, and one to carry back.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Anchor, AnchorBody, Proof, Signature};
+use swarmstep_protocol::{Anchor, AnchorBody, Basis, Signature, Voters, Warrant};
+use swarmstep_tensor::Hash;
 
 use crate::charter::Run;
 use crate::key::signed;
@@ -12,24 +14,78 @@ use crate::text::{self, TextError};
 
 const REQUEST: &str = "request";
 const APPROVAL: &str = "approval";
+/// An order with the most voters and the longest list of ids fits in this.
+const MAX_LETTERS: usize = 24_576;
 
-/// An order that is yet to be signed. Its era is the lowest that will do, and the organiser may choose a higher one.
+/// A warrant or an order that is yet to be given its id and signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Request(pub AnchorBody);
+pub struct Request {
+    /// What the peers in reach knew.
+    pub basis: Basis,
+    /// What is to be signed.
+    pub subject: Subject,
+}
 
-/// The organiser's answer to a [`Request`]. It is short enough to type or paste into a terminal, and it is no secret.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// See [`Request`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Subject {
+    /// It gives nothing up.
+    Warrant(Warrant),
+    /// A forced recovery, or a rollback.
+    Order(Box<AnchorBody>),
+}
+
+/// The organiser's answer to a [`Request`]. It is short enough to paste into a terminal, and it is no secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Approval {
-    pub(crate) era: u64,
-    pub(crate) signature: Signature,
+    /// The order's era, or the warrant's id.
+    id: u64,
+    /// What an order supersedes besides the ids of its request.
+    unseen: BTreeSet<u64>,
+    signature: Signature,
 }
 
 impl Request {
+    /// Who is to vote.
+    pub fn voters(&self) -> Option<&Voters> {
+        match &self.subject {
+            Subject::Warrant(warrant) => Some(&warrant.next),
+            Subject::Order(order) => order.voters.as_ref(),
+        }
+    }
+
+    /// Has it signed under `id`. An order then supersedes the ids that are `listed`, as well as the request's.
+    pub(crate) fn approve(&self, id: u64, listed: &BTreeSet<u64>, sign: impl FnOnce(&Hash) -> Signature) -> Approval {
+        let (mut signature, mut unseen) = (Signature::default(), BTreeSet::new());
+        match &self.subject {
+            Subject::Warrant(warrant) => signature = sign(&Warrant { id, ..warrant.clone() }.digest()),
+            Subject::Order(body) => {
+                let order = Anchor::order(body.in_era(id), &(listed | &self.basis.signed_ids), |digest| {
+                    signature = sign(digest);
+                    signature
+                });
+                unseen = order.signed_ids().filter(|it| *it != id && !self.basis.signed_ids.contains(it)).collect();
+            }
+        }
+        Approval { id, unseen, signature }
+    }
+
     /// The signed order, if the organiser of `run` gave `approval` for this very request.
-    pub fn approved(&self, run: &Run, approval: Approval) -> Option<Anchor> {
-        let body = self.0.in_era(approval.era);
-        let holds = approval.era >= self.0.id.era && signed(&run.organiser.0, &body.hash(), &approval.signature);
-        holds.then(|| Anchor { body: body.into(), proof: Proof::Organiser(approval.signature) })
+    pub fn signed_order(&self, run: &Run, approval: &Approval) -> Option<Anchor> {
+        let Subject::Order(body) = &self.subject else { return None };
+        let (supersedes, mut holds) = (&approval.unseen | &self.basis.signed_ids, false);
+        let order = Anchor::order(body.in_era(approval.id), &supersedes, |digest| {
+            holds = signed(&run.organiser.0, digest, &approval.signature);
+            approval.signature
+        });
+        holds.then_some(order)
+    }
+
+    /// The same for a warrant.
+    pub fn signed_warrant(&self, run: &Run, approval: &Approval) -> Option<Warrant> {
+        let Subject::Warrant(warrant) = &self.subject else { return None };
+        let warrant = Warrant { id: approval.id, signature: approval.signature, ..warrant.clone() };
+        signed(&run.organiser.0, &warrant.digest(), &warrant.signature).then_some(warrant)
     }
 }
 
@@ -37,9 +93,11 @@ impl FromStr for Request {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        Some(text::read::<Self>(REQUEST, text)?)
-            .filter(|request| request.0.is_order())
-            .ok_or(TextError::NotOne(REQUEST))
+        let request: Self = text::read_up_to(MAX_LETTERS, REQUEST, text)?;
+        match &request.subject {
+            Subject::Order(body) if !body.is_order() => Err(TextError::NotOne(REQUEST)),
+            _ => Ok(request),
+        }
     }
 }
 
@@ -53,7 +111,7 @@ impl FromStr for Approval {
     type Err = TextError;
 
     fn from_str(text: &str) -> Result<Self, TextError> {
-        text::read(APPROVAL, text)
+        text::read_up_to(MAX_LETTERS, APPROVAL, text)
     }
 }
 

@@ -1,5 +1,6 @@
-//! The key that signs a run's charter, invitations, revocations and orders. No peer ever needs it.
+//! The key that signs a run's charter, invitations, revocations, warrants and orders. No peer ever needs it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -65,9 +66,9 @@ impl Organiser {
         Revocation::sign(&self.charter.run(), &self.secret, volunteer)
     }
 
-    /// Signs an order in `era`. No two orders may ever have the same.
-    pub fn approve(&self, request: &Request, era: u64) -> Approval {
-        Approval { era, signature: self.secret.sign(&request.0.in_era(era).hash()) }
+    /// Signs a request under `id`, which nothing else may ever have. An order also supersedes the ids that are `listed`.
+    pub fn approve(&self, request: &Request, id: u64, listed: &BTreeSet<u64>) -> Approval {
+        request.approve(id, listed, |digest| self.secret.sign(digest))
     }
 }
 

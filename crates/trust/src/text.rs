@@ -33,7 +33,12 @@ pub(crate) fn write(kind: &str, value: &impl Serialize) -> String {
 
 /// White space is ignored, since mail and chat programs break long lines.
 pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, TextError> {
-    let word: String = text.chars().filter(|letter| !letter.is_whitespace()).take(MAX_LETTERS).collect();
+    read_up_to(MAX_LETTERS, kind, text)
+}
+
+/// The same for a kind that may have so many letters.
+pub(crate) fn read_up_to<T: DeserializeOwned>(most: usize, kind: &'static str, text: &str) -> Result<T, TextError> {
+    let word: String = text.chars().filter(|letter| !letter.is_whitespace()).take(most).collect();
     let letters = word.strip_prefix(&format!("swarmstep_{kind}_")).ok_or(TextError::NotOne(kind))?;
     let bytes = bs58::decode(letters).into_vec().unwrap_or_default();
     let intact = bytes.split_last_chunk::<CHECKSUM_BYTES>().filter(|(body, sum)| Hash::of(body).0.starts_with(*sum));

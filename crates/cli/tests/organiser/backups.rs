@@ -2,18 +2,22 @@
 
 use std::fs;
 use std::process::Command;
-use std::time::{Duration, SystemTime};
 
+use swarmstep_node::disk::state_files;
 use swarmstep_node::office::Office;
-use swarmstep_node::trust::Request;
-use swarmstep_protocol::AnchorBody;
+use swarmstep_node::trust::{Request, Subject};
+use swarmstep_protocol::{AnchorBody, AnchorId, Basis};
 
 use crate::export::swarm;
+use crate::orders::save_beyond;
+use crate::program::eventually;
 use crate::run::{Outcome, RECIPE, Run};
+use crate::trainer::Training;
+use crate::warrants::{friends, wake};
 
-const WARNING: &str = "AN EARLIER ORDER MAY BE UNDONE";
+const WARNING: &str = "has been copied or restored";
 
-fn shell(run: &Run, line: &str) {
+pub fn shell(run: &Run, line: &str) {
     assert!(Command::new("sh").args(["-ec", line]).current_dir(run.path(".")).status().unwrap().success());
 }
 
@@ -26,19 +30,21 @@ fn founded() -> Run {
 /// Asks for an order's signature, on behalf of peers that have every order which the folder lists.
 fn sign(run: &Run, folder: &str, options: &str) -> Outcome {
     let orders = fs::read_to_string(run.path(folder).join("orders")).unwrap_or_default();
-    let era = orders.lines().last().map_or(0, |era| era.parse().unwrap()) + 1;
-    let order = AnchorBody::genesis(Office::open(&run.path(folder)).unwrap().charter().charter()).in_era(era);
-    run.attempt(&format!("sign {} --dir {folder} --yes {options}", Request(order)))
+    let charter = Office::open(&run.path(folder)).unwrap().charter().charter().clone();
+    let signed_ids = orders.lines().map(|era| era.parse().unwrap()).collect();
+    let basis = Basis { run: charter.id(), handover: AnchorId::default(), signed_ids };
+    let request = Request { basis, subject: Subject::Order(AnchorBody::genesis(&charter).in_era(1).into()) };
+    run.attempt(&format!("sign {request} --dir {folder} --yes {options}"))
 }
 
 #[test]
 fn a_restored_folder_promises_nothing_of_peers_that_may_have_missed_an_order_and_signs_only_by_force() {
-    let (run, helpers, trainer, _) = swarm("");
+    let (run, helpers, trainer, _) = friends();
     drop((helpers, trainer));
     shell(&run, "cp -a office backup");
-    let first = run.start("first", "");
-    run.succeed(&format!("recover --dir office --yes --peer {}", first.place));
-    drop(first);
+    let cleo = run.start("cleo", "");
+    run.succeed(&format!("recover --dir office --yes --force --peer {}", cleo.place));
+    drop(cleo);
     shell(&run, "rm -r office; cp -a backup office");
 
     // Two of four meet every quorum, so they can rule out all but an order.
@@ -49,11 +55,11 @@ fn a_restored_folder_promises_nothing_of_peers_that_may_have_missed_an_order_and
         outcome.assert_refused(WARNING);
         assert!(!outcome.said.contains("Nothing that"), "{}", outcome.said);
     }
-    assert!(!run.path("office/orders").exists());
+    assert!(!run.path("office/orders").exists() && !run.path("office/warrants").exists());
 }
 
 #[test]
-fn a_backup_is_noticed_however_it_is_put_back_until_it_has_signed_an_order_that_outranks_the_forgotten() {
+fn a_backup_is_noticed_however_it_is_put_back_until_it_has_signed_an_order() {
     for (back_up, restore) in [
         ("cp -a office backup", "rm -r office; mv backup office"),
         ("cp -a office backup", "cp -a backup/. office"),
@@ -83,69 +89,52 @@ fn a_folder_that_was_renamed_or_is_claimed_signs_as_before() {
     assert!(sign(&run, "moved", "").succeeded);
 }
 
+/// A copy of the folder forces a recovery with Ada alone, who then saves more with two newcomers. The original cannot know
+/// of that, and gives the other voters a rollback.
 #[test]
-#[should_panic(expected = "known issue LOST 16")]
-fn a_folder_that_was_left_behind_knows_that_its_copy_may_have_signed_an_order() {
+fn orders_of_two_folders_that_know_nothing_of_each_other_lose_nothing_until_a_third_names_the_history_to_keep() {
+    let (run, helpers, trainer, steps) = friends();
+    drop((helpers, trainer));
+    shell(&run, "cp -a office copy; rm -r trainer");
+    let ada = run.start("ada", "");
+    run.succeed(&format!("recover --dir copy --yes --force --peer {}", ada.place));
+    let (dan, trainer) = (run.join("dan", &ada, ""), Training::join(&run, &ada));
+    let later = save_beyond(&run, &trainer, steps + 2, &["ada", "dan"]);
+    drop((ada, dan, trainer));
+    let [_cleo, mut ben] = wake(&run, ["ben", "cleo"]);
+    run.succeed(&format!("rollback --to {} --dir office --yes", run.anchor("ben").floor.rank.epoch));
+    let (ours, theirs) = (run.anchor("ada"), run.anchor("ben"));
+    let files = state_files(&run.path("ada")).unwrap();
+
+    let mut ada = run.start("ada", &format!("--peer {}", ben.place));
+    for peer in [&mut ada, &mut ben] {
+        peer.program.says("conflict");
+    }
+    run.attempt("recover --dir office --yes").assert_refused("two histories");
+    let said = run.succeed("export model.safetensors --dir ada");
+    assert!(run.exported_steps() == later && said.contains("two histories"), "{said}");
+    assert_eq!((run.anchor("ada").floor, run.anchor("ben").floor), (ours.floor, theirs.floor));
+    assert!(files.iter().all(|file| file.exists()));
+
+    let said = run.succeed(&format!("recover --dir office --yes --force --peer {}", ada.place));
+    assert!(said.contains("the run has a second history"), "{said}");
+    let era = run.anchor("ada").id.era;
+    assert!(era > ours.id.era.max(theirs.id.era));
+    eventually("one log", || ["ben", "cleo"].iter().all(|name| run.anchor(name).id.era == era).then_some(()));
+    let said = run.succeed("export model.safetensors --dir cleo");
+    assert!(run.exported_steps() == later && !said.contains("two histories"), "{said}");
+}
+
+#[test]
+fn two_copies_of_a_folder_choose_different_eras_above_all_that_they_list() {
     let run = founded();
+    fs::write(run.path("office/orders"), "9000000000\n").unwrap();
     shell(&run, "cp -a office copy");
-    assert!(sign(&run, "copy", "--force").succeeded);
-    assert!(!sign(&run, "office", "").succeeded, "known issue LOST 16: it undoes its copy's order without a word");
-}
-
-/// Whether a backup's first order outranks a forgotten one, which was signed when the clock was so far ahead of now.
-fn outranks_the_forgotten(ahead_seconds: u64) -> bool {
-    let run = founded();
-    shell(&run, "cp -a office backup");
-    assert!(sign(&run, "backup", "--force").succeeded);
-    let era: u64 = fs::read_to_string(run.path("backup/orders")).unwrap().trim().parse().unwrap();
-    era > SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + ahead_seconds
-}
-
-#[test]
-fn a_backup_outranks_its_originals_orders_on_a_clock_that_is_sixty_years_behind() {
-    assert!(outranks_the_forgotten(60 * 365 * 86_400));
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 16")]
-fn a_backup_outranks_another_copys_order_on_a_clock_that_is_an_hour_behind() {
-    assert!(outranks_the_forgotten((1 << 32) + 3600), "known issue LOST 16: two copies go by their clocks");
-}
-
-/// The eras of two orders, which a folder and then its original sign two seconds apart among peers that have the era `known`.
-fn rival_eras(run: &Run, known: u64) -> [u64; 2] {
-    let order = AnchorBody::genesis(Office::open(&run.path("office")).unwrap().charter().charter()).in_era(known + 1);
-    ["copy", "office"].map(|folder| {
-        std::thread::sleep(Duration::from_millis(2100));
-        run.succeed(&format!("sign {} --dir {folder} --yes --force", Request(order.clone())));
-        fs::read_to_string(run.path(folder).join("orders")).unwrap().lines().last().unwrap().parse().unwrap()
-    })
-}
-
-#[test]
-fn once_the_swarm_has_an_order_of_a_copy_the_later_of_two_folders_orders_still_outranks_the_other() {
-    let run = founded();
-    shell(&run, "cp -a office copy");
-    let [known, _] = rival_eras(&run, 0);
-    let [earlier, later] = rival_eras(&run, known);
-    assert!(earlier < later, "{earlier} and then {later}");
-}
-
-#[test]
-fn so_it_does_if_that_order_was_signed_on_a_clock_that_was_an_hour_ahead() {
-    let run = founded();
-    shell(&run, "cp -a office copy");
-    let [earlier, later] = rival_eras(&run, SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + (1 << 32) + 3600);
-    assert!(earlier < later, "{earlier} and then {later}");
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 16")]
-fn so_it_does_if_the_peers_in_reach_have_never_had_an_order_of_the_copy() {
-    let run = founded();
-    shell(&run, "cp -a office copy");
-    let [earlier, later] = rival_eras(&run, 0);
-    assert!(earlier < later, "known issue LOST 16: the copy's lead outranks its original's later order");
+    let eras = ["office", "copy"].map(|folder| {
+        assert!(sign(&run, folder, "--force").succeeded);
+        fs::read_to_string(run.path(folder).join("orders")).unwrap().lines().last().unwrap().parse::<u64>().unwrap()
+    });
+    assert!(eras[0] != eras[1] && eras.iter().all(|&era| era > 9_000_000_000), "{eras:?}");
 }
 
 #[test]

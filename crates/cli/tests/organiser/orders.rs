@@ -1,4 +1,4 @@
-//! Recovering a run whose voters are gone, and rolling one back.
+//! Orders: forcing the recovery of a run whose voters are gone, and rolling one back.
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -7,19 +7,19 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use swarmstep_node::audit::Audit;
-use swarmstep_node::disk::{read_votes, state_files};
+use swarmstep_node::disk::state_files;
 use swarmstep_node::office::Office;
-use swarmstep_node::trust::{Organiser, Request};
+use swarmstep_node::trust::{Organiser, Request, Subject};
 use swarmstep_node::visit::Visit;
 use swarmstep_protocol::{Anchor, AnchorBody, Delivery, Epoch, PastFloor, Wish};
 
 use crate::export::swarm;
-use crate::program::eventually;
-use crate::run::{Helper, Run};
+use crate::program::{PATIENCE, eventually};
+use crate::run::{Helper, Outcome, Run};
 use crate::trainer::Training;
 
 /// Trains until each of these peers knows of a saved checkpoint with more than so many steps, and stops at that.
-fn save_beyond(run: &Run, trainer: &Training, steps: u64, peers: &[&str]) -> u64 {
+pub fn save_beyond(run: &Run, trainer: &Training, steps: u64, peers: &[&str]) -> u64 {
     trainer.until(|seal| seal.closed > steps && seal.closed % 2 == 0 && seal.roster.0.len() >= 3);
     let steps = trainer.seals().last().unwrap().closed;
     peers.iter().for_each(|peer| run.wait_until_saved(peer, steps));
@@ -33,12 +33,46 @@ fn past_floor(run: &Run, trainer: &Training, steps: u64) -> PastFloor {
     run.anchor("first").past[0]
 }
 
-fn name_in_office(run: &Run, peer: &Helper) {
+pub fn name_in_office(run: &Run, peer: &Helper) {
     fs::write(run.path("office/peers"), &peer.place).unwrap();
 }
 
+/// Runs a command until it prints a line with `prompt` in it, and types in the answer to that line.
+pub fn answering(run: &Run, line: &str, prompt: &str, answer: impl FnOnce(&str) -> String) -> Outcome {
+    let mut command = run.command(line);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut said, mut answer) = (String::new(), Some(answer));
+    for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
+        if let Some(answer) = answer.take_if(|_| line.contains(prompt)) {
+            writeln!(child.stdin.take().unwrap(), "{}", answer(&line)).unwrap();
+        }
+        said += &(line + "\n");
+    }
+    let output = child.wait_with_output().unwrap();
+    Outcome { succeeded: output.status.success(), said: said + &String::from_utf8(output.stderr).unwrap() }
+}
+
+/// A visit from a peer's folder, and its request for an order.
+fn request(run: &Run, folder: &str, wish: Wish) -> (Visit, Request) {
+    let mut visit = Visit::begin(&run.path(folder), None, &[], drop).unwrap();
+    visit.verify(wish);
+    let draft = visit.draft().unwrap().unwrap();
+    (visit, Request { basis: draft.basis, subject: Subject::Order(draft.order.into()) })
+}
+
+fn signed(run: &Run, request: &Request) -> Anchor {
+    let office = Office::open(&run.path("office")).unwrap();
+    request.signed_order(&office.charter().run(), &office.approve(request, None).unwrap()).unwrap()
+}
+
+/// Recovers a run by an order although a warrant would do, which no command does.
+pub fn overrule(run: &Run, peer: &str) {
+    let (mut visit, request) = request(run, peer, Wish::Best);
+    assert_eq!(visit.deliver(signed(run, &request), PATIENCE).unwrap(), Delivery::InEffect);
+}
+
 #[test]
-fn a_run_whose_quorum_is_gone_is_recovered_with_its_saved_checkpoint_and_saves_again() {
+fn a_run_with_too_few_voters_for_a_warrant_is_recovered_by_force_with_its_saved_checkpoint_and_saves_again() {
     let (run, [first, ada, ben], trainer, steps) = swarm("");
     name_in_office(&run, &ada);
     run.attempt("recover --dir office --yes").assert_refused("needs no recovery");
@@ -48,9 +82,10 @@ fn a_run_whose_quorum_is_gone_is_recovered_with_its_saved_checkpoint_and_saves_a
     let _cleo = run.join("cleo", &ada, "");
     name_in_office(&run, &ada);
 
-    run.attempt("recover --dir office").assert_refused("nothing was signed");
+    run.attempt("recover --dir office --yes").assert_refused("too few voters");
+    run.attempt("recover --dir office --force").assert_refused("nothing was signed");
     assert!(run.anchor("ada").id.era == 0 && !run.path("office/orders").exists());
-    let said = run.succeed("recover --dir office --yes");
+    let said = run.succeed("recover --dir office --yes --force");
     assert!(said.contains("LATER CHECKPOINTS MAY HAVE BEEN SAVED") && said.contains("In effect"), "{said}");
     assert!(!said.contains("Nothing that") && !said.contains("ARE GIVEN UP"), "{said}");
     assert!(said.contains("lost their votes: ben, organiser, trainer."), "{said}");
@@ -181,23 +216,20 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
     let (run, _helpers, trainer, steps) = swarm("");
     let target = past_floor(&run, &trainer, steps);
     let roll_back = |answer: &dyn Fn(&str) -> String| {
-        let mut command = run.command(&format!("rollback --to {} --dir ada --offline", target.epoch));
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
-        let request = lines.find(|line| line.starts_with("swarmstep_request_")).unwrap();
-        writeln!(child.stdin.take().unwrap(), "{}", answer(&request)).unwrap();
-        lines.for_each(drop);
-        child.wait().unwrap().success()
+        let rollback = format!("rollback --to {} --dir ada --offline", target.epoch);
+        answering(&run, &rollback, "swarmstep_request_", answer).succeeded
     };
     let sign =
         |request: &str| run.succeed(&format!("sign {request} --dir office --yes")).lines().last().unwrap().into();
     assert!(!roll_back(&|request| {
-        let Request(order) = request.parse().unwrap();
-        sign(&Request(AnchorBody { reached: Epoch(1000), ..order }).to_string())
+        let mut request: Request = request.parse().unwrap();
+        let Subject::Order(order) = &mut request.subject else { panic!("a rollback is an order") };
+        order.reached = Epoch(1000);
+        sign(&request.to_string())
     }));
     assert_eq!(run.anchor("ada").id.era, 0);
 
-    // The swarm has never seen this order, and the clock is far behind it.
+    // The swarm has never seen this order.
     fs::write(run.path("office/orders"), "9000000000\n").unwrap();
     assert!(roll_back(&|request| {
         // The checkpoint outlasts the wait for the key, although the anchors let go of it.
@@ -210,7 +242,7 @@ fn a_key_that_is_offline_signs_a_request_and_its_approval_is_good_for_no_other()
         sign(&format!("{request} --force"))
     }));
     let era: u64 = fs::read_to_string(run.path("office/orders")).unwrap().lines().last().unwrap().parse().unwrap();
-    assert!((9_000_000_001..=9_000_004_096).contains(&era), "{era}");
+    assert!((9_000_000_001..=9_000_000_000 + (1 << 32)).contains(&era), "{era}");
     trainer.until(|seal| seal.eras.rollback == era);
     assert!(trainer.seals().last().unwrap().closed <= target.closed + 1);
 }
@@ -220,23 +252,20 @@ fn peers_take_no_order_that_is_forged_or_older_than_one_that_they_have() {
     let (run, [first, ..], trainer, steps) = &swarm("");
     let target = past_floor(run, trainer, *steps);
     name_in_office(run, first);
-    let invitation = Office::open(&run.path("office")).unwrap().own_invitation(&[]).unwrap();
-    let mut visit = Visit::begin(&run.path("office"), Some(invitation), &[], drop).unwrap();
-    visit.verify(Wish::Epoch(target.epoch));
-    let request = Request(visit.draft().unwrap().unwrap().order);
+    let (mut visit, request) = request(run, "ada", Wish::Epoch(target.epoch));
     let patience = Duration::from_secs(8);
 
     let forger = Organiser::new(visit.charter().charter().clone());
-    let forged = request.approved(&forger.charter().run(), forger.approve(&request, 1)).unwrap();
+    let forged = request.signed_order(&forger.charter().run(), &forger.approve(&request, 1, &[].into())).unwrap();
     assert!(matches!(visit.deliver(forged, patience).unwrap(), Delivery::Pending { taken: 0, .. }));
-    let approval = Office::open(&run.path("office")).unwrap().approve(&request).unwrap();
-    let stale = request.approved(&visit.charter().run(), approval).unwrap();
+    let stale = signed(run, &request);
     let altered = Anchor { body: stale.body.in_era(u64::MAX).into(), ..stale.clone() };
     assert!(matches!(visit.deliver(altered, patience).unwrap(), Delivery::Pending { taken: 0, .. }));
     assert_eq!(run.anchor("first").id.era, 0);
     drop(visit);
 
     let floor = run.anchor("first").floor;
+    // The peers have missed the last order, so this takes another.
     run.succeed("recover --dir office --yes --force");
     let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
     assert_eq!(visit.deliver(stale, patience).unwrap(), Delivery::Outranked);
@@ -252,12 +281,16 @@ fn an_order_that_the_peers_in_reach_have_missed_is_undone_only_by_force() {
     name_in_office(&run, &first);
     let floor = run.anchor("first").floor.rank.epoch;
     fs::write(run.path("office/orders"), "1\n").unwrap();
-    for command in ["recover".into(), format!("rollback --to {floor}")] {
+    let refusals = [("recover".into(), "give up saved work"), (format!("rollback --to {floor}"), "ORDER IS UNDONE")];
+    let _ada = run.start("ada", &format!("--peer {}", first.place));
+    for (command, refusal) in refusals {
         let outcome = run.attempt(&format!("{command} --dir office --yes"));
-        outcome.assert_refused("AN EARLIER ORDER IS UNDONE");
+        outcome.assert_refused(refusal);
+        outcome.assert_refused("the last order that this key signed");
         assert!(!outcome.said.contains("Nothing that"), "{}", outcome.said);
     }
     assert_eq!(fs::read(run.path("office/orders")).unwrap(), b"1\n");
+    assert!(!run.path("office/warrants").exists());
 }
 
 #[test]
@@ -272,15 +305,13 @@ fn no_order_names_a_voter_whom_the_folder_has_revoked_though_no_peer_in_reach_ha
         run.attempt(&format!("{command} --dir office --yes --force")).assert_refused("no peer has answered");
     }
     // Without the key's folder, nothing tells the visitor.
-    let mut visit = Visit::begin(&run.path("ben"), None, &[], drop).unwrap();
-    visit.verify(Wish::Best);
-    let request = Request(visit.draft().unwrap().unwrap().order);
+    let (_visit, request) = request(&run, "ben", Wish::Best);
     run.attempt(&format!("sign {request} --dir office --yes --force")).assert_refused("\"ben\" as a voter");
-    assert!(Office::open(&run.path("office")).unwrap().approve(&request).is_err());
+    assert!(Office::open(&run.path("office")).unwrap().approve(&request, None).is_err());
     assert!(!run.path("office/orders").exists());
 
     let ada = run.start("ada", "");
-    let said = run.succeed(&format!("recover --dir office --yes --peer {} --peer {}", ben.place, ada.place));
+    let said = run.succeed(&format!("recover --dir office --yes --force --peer {} --peer {}", ben.place, ada.place));
     assert!(said.contains("The new voters: ada."), "{said}");
 }
 
@@ -332,29 +363,11 @@ fn a_checkpoint_that_was_given_up_is_not_called_saved_by_a_disk_that_has_the_ord
 }
 
 #[test]
-fn a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer() {
-    let (run, [first, ..], trainer, steps) = &swarm("");
-    name_in_office(run, first);
-    let mut command = run.command("recover --dir office --force");
-    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
-    assert!(lines.any(|line| line.contains("The new voters")));
-    let saved = save_beyond(run, trainer, steps + 4, &["first", "ada", "ben"]);
-    writeln!(child.stdin.take().unwrap(), "yes").unwrap();
-    assert!(child.wait().unwrap().success());
-    let order = || read_votes(&run.path("first")).ok()?.1.into_iter().find(|anchor| anchor.body.is_order());
-    assert_eq!(eventually("the order", order).body.floor.rank.closed, saved);
-}
-
-#[test]
 fn what_is_saved_while_a_forced_recovery_is_on_its_way_stays_in_exports_and_on_disks() {
     let (run, [first, _ada, ben], trainer, steps) = swarm("");
     name_in_office(&run, &first);
-    let mut visit = Visit::begin(&run.path("ada"), None, &[], drop).unwrap();
-    visit.verify(Wish::Best);
-    let request = Request(visit.draft().unwrap().unwrap().order);
-    let approval = Office::open(&run.path("office")).unwrap().approve(&request).unwrap();
-    let order = request.approved(&visit.charter().run(), approval).unwrap();
+    let (visit, request) = request(&run, "ada", Wish::Best);
+    let order = signed(&run, &request);
     let id = order.body.id;
     drop(visit);
     let later = save_beyond(&run, &trainer, steps + 4, &["first", "ada", "ben"]);
@@ -401,7 +414,7 @@ fn a_recoverys_floor_replaces_a_later_export_only_by_force_though_nobody_remembe
     let ada = run.start("ada", "");
     let _cleo = run.join("cleo", &ada, "");
     name_in_office(&run, &ada);
-    run.succeed("recover --dir office --yes");
+    run.succeed("recover --dir office --yes --force");
 
     run.attempt("export model.safetensors --dir ada").assert_refused("which is later than");
     assert_eq!(run.exported_steps(), later);
@@ -410,7 +423,6 @@ fn a_recoverys_floor_replaces_a_later_export_only_by_force_though_nobody_remembe
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 18")]
 fn a_recoverys_floor_replaces_a_later_export_that_a_rollback_has_undone() {
     let (run, [first, _ada, _ben], trainer, steps) = swarm("");
     let past = past_floor(&run, &trainer, steps);
@@ -418,10 +430,10 @@ fn a_recoverys_floor_replaces_a_later_export_that_a_rollback_has_undone() {
     drop(trainer);
     name_in_office(&run, &first);
     run.succeed(&format!("rollback --to {} --dir office --yes", past.epoch));
-    run.succeed("recover --dir office --yes --force");
+    overrule(&run, "first");
 
-    run.attempt("export model.safetensors --dir first");
-    assert!(run.exported_steps() == past.closed, "known issue LOST 18: it takes --force");
+    run.succeed("export model.safetensors --dir first");
+    assert_eq!(run.exported_steps(), past.closed);
 }
 
 #[test]
@@ -430,7 +442,7 @@ fn a_rollback_that_is_run_again_tells_of_the_first_though_its_checkpoint_is_gone
     name_in_office(run, first);
     let rollback = format!("rollback --to {} --dir office --yes", run.anchor("first").floor.rank.epoch);
     run.succeed(&rollback);
-    run.succeed("recover --dir office --yes --force");
+    overrule(run, "first");
     run.attempt(&rollback).assert_refused("MAY ALREADY HAVE BEEN ROLLED BACK");
 
     // The oldest is never dropped, so this takes a later one.

@@ -1,5 +1,6 @@
 //! What becomes of the voters when some of them are revoked.
 
+use nix::sys::signal::Signal;
 use swarmstep_node::disk::read_votes;
 
 use crate::program::eventually;
@@ -40,19 +41,30 @@ fn two_of_five_voters_can_be_revoked_in_a_row() {
     assert!(said.iter().all(|said| said.contains("No voter is revoked")), "{said:?}");
 }
 
-#[test]
-fn revoke_says_so_if_it_has_ended_the_saving() {
-    let (run, _helpers) = swarm(&["ben"]);
-    let said = run.succeed("revoke ben --dir office");
-    assert!(said.contains("Revoked.") && said.contains("NOTHING MORE IS SAVED") && said.contains("recover"), "{said}");
+/// Ada and Ben, once the first peer has gone for good and they are the only voters.
+fn pair() -> (Run, Vec<Helper>) {
+    let (run, mut helpers) = swarm(&["ada", "ben"]);
+    std::fs::write(run.path("office/peers"), &helpers[0].place).unwrap();
+    let first = helpers.pop().unwrap();
+    first.program.signal(Signal::SIGTERM);
+    eventually("two voters", || voters_known_to(&run, "ada").filter(|&voters| voters == 2));
+    (run, helpers)
 }
 
 #[test]
-fn a_copy_of_the_folder_says_only_that_the_saving_may_have_ended() {
-    let (run, _helpers) = swarm(&["ben"]);
+fn the_other_goes_on_when_one_of_two_voters_is_revoked() {
+    let (run, _helpers) = pair();
+    let said = run.succeed("revoke ben --dir office");
+    assert!(said.contains("signed a warrant") && said.contains("No voter is revoked now. The run has 1."), "{said}");
+    assert_eq!((voters_known_to(&run, "ada"), run.anchor("ada").id.era), (Some(1), 0));
+}
+
+#[test]
+fn a_copy_of_the_folder_signs_no_warrant_and_says_that_the_saving_may_have_ended() {
+    let (run, _helpers) = pair();
     copy_office(&run);
     let said = run.succeed("revoke ben --dir copy");
-    assert!(said.contains("THE SAVING MAY HAVE ENDED") && !said.contains("NOTHING"), "{said}");
+    assert!(said.contains("THE SAVING MAY HAVE ENDED") && !run.path("copy/warrants").exists(), "{said}");
 }
 
 #[test]
@@ -67,11 +79,10 @@ fn revoke_says_that_the_saving_may_have_ended_if_no_voter_can_confirm_the_list()
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 32")]
 fn the_others_go_on_when_one_of_three_voters_is_revoked() {
     let (run, _helpers) = swarm(&["ada", "ben"]);
     let said = run.succeed("revoke ben --dir office");
-    assert!(!said.contains("NOTHING MORE IS SAVED"), "known issue HANG 32: {said}");
+    assert!(said.contains("No voter is revoked"), "{said}");
     eventually("two voters", || voters(&run).filter(|&voters| voters == 2));
 }
 
@@ -119,8 +130,7 @@ fn nor_from_a_copy_of_the_folder_that_is_older_than_the_recovery() {
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 32")]
 fn nor_from_the_original_if_a_copy_has_signed_the_recovery() {
     let said = revoke_after_missed_recovery("copy", "office");
-    assert!(!said.contains("No voter is revoked"), "known issue HANG 32: {said}");
+    assert!(!said.contains("No voter is revoked"), "{said}");
 }

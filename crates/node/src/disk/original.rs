@@ -19,7 +19,7 @@ pub(crate) const ORIGINAL_FILE: &str = "original";
 /// What a folder is sure of. A copy is sure of nothing.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Certainty {
-    /// The key has signed no order in a later era.
+    /// The key has signed no order in a later era, and no warrant with a higher id.
     pub last_era: Option<u64>,
     /// Whether every invitation and revocation is in the list of volunteers.
     pub has_all_volunteers: bool,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::log::Warrant;
+use super::log::{MAX_SUPERSEDED, Warrant};
 use super::nonces::{MAX_NONCES, Nonce};
 use super::trail::Trail;
 use super::voters::{FileId, HOLDERS, InvitationId, Voter, Voters};
@@ -29,7 +29,7 @@ const MAX_LEAD: u64 = 2 * (MAX_UNANCHORED + MAX_SKIPPED);
 /// One for each level, and the oldest.
 const MAX_PAST: usize = u64::BITS as usize + 2;
 
-/// An anchor's place in the log. Any anchor of a later era outranks all of an earlier one.
+/// An anchor's place in the log. Eras order the anchors of one log, and say nothing of two that conflict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AnchorId {
     /// 0 until the organiser's first order, and higher with each.
@@ -367,7 +367,7 @@ fn with_levels(past: &[PastFloor]) -> impl Iterator<Item = (u32, PastFloor)> {
 pub enum Proof {
     /// It is the charter's.
     Charter,
-    /// The organiser has signed its hash.
+    /// The organiser has signed its hash. Orders were given so up to format 4, and list nothing that they supersede.
     Organiser(Signature),
     /// A quorum has precommitted it.
     Votes(Certificate),
@@ -379,6 +379,14 @@ pub enum Proof {
     Warranted(Certificate, Box<Warrant>),
     /// None: this is how a peer stores a warrant for the voters that the handover names. It is never sent.
     Warrant(Box<Warrant>),
+    /// The organiser has signed it together with what it supersedes. See [`Anchor::order`].
+    Order {
+        /// The eras of earlier orders, and the ids of earlier warrants.
+        #[serde(deserialize_with = "bounded::list::<MAX_SUPERSEDED, _, _, _>")]
+        supersedes: Arc<[u64]>,
+        /// The organiser's.
+        signature: Signature,
+    },
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.

@@ -1,5 +1,6 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
+mod orders;
 mod shortcut;
 mod warrant;
 
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+pub(crate) use self::orders::{MAX_ORDERS_SHOWN, MAX_SUPERSEDED};
 pub(crate) use self::shortcut::MAX_EARLIER_SENT;
 pub use self::warrant::{Warrant, WarrantError};
 use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
@@ -69,6 +71,8 @@ pub struct AnchorLog {
     saved: Option<Checkpoint>,
     /// What the newest anchor said when the last order came.
     overruled: Option<Arc<AnchorBody>>,
+    /// The orders and warrants of other logs that it has been shown since its start.
+    rivals: Vec<Anchor>,
 }
 
 impl AnchorLog {
@@ -92,6 +96,7 @@ impl AnchorLog {
             made_at: None,
             saved: None,
             overruled: None,
+            rivals: Vec::new(),
         }
     }
 
@@ -108,6 +113,16 @@ impl AnchorLog {
     /// The first anchor of this era: the organiser's last order, or else the charter's.
     pub(crate) fn first(&self) -> &AnchorBody {
         &self.handovers[0].body
+    }
+
+    /// The same with its proof.
+    pub fn first_anchor(&self) -> &Anchor {
+        &self.handovers[0]
+    }
+
+    /// The place of the last anchor that named voters.
+    pub(crate) fn handover_id(&self) -> AnchorId {
+        self.handovers[self.handovers.len() - 1].body.id
     }
 
     /// The anchor that was the newest when the last order came. It is not stored, so after a start it may be an older one.
@@ -154,6 +169,11 @@ impl AnchorLog {
         if anchor.is_shortcut() {
             return self.accept_shortcut(anchor, verifier);
         }
+        if self.is_rival(&anchor) {
+            self.is_by_organiser(&anchor, verifier).then_some(()).ok_or(AnchorError::Unsigned)?;
+            self.keep_rival(anchor);
+            return Err(AnchorError::Conflicting);
+        }
         if anchor.body.id <= self.id() || !self.is_linked(&anchor.body) {
             return self.compare(&anchor, verifier).map(|()| false);
         }
@@ -165,7 +185,7 @@ impl AnchorLog {
     fn check_signed(&self, anchor: &Anchor, voters: &Voters, verifier: &dyn Verifier) -> Result<(), AnchorError> {
         let are_genuine = |votes: &Certificate| votes.is_signed(Phase::Precommit, anchor.body.hash(), voters, verifier);
         let signed = match (&anchor.proof, anchor.body.is_order()) {
-            (Proof::Organiser(signature), true) => verifier.verify(&self.organiser, &anchor.body.hash(), signature),
+            (_, true) => self.is_by_organiser(anchor, verifier),
             (Proof::Votes(votes), false) => self.is_quorum(voters, votes.marks(voters)) && are_genuine(votes),
             (Proof::Warranted(votes, warrant), false) => {
                 warrant.handover == anchor.body.handover
@@ -219,6 +239,9 @@ impl AnchorLog {
 
     /// The anchor of this log that shows the conflict to a peer that has the [conflicting](AnchorError::Conflicting) one.
     pub(crate) fn rival_of(&self, theirs: &AnchorBody) -> &Anchor {
+        if let Some(ours) = self.last_by_organiser().filter(|_| theirs.id.era > self.id().era) {
+            return ours;
+        }
         let next = self.place_of(theirs.handover).map_or(0, |at| at + 1);
         self.handovers.get(next).unwrap_or(&self.newest)
     }
@@ -252,6 +275,7 @@ impl AnchorLog {
     fn push(&mut self, anchor: Anchor) {
         if anchor.body.is_order() {
             self.handovers.clear();
+            self.forget_rivals_superseded_by(&anchor);
             (self.has_gap, self.shortcut) = (false, None);
             self.overruled = Some(self.newest.body.clone());
             self.saved.take_if(|saved| !anchor.body.keeps(saved));

@@ -30,13 +30,15 @@ mod witnesses;
 
 use std::sync::Arc;
 
-pub(crate) use self::absent::{SHORT_GRACE, is_away, is_far_behind, may_have_more};
+pub(crate) use self::absent::{MAX_SETBACK, SHORT_GRACE, is_away, is_far_behind, may_have_more};
 pub use self::body::{Anchor, AnchorBody, AnchorId, Order, PastFloor, Proof, Tier};
 use self::file::FileWriter;
 pub use self::file::VoteFile;
 use self::follower::Follower;
 use self::leader::Leader;
-pub(crate) use self::log::{ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT};
+pub(crate) use self::log::{
+    ANCHOR_DELAY, ANCHOR_EVERY, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_ORDERS_SHOWN, MAX_SUPERSEDED,
+};
 pub use self::log::{AnchorError, AnchorLog, Warrant, WarrantError};
 pub(crate) use self::nonces::Challenge;
 pub use self::nonces::Nonce;
@@ -53,7 +55,7 @@ use crate::action::JobId;
 use crate::branch::{Checkpoint, Rank};
 use crate::checkpoints::{Checkpoints, Records};
 use crate::context::Context;
-use crate::ids::PeerId;
+use crate::ids::{PeerId, PeerKey};
 use crate::message::{Call, Report, Resigned};
 use crate::plan::Plan;
 use crate::replica::Replica;
@@ -195,14 +197,10 @@ impl Anchoring {
             && !self.follower.may_leave()
     }
 
-    /// Those who report to this peer as their leader and are willing to vote, each as it is now. With those who differ from
-    /// the list of voters, or are not in it, comes the proof of their invitations.
-    #[allow(dead_code)]
-    pub fn reporters(&self, cx: &Context) -> Vec<(Voter, Vec<u8>)> {
-        self.leader
-            .willing(cx)
-            .map(|(voter, it)| (voter, it.consent.iter().flat_map(|it| it.pass.clone()).collect()))
-            .collect()
+    /// The voters who report to this peer as their leader, have their vote files, and have not resigned.
+    pub fn reporting_voters(&self, cx: &Context) -> Vec<PeerKey> {
+        let is_listed = |voter: &Voter| cx.anchors.voters().get(&voter.peer).is_some_and(|it| it.file == voter.file);
+        self.leader.willing(cx).map(|(voter, _)| voter).filter(is_listed).map(|voter| voter.peer).collect()
     }
 
     /// Those who report to this peer as their leader.

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use crate::anchor::{Anchor, AnchorId, MAX_ANCHORS_SENT, Tier, Voter};
+use crate::anchor::{Anchor, AnchorId, MAX_ANCHORS_SENT, MAX_ORDERS_SHOWN, MAX_VOTERS, Tier, Voter, Warrant};
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
 use crate::chain::MAX_SENT;
-use crate::ids::Epoch;
+use crate::ids::{Epoch, PeerKey};
 use crate::seal::UncheckedSeal;
 use crate::time::Millis;
 
@@ -22,6 +22,8 @@ pub enum Visit {
         anchor: AnchorId,
         /// Whether it wants any addresses that the peer knows, and not just the holders'.
         widely: bool,
+        /// Whether it wants the peer's orders and warrants.
+        orders: bool,
     },
     /// What a peer has, and who else may have something.
     Catalogue(Box<Catalogue>),
@@ -52,6 +54,12 @@ pub struct Catalogue {
     /// Those after the visitor's newest, oldest first.
     #[serde(deserialize_with = "bounded::list::<MAX_ANCHORS_SENT, _, _, _>")]
     pub anchors: Vec<Anchor>,
+    /// If they were asked for, what an order would have to supersede: in its own log, and in those that conflict with that.
+    #[serde(deserialize_with = "bounded::list::<MAX_ORDERS_SHOWN, _, _, _>")]
+    pub orders: Vec<Anchor>,
+    /// Likewise, the newest warrants for its voters.
+    #[serde(deserialize_with = "bounded::list::<MAX_ORDERS_SHOWN, _, _, _>")]
+    pub warrants: Vec<Warrant>,
     /// What it says of itself.
     pub holdings: Holdings,
     /// Where the holders of checkpoints listen, and some others.
@@ -83,4 +91,7 @@ pub struct Holdings {
     pub peers: u32,
     /// What an order would have to say to make it a voter, with its proof of its invitation.
     pub voter: Option<(Voter, Vec<u8>)>,
+    /// The voters who report to it as their leader, and have their vote files. Most voters cannot be dialled.
+    #[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")]
+    pub reporters: Vec<PeerKey>,
 }

@@ -123,13 +123,12 @@ impl Peer {
 
     /// Whether it has lately refused the anchors of this peer, whose newest is `theirs`. An order may have mended that.
     pub(super) fn has_refused(&self, peer: PeerId, theirs: AnchorId) -> bool {
-        let is_recent = self.refused_logs.get(&peer).is_some_and(|&at| self.cx.now - at < REFUSED_FOR);
-        is_recent && theirs.era == self.cx.anchors.id().era
+        self.refused_logs.get(&peer).is_some_and(|&(at, era)| self.cx.now - at < REFUSED_FOR && theirs.era == era)
     }
 
-    fn refuse_log(&mut self, peer: PeerId, error: AnchorError) {
-        self.refused_logs.retain(|_, at| self.cx.now - *at < REFUSED_FOR);
-        self.refused_logs.insert(peer, self.cx.now);
+    fn refuse_log(&mut self, peer: PeerId, era: u64, error: AnchorError) {
+        self.refused_logs.retain(|_, (at, _)| self.cx.now - *at < REFUSED_FOR);
+        self.refused_logs.insert(peer, (self.cx.now, era));
         if error == AnchorError::Conflicting && !std::mem::replace(&mut self.has_conflict, true) {
             self.cx.note(Note::Conflict(peer));
         } else {
@@ -194,6 +193,7 @@ impl Peer {
             (self.asked_anchors_at, self.has_conflict) = (None, false);
             if self.cx.anchors.id().era > before.era {
                 self.cx.witnesses.on_order();
+                self.refused_logs.clear();
             }
             self.anchoring.on_new_anchor(&mut self.cx);
             self.pass_on(from, before);
@@ -210,7 +210,7 @@ impl Peer {
             Err((AnchorError::Unlinked, _)) if after > before => self.ask_for_anchors(from.into(), last),
             Err((AnchorError::Unlinked, _)) => match self.cx.anchors.further_back(after) {
                 Some(earlier) => self.cx.send_anchoring(from.into(), AnchorMessage::Ask(earlier)),
-                None => self.refuse_log(from, AnchorError::Unlinked),
+                None => self.refuse_log(from, last.era, AnchorError::Unlinked),
             },
             Err((error, theirs)) => {
                 // The peer whose log is longer asks for nothing, and would never know.
@@ -219,7 +219,7 @@ impl Peer {
                     let news = News { anchors, after: AnchorId::default(), age: None };
                     self.cx.send_anchoring(from.into(), AnchorMessage::News(news));
                 }
-                self.refuse_log(from, error);
+                self.refuse_log(from, last.era, error);
             }
         }
     }

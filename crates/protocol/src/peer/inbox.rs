@@ -77,7 +77,10 @@ impl Peer {
                 let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
                 let (replica, checkpoints, lobby) = (&self.replica, &self.checkpoints, &self.lobby);
                 let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
-                let host = Host { replica, checkpoints, lobby, plan, voter, has_open_vote };
+                // One that cannot write its votes would hold up a warrant that named it.
+                let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
+                let reporters = self.anchoring.reporting_voters(cx);
+                let host = Host { replica, checkpoints, lobby, plan, voter, has_open_vote, reporters };
                 self.lender.on_visit(cx, &host, from, *visit);
             }
             (Message::OfferCheckpoint(checkpoint), None) => {

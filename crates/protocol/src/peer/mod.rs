@@ -68,7 +68,7 @@ pub struct Peer {
     asked_anchors_at: Option<Time>,
     has_conflict: bool,
     /// The peers whose anchors it has refused, and when.
-    refused_logs: BTreeMap<PeerId, Time>,
+    refused_logs: BTreeMap<PeerId, (Time, u64)>,
     filling: Filling,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,

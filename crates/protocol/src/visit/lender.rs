@@ -9,12 +9,12 @@ use rand::seq::IteratorRandom;
 use swarmstep_tensor::Hash;
 
 use crate::action::{JobId, Work};
-use crate::anchor::Voter;
+use crate::anchor::{MAX_ORDERS_SHOWN, Voter};
 use crate::branch::Rank;
 use crate::chain::MAX_SENT;
 use crate::checkpoints::Checkpoints;
 use crate::context::Context;
-use crate::ids::PeerId;
+use crate::ids::{PeerId, PeerKey};
 use crate::lobby::Lobby;
 use crate::message::{Borrow, Catalogue, Holdings, Label, Message, Visit};
 use crate::note::Refusal;
@@ -71,15 +71,21 @@ pub(crate) struct Host<'a> {
     pub plan: &'a Plan,
     pub voter: Option<Voter>,
     pub has_open_vote: bool,
+    /// See [`Holdings::reporters`].
+    pub reporters: Vec<PeerKey>,
 }
 
 impl Lender {
     /// A peer answers even while it waits after a start, since a visitor goes by the anchors and not by its word.
     pub fn on_visit(&mut self, cx: &mut Context, host: &Host, from: PeerId, visit: Visit) {
         match visit {
-            Visit::Inquire { anchor, widely } => {
+            Visit::Inquire { anchor, widely, orders } => {
                 let (anchors, holdings) = (cx.anchors.news_for(anchor), host.holdings(cx));
-                let catalogue = Catalogue { anchors, holdings, addresses: host.addresses(cx, widely) };
+                let warrants = cx.anchors.warrants().iter().rev().take(MAX_ORDERS_SHOWN).filter(|_| orders);
+                let warrants = warrants.cloned().collect();
+                let orders = if orders { cx.anchors.orders_to_show() } else { Vec::new() };
+                let catalogue =
+                    Catalogue { anchors, orders, warrants, holdings, addresses: host.addresses(cx, widely) };
                 say(cx, from, Visit::Catalogue(Box::new(catalogue)));
             }
             Visit::Borrow(borrow) => _ = self.lend(cx, host, from, borrow),
@@ -218,12 +224,13 @@ impl Host<'_> {
             has_open_vote: self.has_open_vote,
             saved: cx.anchors.saved(),
             held: self.replica.position().map(|seal| cx.anchors.merit(seal)),
-            is_reading: self.checkpoints.is_reading(),
+            is_reading: self.checkpoints.is_reading() && self.checkpoints.awaits_file().is_none(),
             stored: self.checkpoints.on_disk().rev().take(MAX_STORED).collect(),
             mark: self.replica.mark.epoch(),
             peers: self.plan.roster.0.len() as u32,
             // It casts no vote until its read has ended, so an order that named it might make no anchor.
             voter: self.voter.filter(|_| !self.checkpoints.has_hung()).map(|voter| (voter, cx.passes.own())),
+            reporters: self.reporters.clone(),
         }
     }
 

@@ -13,5 +13,5 @@ mod visitor;
 mod wish;
 
 pub(crate) use lender::{Host, Lender};
-pub use visitor::{Delivery, Draft, Handover, Quorum, Repeat, Stakes, Visitor};
+pub use visitor::{Basis, Delivery, Draft, Handover, NoWarrant, Quorum, Repeat, Stakes, Visitor, warrant_for};
 pub use wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};

@@ -8,7 +8,9 @@ use std::time::Duration;
 use super::lender::{MAX_ADDRESSES, MAX_STORED};
 use super::wish::Arrival;
 use crate::action::Action;
-use crate::anchor::{ANCHOR_DELAY, ANCHOR_EVERY, AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter};
+use crate::anchor::{
+    ANCHOR_DELAY, ANCHOR_EVERY, Anchor, AnchorError, AnchorId, AnchorLog, MAX_ANCHORS_SENT, Tier, Voter,
+};
 use crate::branch::Rank;
 use crate::ids::{Contact, Epoch, PeerId, PeerKey};
 use crate::keys::{Passes, Verifier};
@@ -36,10 +38,6 @@ struct Source {
     address: Option<SocketAddr>,
     heard: Time,
     holdings: Option<Holdings>,
-    /// Whether those named an older anchor than the visitor had when it asked.
-    was_behind: bool,
-    /// The visitor's newest anchor when it last asked.
-    known_when_asked: AnchorId,
     /// Whether its newest anchor has been compared with the visitor's log, and until then what is being asked for.
     is_compared: bool,
     ask_after: Option<AnchorId>,
@@ -75,6 +73,8 @@ pub(super) struct Survey {
     liars: BTreeSet<PeerKey>,
     /// Whether a peer has shown a genuine anchor that conflicts with the log. Neither is then known to be the newest.
     pub has_conflict: bool,
+    /// The genuine orders, and anchors made under warrants, that the peers have shown of any log.
+    shown: Vec<Anchor>,
     /// The newest checkpoint that each peer has called saved, after its era. It stays when the peer goes.
     claims: BTreeMap<PeerKey, (u64, Rank)>,
     /// When it was first ticked. Checking a long log from the disk comes before that.
@@ -103,6 +103,7 @@ impl Survey {
             sources: BTreeMap::new(),
             liars: BTreeSet::new(),
             has_conflict: false,
+            shown: Vec::new(),
             claims: BTreeMap::new(),
             began: None,
             long_log: None,
@@ -122,11 +123,6 @@ impl Survey {
         self.holdings().filter(|(peer, _)| self.sources[peer].has_answered)
     }
 
-    /// What those peers have whose anchor was no older than the visitor's when they were last asked.
-    pub fn informed(&self) -> impl Iterator<Item = &Holdings> {
-        self.answers().filter(|(peer, _)| !self.sources[peer].was_behind).map(|(_, holdings)| holdings)
-    }
-
     /// Those who say that they have a state.
     pub fn holders_of(&self, state: Rank) -> impl Iterator<Item = PeerId> {
         let has = move |it: &Holdings| it.held.is_some_and(|(_, held)| held == state) || it.stored.contains(&state);
@@ -140,6 +136,20 @@ impl Survey {
             let invitation = self.passes.invitation(&peer.key, pass)?;
             Some(Voter { peer: peer.key, file: voter.file, invitation })
         })
+    }
+
+    /// The same peers, and the voters who report to a leader in reach.
+    pub fn present(&self) -> Vec<Voter> {
+        let (voters, handover) = (self.anchors.voters(), self.anchors.handover_id());
+        let leaders = self.answers().filter(|(_, it)| (handover..=self.anchors.id()).contains(&it.anchor));
+        let reporters = leaders.flat_map(|(_, it)| &it.reporters).filter_map(|peer| voters.get(peer).copied());
+        let all = reporters.filter(|voter| !self.passes.knows_revoked(voter.invitation)).chain(self.candidates());
+        BTreeMap::from_iter(all.map(|voter| (voter.peer, voter))).into_values().collect()
+    }
+
+    /// The ids of all the orders and warrants that it has been shown, and of those that they supersede.
+    pub fn signed_ids(&self) -> BTreeSet<u64> {
+        self.shown.iter().flat_map(Anchor::signed_ids).chain(self.anchors.signed_ids()).collect()
     }
 
     /// How many of the voters have invitations that are known to be revoked.
@@ -195,8 +205,8 @@ impl Survey {
             .collect()
     }
 
-    /// Whether the newest anchor's floor is the last that these voters have made. So it is if every quorum has a member
-    /// who has answered, remembers its votes, and has cast none for another floor or for other voters.
+    /// Whether the newest anchor's floor is the last that these voters have made. So it is if a quorum has answered, remembers
+    /// its votes, and has cast none for another floor or for other voters. Fewer could have missed a warrant.
     pub fn knows_last_floor(&self) -> bool {
         let (voters, ours) = (self.anchors.voters(), self.anchors.id());
         let witnesses = self.answers().filter(|(peer, holdings)| {
@@ -205,7 +215,7 @@ impl Survey {
             !has_voted_on && voters.get(&peer.key).is_some_and(|voter| Some(voter.file) == file)
         });
         let witnesses = BTreeSet::from_iter(witnesses.map(|(peer, _)| peer.key));
-        !self.has_conflict && voters.list().len() - witnesses.len() < voters.quorum()
+        !self.has_conflict && witnesses.len() >= voters.quorum()
     }
 
     /// Whether it is [`confirmed`](Self::confirmed), or there is no use in waiting for that.
@@ -258,8 +268,6 @@ impl Survey {
                 address: contact.address,
                 heard: self.now,
                 holdings: None,
-                was_behind: false,
-                known_when_asked: self.anchors.id(),
                 is_compared: false,
                 ask_after: None,
                 has_answered: false,
@@ -280,7 +288,7 @@ impl Survey {
     }
 
     pub fn on_catalogue(&mut self, from: PeerId, catalogue: Catalogue) -> Result<(), Refusal> {
-        let Catalogue { anchors, holdings, addresses } = catalogue;
+        let Catalogue { anchors, orders, warrants, holdings, addresses } = catalogue;
         if holdings.stored.len() > MAX_STORED {
             return Err(Refusal::Malformed);
         }
@@ -293,6 +301,8 @@ impl Survey {
         if outcome == Err(AnchorError::Unsigned) {
             return Err(AnchorError::Unsigned.into());
         }
+        warrants.into_iter().for_each(|warrant| _ = self.anchors.add_warrant(warrant, &*self.verifier));
+        self.on_orders(from, orders, before)?;
         let asked_at = self.sources.get_mut(&from).and_then(|source| source.asked_at.take());
         // A peer that is ahead and has sent no anchors was not asked for them.
         if last.is_some() || holdings.anchor <= before {
@@ -309,7 +319,6 @@ impl Survey {
         let Some(source) = self.sources.get_mut(&from) else { return Ok(()) };
         let since_began = asked_at.zip(self.began).map(|(asked_at, began)| asked_at - began);
         let is_newer_than_visit = age.zip(since_began).is_some_and(|(age, since_began)| age <= since_began);
-        source.was_behind = holdings.anchor < source.known_when_asked;
         (source.holdings, source.has_answered) = (Some(holdings), true);
         if is_full && self.anchors.id() > before {
             let rival_at = self.long_log.as_ref().map_or(self.now + SILENCE, |log| log.rival_at);
@@ -327,12 +336,35 @@ impl Survey {
         Ok(())
     }
 
+    /// Notes the orders that a peer has shown, and whether any is of a second log. The newest anchor was `before` until now.
+    fn on_orders(&mut self, from: PeerId, orders: Vec<Anchor>, before: AnchorId) -> Result<(), AnchorError> {
+        for order in orders {
+            if !self.anchors.is_by_organiser(&order, &*self.verifier) {
+                return Err(AnchorError::Unsigned);
+            }
+            if self.shown.iter().all(|known| known.signed_id() != order.signed_id()) {
+                self.shown.push(order);
+            }
+        }
+        // A later order may have ended a conflict.
+        self.has_conflict &= self.anchors.id().era == before.era;
+        if self.shown.iter().any(|order| self.anchors.is_rival(order)) {
+            self.note_conflict(from);
+        }
+        Ok(())
+    }
+
+    fn note_conflict(&mut self, peer: PeerId) {
+        if !std::mem::replace(&mut self.has_conflict, true) {
+            self.actions.push_back(Action::Note(Note::Conflict(peer)));
+        }
+    }
+
     /// Goes on until a peer's `newest` anchor is known to be in the visitor's log, or to conflict with it. The peer has
     /// just sent anchors up to `last`. One whose log is the shorter sends none unless it is asked to.
     fn compare(&mut self, peer: PeerId, newest: AnchorId, last: Option<AnchorId>, outcome: Result<(), AnchorError>) {
-        let is_conflict = outcome == Err(AnchorError::Conflicting);
-        if is_conflict && !std::mem::replace(&mut self.has_conflict, true) {
-            self.actions.push_back(Action::Note(Note::Conflict(peer)));
+        if outcome == Err(AnchorError::Conflicting) {
+            self.note_conflict(peer);
         }
         let ours = self.anchors.id();
         let Some(source) = self.sources.get_mut(&peer) else { return };
@@ -420,13 +452,14 @@ impl Survey {
             _ => true,
         };
         self.sources.entry(peer).and_modify(|source| {
-            (source.asked_at, source.known_when_asked) = (Some(now), ours);
+            source.asked_at = Some(now);
             if wants_anchors {
                 source.asked_for_anchors_at = now;
             }
         });
         let anchor = if wants_anchors { self.sources[&peer].ask_after.unwrap_or(ours) } else { NO_ANCHORS };
-        self.say(peer, Visit::Inquire { anchor, widely: self.wide_since.is_some() });
+        let orders = !self.sources[&peer].has_answered;
+        self.say(peer, Visit::Inquire { anchor, widely: self.wide_since.is_some(), orders });
     }
 
     fn hang_up(&mut self, peer: PeerId) {

@@ -16,6 +16,7 @@ use crate::transfer::Uplink;
 use crate::*;
 
 mod in_time;
+mod recoveries;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Conduct {
@@ -39,6 +40,9 @@ struct Script {
     anchors: Vec<Anchor>,
     is_fresh: bool,
     has_open_vote: bool,
+    reporters: Vec<PeerKey>,
+    /// The orders of other logs that it has met.
+    rivals: Vec<Anchor>,
     conduct: Conduct,
 }
 
@@ -82,7 +86,16 @@ fn anchors(saved: &[usize]) -> Vec<Anchor> {
 fn script(tip: usize, stored: &[usize], conduct: Conduct) -> Script {
     let (seals, anchors) = (history(), anchors(&[1][..tip.min(1)]));
     let stored = stored.iter().map(|&epoch| seals[epoch].clone()).collect();
-    Script { seals: seals[..=tip].into(), stored, anchors, is_fresh: false, has_open_vote: false, conduct }
+    Script {
+        seals: seals[..=tip].into(),
+        stored,
+        anchors,
+        is_fresh: false,
+        has_open_vote: false,
+        reporters: Vec::new(),
+        rivals: Vec::new(),
+        conduct,
+    }
 }
 
 fn honest(tip: usize, stored: &[usize]) -> Script {
@@ -111,10 +124,18 @@ impl Script {
         let mut states = self.stored.iter().chain([tip]);
         match (visit, self.conduct) {
             (_, Conduct::Dead) | (Visit::Order(..), Conduct::Stalls) => Vec::new(),
-            (Visit::Inquire { anchor, widely }, _) => {
+            (Visit::Inquire { anchor, widely, .. }, _) => {
                 let told = (0..).zip(peers).filter(|(_, conduct)| widely || **conduct != Conduct::Remote);
                 say(Visit::Catalogue(Box::new(Catalogue {
                     anchors: self.anchors.iter().filter(|it| it.body.id > anchor).take(64).cloned().collect(),
+                    orders: self
+                        .anchors
+                        .iter()
+                        .filter(|it| it.signed_id().is_some())
+                        .chain(&self.rivals)
+                        .cloned()
+                        .collect(),
+                    warrants: Vec::new(),
                     holdings: Holdings {
                         anchor: newest.id,
                         is_fresh: self.is_fresh,
@@ -131,6 +152,7 @@ impl Script {
                         peers: peers.len() as u32,
                         voter: Some((voter(index), Vec::new())),
                         is_reading: false,
+                        reporters: self.reporters.clone(),
                     },
                     addresses: told.filter_map(|(index, _)| card(index, true, 0).contact.address).collect(),
                 })))
@@ -450,7 +472,15 @@ impl Holder {
         let (checkpoints, lobby) = (&Checkpoints::default(), &Lobby::new(cx, &[]));
         lender.on_visit(
             cx,
-            &Host { replica, checkpoints, lobby, plan: replica.tip().plan(), voter: None, has_open_vote: false },
+            &Host {
+                replica,
+                checkpoints,
+                lobby,
+                plan: replica.tip().plan(),
+                voter: None,
+                has_open_vote: false,
+                reporters: Vec::new(),
+            },
             peer(1),
             visit,
         );
@@ -465,7 +495,7 @@ impl Holder {
 #[test]
 fn a_peer_that_has_announced_nothing_lends_what_it_has_and_does_not_call_its_anchor_fresh() {
     let mut holder = Holder::new();
-    let answer = holder.ask(Visit::Inquire { anchor: AnchorId::default(), widely: true });
+    let answer = holder.ask(Visit::Inquire { anchor: AnchorId::default(), widely: true, orders: true });
     assert!(matches!(answer, Some(Visit::Catalogue(it)) if it.holdings.held.is_some() && !it.holdings.is_fresh));
     assert!(matches!(holder.ask(Visit::Borrow(Borrow::Newest)), Some(Visit::Loan(seals)) if seals.is_empty()));
 }

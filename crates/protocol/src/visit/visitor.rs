@@ -1,19 +1,21 @@
 //! The visitor: borrows the state that is its [`choice`], and verifies every chunk against the seal. The organiser's
-//! then gives [`orders`].
+//! gives [`warrants`] and [`orders`].
 
 mod choice;
 mod orders;
+mod warrants;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use self::orders::{Delivery, Draft, Handover, Quorum, Repeat, Stakes};
+pub use self::orders::{Basis, Delivery, Draft, Repeat, Stakes};
+pub use self::warrants::{Handover, NoWarrant, Quorum, warrant_for};
 use super::download::Download;
 use super::survey::{SILENCE, Survey};
 use super::wish::{Arrival, OwnDisk, StateCopy, VisitError, Wish};
 use crate::action::Action;
-use crate::anchor::{Anchor, AnchorId};
+use crate::anchor::{Anchor, AnchorId, Warrant};
 use crate::charter::Charter;
 use crate::event::Event;
 use crate::ids::{BytesPerSecond, Epoch, PeerId};
@@ -55,6 +57,8 @@ pub struct Visitor {
     surveyed: Option<(AnchorId, Time)>,
     /// The order that it is delivering, and since when.
     order: Option<(Anchor, Time)>,
+    /// The warrant that it is delivering.
+    warrant: Option<Warrant>,
 }
 
 impl Visitor {
@@ -74,6 +78,7 @@ impl Visitor {
             choosing_since: None,
             surveyed: None,
             order: None,
+            warrant: None,
         }
     }
 
@@ -176,8 +181,7 @@ impl Visitor {
             Some(Wish::Seal(_)) => self.is_anchored(&seal.rank()),
             _ => seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some(),
         };
-        let (era, first, newest) =
-            (self.survey.anchors.id().era, self.survey.anchors.first(), self.survey.anchors.newest());
+        let era = self.survey.anchors.id().era;
         let is_sure = self.survey.is_fresh() && !self.survey.has_conflict;
         let confirmed = self.survey.confirmed.filter(|it| it.0 == era && is_sure);
         let is_newest = match self.wish {
@@ -188,11 +192,10 @@ impl Visitor {
             is_newest,
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
-            is_at_recovery: first.is_order() && !first.is_rollback() && newest.floor == first.floor,
             has_conflict: self.survey.has_conflict,
             has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
-            era,
+            first: self.survey.anchors.first_anchor().clone(),
             seal,
             chunks,
         }

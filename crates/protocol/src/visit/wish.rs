@@ -70,17 +70,14 @@ pub struct StateCopy {
     /// Whether a quorum is at work, and its floor was confirmed during the visit. If not, a newer checkpoint may have been
     /// saved out of reach.
     pub is_current: bool,
-    /// Whether the floor is still the one that a recovery has named. A later checkpoint may have been saved before that,
-    /// though nobody in reach remembers it.
-    pub is_at_recovery: bool,
     /// Whether the peers in reach have two logs of anchors that conflict. Nothing is then known to be the newest.
     pub has_conflict: bool,
     /// Whether any peer has answered. If not, all that is known comes from the [`OwnDisk`].
     pub has_answer: bool,
     /// The newest epoch that the visitor has heard of.
     pub run_epoch: Epoch,
-    /// The era of the last order that it has heard of.
-    pub era: u64,
+    /// The first anchor of the log: the organiser's last order, or else the charter's.
+    pub first: Anchor,
 }
 
 /// Why a visitor leaves with nothing.

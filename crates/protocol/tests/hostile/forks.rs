@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use serde_json::json;
 use swarmstep_protocol::{
-    Anchor, AnchorBody, AnchorId, Checkpoint, Epoch, FakeSigner, Message, Note, Order, Proof, Signer, Voters,
+    Anchor, AnchorBody, AnchorId, Charter, Checkpoint, Epoch, FakeSigner, Message, Note, Order, Peer, Proof, Signer,
+    Voters,
 };
 use swarmstep_tensor::Hash;
 
+use crate::histories::descends;
+use crate::known_issues::{crowd, wait};
 use crate::swarm::{Letter, ORGANISER, PEERS, Swarm, id};
 use crate::{RECOVERY, STRANGER, others, settled};
 
@@ -89,6 +92,49 @@ fn peers_warn_of_two_logs_that_begin_with_two_orders_of_one_era() {
     let has_warned =
         |swarm: &Swarm, side| swarm.notes.iter().any(|(by, note)| by / 2 == side && matches!(note, Note::Conflict(_)));
     assert!(swarm.run(RECOVERY, |swarm| has_warned(swarm, 0) && has_warned(swarm, 1), |_, _| {}));
+}
+
+fn saving_often() -> Charter {
+    Charter { checkpoint_every: 4, ..crate::charter() }
+}
+
+/// Gives `to` an order of this era that goes on from what the first of them has, with these voters.
+fn give_order(swarm: &mut Swarm, era: u64, supersedes: &[u64], to: &[usize], voters: &[usize]) {
+    let newest = swarm.peer(to[0]).anchors().newest().clone();
+    let voters = Voters::new(voters.iter().filter_map(|&index| swarm.peer(index).voter()));
+    let order = Order { era, floor: newest.floor, head: Some(newest.head), reached: newest.reached, voters };
+    let (body, supersedes) = (newest.overruled(&saving_often(), order), supersedes.iter().copied().collect());
+    let message = Message::order(Anchor::order(body, &supersedes, |digest| FakeSigner(ORGANISER).sign(digest)));
+    to.iter().for_each(|&to| swarm.inject(Letter { from: 99, to, message: message.clone(), payload: None }));
+}
+
+#[test]
+fn two_orders_that_know_nothing_of_each_other_cost_no_saved_checkpoint_and_a_third_that_lists_both_ends_the_split() {
+    let (sides, all) = ([[0, 1, 2], [3, 4, 5]], Vec::from_iter(0..6));
+    for (seed, eras) in [(0, [5, 9]), (1, [9, 5])] {
+        let mut swarm = crowd(seed, saving_often(), all.len(), Duration::from_millis(200));
+        swarm.tamper = Box::new(|letter| (letter.from / 3 == letter.to / 3).then_some(letter));
+        (0..2).for_each(|side| give_order(&mut swarm, eras[side], &[], &sides[side], &sides[side]));
+        wait(&mut swarm, Duration::from_secs(40));
+        let saved = sides.map(|side| swarm.history[&swarm.peer(side[0]).anchors().saved().unwrap().rank.seal].clone());
+        assert!(!descends(&swarm, &saved[0], &saved[1]) && !descends(&swarm, &saved[1], &saved[0]));
+
+        swarm.tamper = Box::new(Some);
+        all.iter().for_each(|&index| swarm.reboot(index));
+        wait(&mut swarm, Duration::from_secs(120));
+        for (index, side) in all.iter().map(|&index| (index, index / 3)) {
+            assert!(swarm.notes.iter().any(|(by, note)| *by == index && matches!(note, Note::Conflict(_))));
+            assert_eq!(swarm.peer(index).anchors().id().era, eras[side]);
+            assert!(descends(&swarm, &swarm.peer(index).snapshot().tip, &saved[side]), "peer {index}");
+        }
+
+        let ended = swarm.peer(3).anchors().saved().unwrap();
+        give_order(&mut swarm, 12, &eras, &[0, 3], &all);
+        let is_backed = |peer: &Peer| peer.anchors().id().era == 12 && peer.snapshot().assurance.has_quorum;
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(is_backed), |_, _| {}) && swarm.closes(20, RECOVERY));
+        assert!(swarm.peers().all(|peer| descends(&swarm, &peer.snapshot().tip, &saved[0])));
+        assert!(sides[1].iter().all(|&index| swarm.disk(index).states.contains_key(&ended.rank.seal)));
+    }
 }
 
 /// How many seconds a restarted swarm takes to close two epochs while a stranger says that it is ahead, if under a minute.

@@ -8,6 +8,7 @@ mod cuts;
 mod handovers;
 mod keeping;
 mod lasting;
+mod overruling;
 mod receipts;
 mod succession;
 mod warrants;

@@ -220,11 +220,12 @@ fn without_the_voters_word_it_takes_an_anchor_that_was_made_after_the_visit_bega
 }
 
 #[test]
-fn a_draft_is_sure_of_what_is_saved_only_if_every_quorum_has_answered_with_no_vote_open() {
+fn a_draft_is_sure_of_what_is_saved_only_if_a_quorum_has_answered_with_no_vote_open() {
     let stakes = |peers| Scene::new(peers).draft(Wish::Best).stakes;
     let of_one_voter = stakes(vec![honest(2, &[1])]);
-    assert!(of_one_voter.is_complete && !of_one_voter.is_loss() && of_one_voter.silent.len() == 2);
-    assert!(!stakes(vec![Script { has_open_vote: true, ..honest(2, &[1]) }]).is_complete);
+    assert!(!of_one_voter.is_complete && !of_one_voter.is_loss() && of_one_voter.silent.len() == 2);
+    assert!(stakes(vec![honest(2, &[1]); 3]).is_complete);
+    assert!(!stakes(vec![Script { has_open_vote: true, ..honest(2, &[1]) }; 3]).is_complete);
     let of_no_voter = stakes(bystander(honest(2, &[1])));
     assert!(!of_no_voter.is_complete && of_no_voter.silent.len() == 3);
 }
@@ -296,9 +297,6 @@ fn a_recovery_no_longer_holds_once_a_quorum_at_work_has_saved_a_later_checkpoint
     assert!(scene.still_holds(&draft));
     scene.peers.fill(at_work(&[1, 3], 4));
     assert!(!scene.still_holds(&draft));
-    let renewed = scene.visitor.renewed(&draft);
-    assert!(scene.still_holds(&renewed));
-    assert_eq!((renewed.order.floor.rank.epoch, &renewed.order.voters), (Epoch(3), &draft.order.voters));
 }
 
 #[test]
@@ -338,7 +336,7 @@ fn a_recovery_counts_on_no_head_that_nobody_in_reach_has_and_says_what_it_lacks_
     for second in [None, Some(honest(2, &[])), Some(at_work(&[1], 2))] {
         let peers = [told_of_backing(2)].into_iter().chain(second).collect();
         let draft = draft_after(honest(2, &[]), peers);
-        assert_eq!((draft.is_head_away, draft.lacks_backed), (true, Some(Epoch(4))));
+        assert_eq!((draft.is_head_unverified(), draft.lacks_backed), (true, Some(Epoch(4))));
         assert_eq!(draft.order.head, history()[4].rank(), "its holders may be back in time");
     }
 }
@@ -350,43 +348,13 @@ fn it_keeps_that_anchors_floor_though_the_verified_state_is_before_it() {
 }
 
 #[test]
-fn a_recovery_no_longer_holds_once_nobody_in_reach_has_its_head() {
-    let mut scene = Scene::new(vec![at_work(&[1], 2); 3]);
-    let draft = scene.draft(Wish::Best);
-    scene.peers = vec![told_of_backing(2), told_of_backing(2), told_of_backing(4)];
-    scene.pass(3);
-    let renewed = scene.visitor.renewed(&draft);
-    assert!(scene.still_holds(&renewed) && renewed.order.head == history()[4].rank());
-    scene.peers[2].conduct = Conduct::Dead;
-    scene.pass(14);
-    assert!(!scene.still_holds(&renewed));
-}
-
-#[test]
-fn a_recovery_counts_on_distant_voters_though_a_straggler_nearby_brings_each_anchor_first() {
-    let mut scene = Scene::new(vec![at_work(&[1], 2); 4]);
-    scene.draft(Wish::Best);
-    (scene.peers, scene.voters_delay) = ([4, 4, 4, 2].map(told_of_backing).into(), ms(2400));
-    for _ in 0..10 {
-        let last = AnchorBody::clone(&scene.peers[0].anchors.last().unwrap().body);
-        let id = AnchorId { number: last.id.number + 1, ..last.id };
-        let next = certified(AnchorBody { id, ..last }, &Voters::new((0..3).map(voter)));
-        scene.peers.iter_mut().for_each(|peer| peer.anchors.push(next.clone()));
-        scene.pass(1);
-    }
-    let draft = scene.visitor.draft().unwrap();
-    assert_eq!((draft.order.head, draft.is_head_away, draft.lacks_backed), (history()[4].rank(), false, None));
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 18")]
 fn a_recovery_takes_no_answer_that_was_on_its_way_for_word_of_a_newer_head() {
     let mut scene = Scene::new(vec![at_work(&[1], 2); 4]);
     scene.draft(Wish::Best);
     (scene.peers[3], scene.voters_delay) = (told_of_backing(2), ms(2800));
     let is_news = |draft: &Draft| draft.order.head == history()[4].rank();
     let draft = scene.until(|visitor| visitor.draft().filter(is_news));
-    assert!(draft.is_head_away, "known issue LOST 18: it does not say that nobody has that head");
+    assert!(draft.is_head_unverified());
 }
 
 #[test]
@@ -436,21 +404,6 @@ fn a_recovery_no_longer_holds_once_the_voters_are_cut_off_however_lately_and_tho
         scene.pass(cut_seconds);
         assert!(!scene.still_holds(&draft), "open vote: {has_open_vote}, after {cut_seconds} s");
     }
-}
-
-#[test]
-fn a_recovery_that_is_signed_already_no_longer_holds_once_a_quorum_at_work_has_backed_more() {
-    let mut scene = Scene::new(vec![at_work(&[1], 2); 3]);
-    let draft = scene.draft(Wish::Best);
-    let (id, head) = (AnchorId { era: 0, number: 3 }, history()[4].rank());
-    let body = AnchorBody { id, head, backed: head, synced: head, lasting: head, ..draft.overruled.clone() };
-    let mut further = at_work(&[1], 4);
-    further.anchors.push(certified(body, &Voters::new((0..3).map(voter))));
-    scene.peers.fill(further);
-    scene.pass(3);
-    assert!(!scene.still_holds(&draft));
-    let renewed = scene.visitor.renewed(&draft);
-    assert!(scene.still_holds(&renewed) && renewed.order.head == head);
 }
 
 #[test]

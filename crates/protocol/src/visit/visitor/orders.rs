@@ -1,50 +1,30 @@
-//! The organiser's visit: whether a quorum is at work, what an order should say, and whether it has taken effect.
+//! The organiser's visit for an order, which overrules the log: what it should say, what it may give up, and whether it has
+//! taken effect.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
 
 use super::Visitor;
-use crate::anchor::{Anchor, AnchorBody, AnchorId, Order, Tier, Voter, Voters};
+use super::warrants::successors;
+use crate::anchor::{Anchor, AnchorBody, AnchorId, MAX_SUPERSEDED, Order, Tier, Voter};
 use crate::branch::Rank;
 use crate::ids::{Epoch, PeerId, SealName};
 use crate::message::Message;
 use crate::seal::Seal;
-use crate::time::ms;
 use crate::visit::survey::SILENCE;
 use crate::visit::wish::Wish;
 
-/// An anchor that some peer calls fresh is followed by another within this long, if there is a quorum.
-const NEXT_ANCHOR: Duration = ms(30_000);
-
-/// How far the voters are with the handover that drops those of them who are revoked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Handover {
-    /// None of these voters is revoked.
-    Done {
-        /// How many there are.
-        voters: usize,
-    },
-    /// The others are a quorum, and have not made it yet.
-    Pending,
-    /// The others are no quorum, so they cannot make it, nor any other anchor.
-    Impossible {
-        /// How many voters are not revoked.
-        left: usize,
-        /// How many it takes.
-        needed: usize,
-    },
-}
-
-/// Whether the voters can make anchors.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Quorum {
-    /// They have made one during this visit.
-    Working,
-    /// Enough of them are in reach with their vote files, and they have a state to go on from.
-    InReach,
-    /// Neither.
-    Lacking,
-    /// No peer has answered.
-    Unknown,
+/// What the peers in reach know of the organiser's earlier orders and warrants. The key's folder compares it with its own lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The run's id.
+    pub run: Hash,
+    /// The place of their last handover.
+    pub handover: AnchorId,
+    /// The ids of the orders and warrants that they have shown, and of those that these supersede.
+    pub signed_ids: BTreeSet<u64>,
 }
 
 /// Whether the last rollback went back to the checkpoint that is wished for.
@@ -75,8 +55,8 @@ pub struct Draft {
     pub quorum: usize,
     /// Whether a quorum was at work.
     pub is_at_work: bool,
-    /// Whether the order names a head that nobody in reach has. Its voters wait for that, but nothing else counts on it.
-    pub is_head_away: bool,
+    /// What the peers in reach have shown of earlier orders.
+    pub basis: Basis,
     /// The newest backed epoch, if this is a recovery whose state lacks more than one backed update.
     pub lacks_backed: Option<Epoch>,
     /// What it does to saved checkpoints.
@@ -98,6 +78,13 @@ pub struct Stakes {
     pub silent: Vec<Voter>,
 }
 
+impl Draft {
+    /// Whether its head is a working quorum's, and not the state that was verified. Nobody in reach need have it.
+    pub fn is_head_unverified(&self) -> bool {
+        self.order.head != self.state
+    }
+}
+
 impl Stakes {
     /// Whether something saved, or a rollback, is known to be lost.
     pub fn is_loss(&self) -> bool {
@@ -110,7 +97,7 @@ impl Stakes {
 pub enum Delivery {
     /// Its voters have made an anchor.
     InEffect,
-    /// The swarm has a later order.
+    /// The swarm has an order that supersedes it, or conflicts with it.
     Outranked,
     /// Neither, so far.
     Pending {
@@ -124,46 +111,15 @@ pub enum Delivery {
 }
 
 impl Visitor {
-    /// What has become of the revoked voters, once the peers in reach have been heard and the list of voters is known
-    /// to be the last. A peer that has been away has an old one.
-    pub fn handover(&self) -> Option<Handover> {
-        let is_last = self.survey.confirmed.is_some_and(|(era, _)| era == self.survey.anchors.id().era);
-        self.supposed_handover().filter(|_| is_last)
+    /// What the peers in reach know of earlier orders and warrants.
+    pub fn basis(&self) -> Basis {
+        let signed_ids = self.survey.signed_ids().into_iter().rev().take(MAX_SUPERSEDED).collect();
+        Basis { run: self.charter.id(), handover: self.survey.anchors.handover_id(), signed_ids }
     }
 
-    /// The same by the newest list in reach, which may not be the last.
-    pub fn supposed_handover(&self) -> Option<Handover> {
-        let (voters, revoked) = (self.survey.anchors.voters(), self.survey.revoked_voters());
-        let (left, needed) = (voters.list().len() - revoked, voters.quorum());
-        self.survey.is_complete().then_some(match revoked {
-            0 => Handover::Done { voters: left },
-            _ if left >= needed => Handover::Pending,
-            _ => Handover::Impossible { left, needed },
-        })
-    }
-
-    /// The era of the last order that it has heard of. What it says of the voters holds only if no later one was given.
-    pub fn era(&self) -> u64 {
-        self.survey.anchors.id().era
-    }
-
-    /// Whether the voters can make anchors, once that is known.
-    pub fn quorum(&self) -> Option<Quorum> {
-        let survey = &self.survey;
-        let Some((first, since)) = self.surveyed else {
-            let is_deserted = !survey.has_answer() && survey.now - self.progress_at > super::DIAL_PATIENCE;
-            return is_deserted.then_some(Quorum::Unknown);
-        };
-        if survey.is_fresh() && survey.anchors.id() > first {
-            return Some(Quorum::Working);
-        }
-        let forgot =
-            |voter: &Voter| survey.candidates().find(|it| it.peer == voter.peer).map(|it| it.file != voter.file);
-        let voters = survey.anchors.voters();
-        let has_state = survey.holdings().any(|(_, it)| it.held.is_some_and(|(tier, _)| tier > Tier::BelowFloor));
-        let can_go_on = has_state && voters.suffice(voters.list().iter().filter_map(forgot));
-        let is_known = survey.has_searched_widely() && (!survey.is_fresh() || survey.now - since > NEXT_ANCHOR);
-        is_known.then_some(if can_go_on { Quorum::InReach } else { Quorum::Lacking })
+    /// The place of the newest anchor in reach.
+    pub fn newest(&self) -> AnchorId {
+        self.survey.anchors.id()
     }
 
     /// The order that goes on from the state which it has [verified](Self::verify): a rollback to a checkpoint that was
@@ -180,12 +136,11 @@ impl Visitor {
         };
         let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
         let reached = marks.filter(|&mark| mark <= newest.epoch_limit()).fold(seal.epoch, Epoch::max);
-        let mut candidates = Vec::from_iter(self.survey.candidates());
-        candidates.sort_by_key(|candidate| log.voters().get(&candidate.peer).is_none());
-        let voters = Some(Voters::chosen(&candidates)).filter(|voters| !voters.list().is_empty())?;
+        let voters = successors(log, &Vec::from_iter(self.survey.candidates()));
+        let voters = Some(voters).filter(|voters| !voters.list().is_empty())?;
         let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
         // Epoch numbers do not show that, as a stale branch skips to the run's.
-        let is_lacking = head.is_some() && !self.has_fresh_head() && newest.lacks_lasting(seal);
+        let is_lacking = head.is_some() && newest.lacks_lasting(seal);
         let mut draft = Draft {
             order: newest.overruled(&self.charter, order),
             state: seal.rank(),
@@ -194,7 +149,7 @@ impl Visitor {
             voters: log.voters().list().len(),
             quorum: log.voters().quorum(),
             is_at_work: self.survey.is_fresh(),
-            is_head_away: head.is_some_and(|head| head != seal.rank()) && !self.has_fresh_head(),
+            basis: self.basis(),
             lacks_backed: is_lacking.then_some(newest.lasting.epoch),
             stakes: Stakes::default(),
         };
@@ -220,43 +175,12 @@ impl Visitor {
         }
     }
 
-    /// The same draft, unless it is a recovery beside a quorum that has been at work all along. That one is moved on to
-    /// the quorum's newest floor and head, because an order protects only the floor that it names.
-    pub fn renewed(&self, draft: &Draft) -> Draft {
-        let (newest, old) = (self.survey.anchors.newest(), &draft.order);
-        let goes_on = !old.is_rollback() && self.goes_on(draft) && newest.id.era == draft.overruled.id.era;
-        let Some((download, voters)) = self.download.as_ref().zip(old.voters.clone()).filter(|_| goes_on) else {
-            return draft.clone();
-        };
-        let head = Some(head_beside_quorum(newest, &download.seal));
-        let order = Order { era: old.id.era, floor: newest.floor, head, reached: old.reached, voters };
-        let order = newest.overruled(&self.charter, order);
-        Draft { order, overruled: newest.clone(), is_head_away: false, ..draft.clone() }
-    }
-
-    /// Whether a quorum was at work at the time of a draft and still is, with its head in reach.
-    fn goes_on(&self, draft: &Draft) -> bool {
-        draft.is_at_work && self.has_fresh_head()
-    }
-
-    /// Whether there is a fresh anchor, and a state with its head in reach. It stays fresh for a while after its voters have gone.
-    fn has_fresh_head(&self) -> bool {
-        let newest = self.survey.anchors.id();
-        // A peer ranks its state by its own anchor, which stays fresh for a while behind a cut.
-        let informed = self.survey.informed();
-        let mut informed = informed.filter(|it| it.anchor == newest || it.is_fresh && it.anchor.era == newest.era);
-        self.survey.is_fresh() && informed.any(|it| it.held.is_some_and(|(tier, _)| tier >= Tier::HasHead))
-    }
-
     /// What the order of a draft, whose state is that of `seal`, would give up by all that is known now.
     fn stakes(&self, draft: &Draft, seal: &Seal) -> Stakes {
         let (survey, order, newest) = (&self.survey, &draft.order, self.survey.anchors.newest());
         let keeps_floor = newest.floor == order.floor;
-        // Beside a quorum the order's head may be far beyond the state that was verified.
-        let is_kept = |saved: Rank| {
-            let is_before_head = saved.branch == order.head.branch && saved.epoch <= order.head.epoch;
-            self.goes_on(draft) && (is_before_head || keeps_floor && newest.has_passed(saved) == Some(true))
-        };
+        // Beside a quorum the order's floor may be beyond the state that was verified.
+        let is_kept = |saved: Rank| keeps_floor && newest.has_passed(saved) == Some(true);
         let leaves_floor = !keeps_floor && !order.is_rollback();
         let is_past = seal.epoch == Epoch(0) || newest.has_passed(seal.rank()) == Some(true);
         let undoes_rollback = leaves_floor && seal.eras.rollback < newest.rollback && !is_past;
@@ -288,7 +212,8 @@ impl Visitor {
     }
 
     /// Whether the order of a draft would still do what was said of it, once the survey is complete. Its state must be on
-    /// loan, so that it cannot be deleted, and there must have been no other order, nor news of a greater loss.
+    /// loan, so that it cannot be deleted, and there must have been no other order or warrant, no new anchor, and no news of a
+    /// greater loss.
     pub fn still_holds(&self, draft: &Draft) -> Option<bool> {
         let newest = self.survey.anchors.newest();
         let lent = self.download.as_ref().filter(|it| it.seal.rank() == draft.state && it.lenders().len() > 0);
@@ -301,15 +226,11 @@ impl Visitor {
             let is_as_sure = (now.is_complete || !said.is_complete || is_at_work) && !has_lost_voters;
             now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
         };
-        // The organiser was told how far the run had come, and that it goes further only if a quorum was at work.
-        let undoes_more = draft.order.is_rollback() && !draft.is_at_work && newest.floor != draft.overruled.floor;
-        // A recovery would put the floor back, after which a longer branch could win over what has been saved since.
-        // The organiser was not told either of what a quorum has backed that has come back, or has gone, meanwhile.
-        // Beside one that is at work, only a draft that has been renewed has all that is backed.
-        let has_news = newest.id > draft.overruled.id && (!is_at_work || newest.lasting != draft.overruled.lasting);
-        let is_behind = !draft.order.is_rollback() && (newest.floor != draft.overruled.floor || has_news);
-        let has_head = draft.order.head == draft.state || draft.is_head_away || self.goes_on(draft);
-        let is_same = newest.id.era == draft.overruled.id.era && !undoes_more && !is_behind && has_head;
+        // A quorum that was at work goes on making anchors. The organiser was told that a rollback undoes those, but a
+        // recovery must not put the floor back.
+        let keeps_floor = draft.order.is_rollback() || newest.floor == draft.overruled.floor;
+        let is_unchanged = newest.id == draft.overruled.id || draft.is_at_work && keeps_floor;
+        let is_same = is_unchanged && self.basis().signed_ids.is_subset(&draft.basis.signed_ids);
         self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
     }
 
@@ -322,14 +243,15 @@ impl Visitor {
 
     /// How far the order has got, if there is one.
     pub fn delivery(&self) -> Option<Delivery> {
-        let (order, ours) = (&self.order.as_ref()?.0.body, self.survey.anchors.id());
+        let (signed, ours) = (&self.order.as_ref()?.0, self.survey.anchors.id());
+        let order = &signed.body;
         let voters = order.voters.as_ref()?;
         let taken = self.survey.holdings().filter(|(_, holdings)| holdings.anchor.era == order.id.era);
         let ready = taken.clone().filter(|(_, it)| it.held.is_some_and(|(tier, _)| tier > Tier::BelowFloor));
         let missing = voters.list().iter().filter(|voter| ready.clone().all(|(peer, _)| peer.key != voter.peer));
         Some(match ours {
-            AnchorId { era, .. } if era > order.id.era => Delivery::Outranked,
             AnchorId { era, number: 1.. } if era == order.id.era => Delivery::InEffect,
+            AnchorId { era, .. } if era > order.id.era || self.survey.anchors.is_rival(signed) => Delivery::Outranked,
             _ => {
                 Delivery::Pending { taken: taken.count(), needed: voters.quorum(), missing: missing.copied().collect() }
             }
@@ -337,11 +259,14 @@ impl Visitor {
     }
 
     /// Gives a peer that has just answered the order if it lacks that. Before there is one, it gives the anchors to a peer
-    /// that has no quorum to get them from, which can then say whether its state descends from the floor.
+    /// that has no quorum to get them from, which can then say whether its state descends from the floor, and any warrant.
     pub(super) fn bring_up_to_date(&mut self, peer: PeerId) {
         let Some((order, since)) = &self.order else {
             if self.is_for_order() && !self.survey.is_fresh() && self.survey.is_complete() {
                 self.survey.inform(peer);
+            }
+            if let Some(warrant) = self.warrant.clone().filter(|it| it.handover == self.survey.anchors.handover()) {
+                self.survey.send(peer, Message::warrant(warrant));
             }
             return;
         };

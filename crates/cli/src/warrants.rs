@@ -1,0 +1,59 @@
+//! Warrants for `recover` and `revoke`: the voters who are there hand over through the log, so nothing saved is given up.
+
+use std::path::Path;
+
+use swarmstep_node::office::{Office, Risk};
+use swarmstep_node::trust::{Request, Subject};
+use swarmstep_node::visit::Visit;
+use swarmstep_protocol::{NoWarrant, Warrant};
+
+use crate::Failure;
+use crate::orders::{Invited, names};
+
+/// Why `recover` or `revoke` signs no warrant.
+#[derive(Debug, thiserror::Error)]
+pub enum Obstacle {
+    #[error(
+        "too few voters are online to know what has been saved. These are away, or have lost their votes: {0}. Start some \
+         of them"
+    )]
+    TooFew(String),
+    #[error("the run has two histories, whose anchors or orders conflict. Name a peer of the one to keep with --peer")]
+    TwoLogs,
+    #[error("no peer in reach has the saved checkpoint, with all but the last few backed updates. Start one that has")]
+    NoState,
+    #[error("{}", match .0 {
+        Risk::MissedOrder => "no peer in reach has the last order that this key signed. Start one, or name it with --peer",
+        Risk::EarlierWarrant =>
+            "an earlier recovery named only voters who are away now, and they may have saved more. Start one of them",
+        Risk::FolderIsCopy =>
+            "the organiser's folder has been copied or restored, so it may have forgotten an order or a recovery. If it was \
+             only moved, run `swarmstep claim --dir DIR`",
+    })]
+    Risk(Risk),
+}
+
+/// The request for the warrant that a visit suggests.
+pub fn draft(visit: &Visit, invited: &Invited) -> Result<Request, Obstacle> {
+    let warrant = visit.warrant().map_err(|reason| match reason {
+        NoWarrant::TooFew(away) => Obstacle::TooFew(names(visit, invited, &away)),
+        NoWarrant::TwoLogs => Obstacle::TwoLogs,
+        NoWarrant::NoState => Obstacle::NoState,
+    })?;
+    Ok(Request { basis: visit.basis(), subject: Subject::Warrant(warrant) })
+}
+
+/// Whether a warrant may be signed at this risk. Even `--force` gets past only a copy's doubt: in the other cases the warrant
+/// could fork the log, so it takes an order.
+pub fn allow(risk: Option<Risk>, force: bool) -> Result<(), Obstacle> {
+    risk.filter(|&risk| !force || risk > Risk::FolderIsCopy).map_or(Ok(()), |risk| Err(Obstacle::Risk(risk)))
+}
+
+/// Drafts a warrant and signs it with the key in `dir`, without asking.
+pub fn sign(visit: &Visit, dir: &Path) -> Result<Warrant, Failure> {
+    let office = Office::open(dir)?;
+    let request = draft(visit, &office.names()?)?;
+    allow(office.risk(&request)?, false)?;
+    let warrant = request.signed_warrant(&office.charter().run(), &office.approve(&request, None)?);
+    Ok(warrant.expect("the key has just signed it"))
+}

@@ -1,0 +1,143 @@
+//! `recover` without `--force`: the voters who are there hand over, and nothing saved is given up.
+
+use std::fs;
+
+use swarmstep_node::disk::read_votes;
+
+use crate::backups::shell;
+use crate::orders::{answering, name_in_office, save_beyond};
+use crate::program::eventually;
+use crate::run::{Helper, Run};
+use crate::trainer::Training;
+
+const RECOVER: &str = "recover --dir office --yes";
+
+/// Four voters who have saved a checkpoint: Ada, Ben, Cleo and the trainer. The first peer has gone for good.
+pub fn friends() -> (Run, [Helper; 3], Training, u64) {
+    let (run, first) = Run::begin("");
+    let helpers = ["ada", "ben", "cleo"].map(|name| run.join(name, &first, ""));
+    let trainer = Training::join(&run, &first);
+    let have_voters = |count| {
+        let voters = |name| Some(read_votes(&run.path(name)).ok()?.1.pop()?.body.voters.as_ref()?.list().len());
+        ["ada", "ben", "cleo", "trainer"].into_iter().all(|name| voters(name) == Some(count)).then_some(())
+    };
+    trainer.until(|seal| seal.roster.0.len() == 5);
+    eventually("five voters", || have_voters(5));
+    drop(first);
+    trainer.until(|seal| seal.roster.0.len() == 4);
+    eventually("four voters", || have_voters(4));
+    let steps = save_beyond(&run, &trainer, trainer.seals().last().unwrap().closed, &["ada", "ben", "cleo"]);
+    name_in_office(&run, &helpers[0]);
+    (run, helpers, trainer, steps)
+}
+
+/// Starts two peers again, and names one in the organiser's folder.
+pub fn wake(run: &Run, names: [&str; 2]) -> [Helper; 2] {
+    let one = run.start(names[0], "");
+    name_in_office(run, &one);
+    [run.start(names[1], &format!("--peer {}", one.place)), one]
+}
+
+fn has_signed_nothing(run: &Run) -> bool {
+    !run.path("office/orders").exists() && !run.path("office/warrants").exists()
+}
+
+#[test]
+fn recover_on_a_timer_signs_nothing_until_voters_are_back_who_know_all_that_was_saved() {
+    let (run, [ada, ben, cleo], trainer, steps) = friends();
+    run.attempt(RECOVER).assert_refused("needs no recovery");
+    // Ada goes to bed early, and the others save more.
+    drop(ada);
+    let later = save_beyond(&run, &trainer, steps + 2, &["ben", "cleo"]);
+    drop((ben, cleo, trainer));
+    run.attempt(RECOVER).assert_refused("no peer has answered");
+
+    let ada = run.start("ada", "");
+    let _dan = run.join("dan", &ada, "");
+    name_in_office(&run, &ada);
+    run.attempt(RECOVER).assert_refused("away, or have lost their votes: ben, cleo, trainer");
+    assert!(has_signed_nothing(&run));
+
+    let _ben = run.start("ben", &format!("--peer {}", ada.place));
+    run.attempt("recover --dir office").assert_refused("nothing was signed");
+    assert!(has_signed_nothing(&run));
+    let said = run.succeed(RECOVER);
+    assert!(said.contains("The new voters: ada, ben, dan.") && said.contains("In effect"), "{said}");
+    assert!(run.anchor("ada").id.era == 0 && !run.path("office/orders").exists());
+    run.succeed("export model.safetensors --dir ada");
+    assert_eq!(run.exported_steps(), later);
+
+    // Those who were away follow the same log, and the saving goes on.
+    let _cleo = run.start("cleo", &format!("--peer {}", ada.place));
+    let trainer = Training::join(&run, &ada);
+    let last = save_beyond(&run, &trainer, later, &["ada", "ben", "cleo", "dan"]);
+    assert!(trainer.seals()[0].closed >= later);
+    let said = run.succeed("export model.safetensors --dir cleo");
+    assert!(run.exported_steps() == last && said.contains("the newest saved checkpoint"), "{said}");
+}
+
+#[test]
+fn what_a_quorum_saves_while_the_prompt_waits_is_kept_and_force_signs_no_order_beside_it() {
+    let (run, _helpers, trainer, steps) = friends();
+    let mut saved = 0;
+    let said = answering(&run, "recover --dir office --force", "The new voters", |_| {
+        saved = save_beyond(&run, &trainer, steps + 4, &["ada", "ben", "cleo"]);
+        "yes".into()
+    });
+    assert!(said.succeeded && !run.path("office/orders").exists(), "{}", said.said);
+    assert_eq!((run.anchor("ada").id.era, run.anchor("ada").floor.rank.closed), (0, saved));
+}
+
+#[test]
+fn a_forced_order_is_not_signed_if_enough_voters_for_a_warrant_come_back_during_the_prompt() {
+    let (run, helpers, trainer, _) = friends();
+    drop((helpers, trainer));
+    let (ada, mut ben) = (run.start("ada", ""), None);
+    name_in_office(&run, &ada);
+    let said = answering(&run, "recover --dir office --force", "These did not answer", |_| {
+        ben = Some(run.start("ben", &format!("--peer {}", ada.place)));
+        let is_met =
+            || run.succeed("status --dir ada --json").parse::<serde_json::Value>().unwrap()["peers_online"] == 2;
+        eventually("the two to meet", || is_met().then_some(()));
+        "yes".into()
+    });
+    said.assert_refused("the swarm has changed");
+    assert!(has_signed_nothing(&run));
+}
+
+#[test]
+fn two_halves_that_never_meet_do_not_both_get_a_warrant() {
+    let (run, helpers, trainer, _) = friends();
+    drop((helpers, trainer));
+    let half = wake(&run, ["ada", "ben"]);
+    shell(&run, "cp -a office backup");
+    run.succeed(RECOVER);
+    let warrants = fs::read(run.path("office/warrants")).unwrap();
+    drop(half);
+
+    let [_, cleo] = &wake(&run, ["cleo", "trainer"]);
+    run.attempt(RECOVER).assert_refused("an earlier recovery named only voters who are away");
+    let refusal = run.attempt(&format!("recover --dir backup --yes --peer {}", cleo.place));
+    refusal.assert_refused("has been copied or restored");
+    assert!(fs::read(run.path("office/warrants")).unwrap() == warrants && !run.path("backup/warrants").exists());
+
+    // An order does it, and supersedes the warrant.
+    let said = run.succeed(&format!("{RECOVER} --force"));
+    assert!(said.contains("an earlier recovery has let voters go on"), "{said}");
+    let (_ada, era) = (run.start("ada", &format!("--peer {}", cleo.place)), run.anchor("cleo").id.era);
+    eventually("Ada to take the order", || (era > 0 && run.anchor("ada").id.era == era).then_some(()));
+}
+
+#[test]
+fn a_key_that_is_offline_signs_a_warrant() {
+    let (run, helpers, trainer, steps) = friends();
+    drop((helpers, trainer));
+    let _half = wake(&run, ["ada", "ben"]);
+    let said = answering(&run, "recover --dir ada --offline", "swarmstep_request_", |request| {
+        let said = run.succeed(&format!("sign {request} --dir office --yes"));
+        assert!(said.contains("gives up nothing saved: 2 voters hand over to 2"), "{said}");
+        said.lines().last().unwrap().into()
+    });
+    assert!(said.succeeded && said.said.contains("In effect"), "{}", said.said);
+    assert_eq!((run.anchor("ada").id.era, run.anchor("ada").floor.rank.closed), (0, steps));
+}

@@ -1,0 +1,147 @@
+//! The orders and warrants that the key has signed, and what they mean for the next one.
+
+use std::collections::BTreeSet;
+
+use swarmstep_protocol::{AnchorId, Basis, Warrant};
+use swarmstep_tensor::Hash;
+use swarmstep_trust::{Approval, Request, Subject};
+
+use super::{Office, OfficeError};
+use crate::admission::invitation_id;
+use crate::disk::{Certainty, file};
+
+pub(super) const ORDERS_FILE: &str = "orders";
+pub(super) const WARRANTS_FILE: &str = "warrants";
+/// A new id is above every known one by a random number up to this, so that two copies of a folder choose different ones.
+const ID_SPREAD: u64 = 1 << 32;
+
+/// Why signing a request could cost saved work, from the least certain reason to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Risk {
+    /// The folder is a copy, so the key may have signed an order or a warrant that it does not list.
+    FolderIsCopy,
+    /// Voters who are out of reach may have gone on under an earlier warrant.
+    EarlierWarrant,
+    /// The peers in reach have missed the folder's last order.
+    MissedOrder,
+}
+
+/// A line in the list of warrants.
+struct Warranted {
+    id: u64,
+    /// The place and the hash of the handover that named its voters.
+    handover: (AnchorId, String),
+    signers: BTreeSet<String>,
+}
+
+impl Warranted {
+    fn new(id: u64, basis: &Basis, warrant: &Warrant) -> Self {
+        let signers = warrant.signers.iter().map(|peer| Hash(peer.0).to_string()).collect();
+        Self { id, handover: (basis.handover, warrant.handover.to_string()), signers }
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let [id, era, number, hash, signers @ ..] = &Vec::from_iter(line.split(' '))[..] else { return None };
+        let handover = (AnchorId { era: era.parse().ok()?, number: number.parse().ok()? }, hash.to_string());
+        let is_hash =
+            |word: &&str| word.len() == 2 * size_of::<Hash>() && word.bytes().all(|it| it.is_ascii_hexdigit());
+        let is_whole = !signers.is_empty() && signers.iter().chain([hash]).all(is_hash);
+        is_whole.then_some(Self {
+            id: id.parse().ok()?,
+            handover,
+            signers: signers.iter().map(|it| it.to_string()).collect(),
+        })
+    }
+
+    fn line(&self) -> String {
+        let (AnchorId { era, number }, hash) = &self.handover;
+        format!("{} {era} {number} {hash} {}\n", self.id, Vec::from_iter(self.signers.iter().cloned()).join(" "))
+    }
+}
+
+impl Office {
+    /// Refuses what is never to be signed: a request for another run, or with a voter who is revoked.
+    pub fn check(&self, request: &Request) -> Result<(), OfficeError> {
+        if request.basis.run != self.charter().charter().id() {
+            return Err(OfficeError::AnotherRun);
+        }
+        let voters = request.voters().map_or(&[][..], |voters| voters.list());
+        let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
+        let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
+        named.map_or(Ok(()), |(name, _)| Err(OfficeError::RevokedVoter(name)))
+    }
+
+    /// What this folder knows against signing a request.
+    pub fn risk(&self, request: &Request) -> Result<Option<Risk>, OfficeError> {
+        let Request { basis, subject } = request;
+        let is_in_the_way = |earlier: &Warranted| match subject {
+            // Two for the same voters that share no signer could each decide an anchor.
+            Subject::Warrant(warrant) => {
+                let ours = Warranted::new(0, basis, warrant);
+                earlier.handover == ours.handover && earlier.signers.is_disjoint(&ours.signers)
+            }
+            Subject::Order(_) => earlier.handover.0 >= basis.handover && !basis.signed_ids.contains(&earlier.id),
+        };
+        Ok(if self.has_missed_order(basis)? {
+            Some(Risk::MissedOrder)
+        } else if self.warrants()?.iter().any(is_in_the_way) {
+            Some(Risk::EarlierWarrant)
+        } else {
+            (!self.knows_all_orders()?).then_some(Risk::FolderIsCopy)
+        })
+    }
+
+    /// Whether the peers in reach have missed the last order that was signed here, which supersedes all the earlier ones.
+    pub fn has_missed_order(&self, basis: &Basis) -> Result<bool, OfficeError> {
+        Ok(self.eras()?.last().is_some_and(|era| !basis.signed_ids.contains(era)))
+    }
+
+    /// Signs a request, unless its risk is greater than the one that the organiser has `accepted`. It is listed on the disk
+    /// before the signature exists. An order supersedes all that is listed here, and all that the peers in reach have shown.
+    pub fn approve(&self, request: &Request, accepted: Option<Risk>) -> Result<Approval, OfficeError> {
+        self.check(request)?;
+        if self.risk(request)? > accepted {
+            return Err(OfficeError::SignedMeanwhile);
+        }
+        let (mut eras, mut warrants, certainty) = (self.eras()?, self.warrants()?, self.certainty()?);
+        let listed = BTreeSet::from_iter(eras.iter().copied().chain(warrants.iter().map(|warrant| warrant.id)));
+        let highest = listed.last().max(request.basis.signed_ids.last()).copied().unwrap_or(0);
+        let id = highest.checked_add(rand::random_range(1..=ID_SPREAD)).ok_or(OfficeError::NoIdLeft)?;
+        // A warrant supersedes nothing, so it leaves a copy as unsure as it was.
+        let is_sure = matches!(request.subject, Subject::Order(_)) || self.knows_all_orders()?;
+        let (name, lines): (_, String) = match &request.subject {
+            Subject::Warrant(warrant) => {
+                warrants.push(Warranted::new(id, &request.basis, warrant));
+                (WARRANTS_FILE, warrants.iter().map(Warranted::line).collect())
+            }
+            Subject::Order(_) => {
+                eras.insert(id);
+                (ORDERS_FILE, eras.iter().map(|era| format!("{era}\n")).collect())
+            }
+        };
+        // First, so that a list with lines missing never looks whole for its new last line.
+        Certainty { last_era: certainty.last_era.filter(|_| is_sure), ..certainty }.write(&self.folder)?;
+        file::write(&self.folder.join(name), lines.as_bytes())?;
+        Certainty { last_era: is_sure.then_some(id), ..certainty }.write(&self.folder)?;
+        Ok(self.organiser.approve(request, id, &listed))
+    }
+
+    /// False if the folder has been copied or restored since its last order, so that the key may have signed more.
+    pub fn knows_all_orders(&self) -> Result<bool, OfficeError> {
+        let listed = self.last_id()?;
+        Ok(self.certainty()?.last_era.is_some_and(|id| id <= listed))
+    }
+
+    /// The id of the last order or warrant that this folder lists, or 0.
+    pub(super) fn last_id(&self) -> Result<u64, OfficeError> {
+        Ok(self.warrants()?.iter().map(|warrant| warrant.id).chain(self.eras()?).max().unwrap_or(0))
+    }
+
+    fn eras(&self) -> Result<BTreeSet<u64>, OfficeError> {
+        Ok(self.lines(ORDERS_FILE, |line| line.parse().ok())?.into_iter().collect())
+    }
+
+    fn warrants(&self) -> Result<Vec<Warranted>, OfficeError> {
+        self.lines(WARRANTS_FILE, Warranted::parse)
+    }
+}
