@@ -47,7 +47,8 @@ fn needed_warrant(log: &AnchorLog, me: PeerKey, willing: &[Voter]) -> Option<War
     let next = Voters::chosen(&candidates);
     let has_quorum = |of: &Voters| of.list().iter().filter(|voter| willing.contains(voter)).count() >= of.quorum();
     let will_do = |known: &Warrant| known.signers.iter().all(is_signer) && has_quorum(&known.next);
-    let may_sign = log.steward() == Some(me) && is_signer(&me) && log.is_blocking(is_signer);
+    let are_enough = signers.len() >= log.voters().fewest_with_steward() && log.is_blocking(is_signer);
+    let may_sign = log.steward() == Some(me) && is_signer(&me) && are_enough;
     // A sole voter's old disk would be a quorum, and a steward that is alone can save nothing anyway.
     let is_needed = next.list().len() > 1 && !has_quorum(log.voters()) && !log.warrants().iter().any(will_do);
     (may_sign && is_needed).then(|| log.draft_warrant(Warrant::BY_STEWARD, signers, next))

@@ -46,11 +46,13 @@ fn two_of_four_who_went_off_return_and_save_with_the_steward() {
     }
 }
 
-/// The voters are the steward and peers 1 and 2, who are out of reach. Peers 3 and 4 have never voted.
-fn alone_among_three(seed: u64) -> Swarm {
+/// The voters are the steward and peer 1, which is out of reach, as is peer 2. Peers 3 and 4 have never voted.
+fn alone_among_two(seed: u64) -> Swarm {
     let mut swarm = Swarm::of(seed, stewarded(), 5, |_| Box::new(crate::swarm::Steady));
     cut_off(&mut swarm, &[STEWARD, 1, 2]);
     assert!(save(&mut swarm, &[STEWARD, 1, 2]));
+    strand(&mut swarm, &[STEWARD, 1]);
+    assert!(swarm.run(STALE, |swarm| swarm.peer(1).anchors().voters().list().len() == 2, |_, _| {}));
     strand(&mut swarm, &[STEWARD]);
     swarm
 }
@@ -62,7 +64,7 @@ fn let_newcomers_in(swarm: &mut Swarm) {
 
 #[test]
 fn a_steward_that_is_alone_signs_nothing_until_newcomers_come_and_then_seats_them() {
-    let mut swarm = alone_among_three(0);
+    let mut swarm = alone_among_two(0);
     assert!(!get_backed(&mut swarm, &[STEWARD], STALE) && swarm.peer(STEWARD).anchors().warrants().is_empty());
     let_newcomers_in(&mut swarm);
     assert!(get_backed(&mut swarm, &[STEWARD, 3, 4], Duration::from_secs(20)) && save(&mut swarm, &[STEWARD, 3, 4]));
@@ -86,7 +88,7 @@ fn a_steward_that_has_had_no_quorum_since_it_started_signs_nothing() {
 #[test]
 fn a_steward_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_it_has_replaced() {
     for keeps_log in [true, false] {
-        let mut swarm = alone_among_three(2);
+        let mut swarm = alone_among_two(2);
         let backup = (swarm.disk(STEWARD).votes.clone(), swarm.disk(STEWARD).handovers.clone());
         let_newcomers_in(&mut swarm);
         assert!(save(&mut swarm, &[STEWARD, 3, 4]));
@@ -96,16 +98,13 @@ fn a_steward_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_i
         swarm.reboot(STEWARD);
         wait(&mut swarm, RECOVERY);
         assert_one_history(&swarm);
-        // It learns of the voters who followed. For all that it knows, it has replaced those too.
-        swarm.tamper = Box::new(Some);
-        assert!(!get_backed(&mut swarm, &[3], RECOVERY));
-        assert_eq!(swarm.peer(STEWARD).anchors().id(), swarm.peer(3).anchors().id());
+        assert_all_rejoin(&mut swarm);
     }
 }
 
 #[test]
 fn a_lost_vote_file_is_borne_as_without_a_steward_unless_that_could_have_decided_alone() {
-    for (peers, loser) in [(4, STEWARD), (3, 1)] {
+    for (peers, loser) in [(4, STEWARD), (3, STEWARD), (3, 1)] {
         let mut swarm = settled(3, peers);
         swarm.disk(loser).votes = None;
         swarm.reboot(loser);
@@ -131,6 +130,17 @@ fn the_organisers_warrant_for_the_other_side_of_a_cut_is_refused() {
     give(&mut swarm, 2, &warrant);
     assert_eq!(swarm.refusals.pop().map(|(_, reason)| reason), Some(Refusal::Warrant(WarrantError::NotBlocking)));
     assert!(get_backed(&mut swarm, &[STEWARD, 1], 2 * STALE));
+    assert_all_rejoin(&mut swarm);
+}
+
+#[test]
+fn two_of_three_go_on_with_the_organisers_warrant_once_the_steward_is_gone() {
+    let mut swarm = settled(7, 3);
+    cut_off(&mut swarm, &[STEWARD]);
+    wait(&mut swarm, STALE);
+    let warrant = warrant(&swarm, &[1, 2], &[1, 2]);
+    give(&mut swarm, 1, &warrant);
+    assert!(get_backed(&mut swarm, &[1, 2], STALE));
     assert_all_rejoin(&mut swarm);
 }
 

@@ -75,6 +75,12 @@ impl Voters {
         steward.filter(|peer| self.get(peer).is_some() && self.list().len() <= MAX_STEWARDED)
     }
 
+    /// The fewest signers that the steward's warrant may have. Were it enough alone among three, the other two could never go
+    /// on without it, nor with its folder restored from a backup.
+    pub(in crate::anchor) fn fewest_with_steward(&self) -> usize {
+        self.blocking().max(if self.list().len() > 2 { 2 } else { 1 })
+    }
+
     /// Those who have lost their vote files count only if everybody votes, and the rest are blocking: whoever has decided
     /// before, one of them still remembers. So a steward that could have decided alone must keep its file.
     pub(in crate::anchor) fn have_quorum(
@@ -94,7 +100,7 @@ impl Voters {
     ) -> bool {
         let others = self.list().iter().filter(|voter| !included(&voter.peer)).count();
         let lacks_steward = self.stewarded_by(steward).is_some_and(|steward| !included(&steward));
-        others < if lacks_steward { self.blocking() } else { self.quorum() }
+        others < if lacks_steward { self.fewest_with_steward() } else { self.quorum() }
     }
 }
 
@@ -171,11 +177,12 @@ impl AnchorLog {
             _ => Some(self.organiser),
         };
         let are_voters = signers.is_sorted_by(|a, b| a < b) && signers.iter().all(|peer| voters.get(peer).is_some());
+        let is_too_few = *id == Warrant::BY_STEWARD && signers.len() < voters.fewest_with_steward();
         if !issuer.is_some_and(|issuer| verifier.verify(&issuer, &warrant.digest(), signature)) {
             Err(WarrantError::Unsigned)
         } else if !(are_voters && next.is_well_formed()) {
             Err(WarrantError::Malformed)
-        } else if !voters.are_blocked_by(self.steward, |peer| signers.contains(peer)) {
+        } else if is_too_few || !voters.are_blocked_by(self.steward, |peer| signers.contains(peer)) {
             Err(WarrantError::NotBlocking)
         } else {
             Ok(())

@@ -90,7 +90,9 @@ fn warrants_that_are_refused_would_fork_the_log() {
     // The organiser's comes first, so it is refused by a peer that has seen no warrant of the steward.
     let without_the_steward = Case::new(4, &[Organiser(&[2, 3]), Steward(&[0, 1])]);
     assert!(without_the_steward.log.clone().add_warrant(without_the_steward.warrants[0].clone(), VERIFIER).is_err());
-    for case in [too_few, disjoint, too_few_for_the_steward, without_the_steward] {
+    let alone_among_three = Case::new(3, &[Steward(&[0]), Organiser(&[1, 2])]);
+    assert!(alone_among_three.log.clone().add_warrant(alone_among_three.warrants[0].clone(), VERIFIER).is_err());
+    for case in [too_few, disjoint, too_few_for_the_steward, without_the_steward, alone_among_three] {
         assert_eq!(case.forks(&[], Kind::Honest, Rules::Real).verdict(), Err(WarrantError::NotBlocking));
     }
     let not_its_own = Case::new(4, &[Steward(&[2, 3]), Steward(&[0, 1])]);
@@ -119,14 +121,17 @@ fn a_warrant_bears_one_old_disk_among_its_signers_for_each_signer_that_it_has_to
 #[test]
 fn one_anchor_is_decided_under_the_stewards_warrants_beside_the_organisers() {
     Case::new(2, &[Steward(&[0])]).bears(&[0], Kind::MayForget).bears(&[1], Kind::MayForget);
-    Case::new(3, &[Steward(&[0]), Organiser(&[0, 2])]).bears(&[0], Kind::MayForget);
+    Case::new(3, &[Steward(&[0, 1]), Organiser(&[0])]).bears(&[0, 1], Kind::MayForget);
+    Case::new(3, &[Steward(&[0, 1]), Steward(&[0, 2]), Organiser(&[1, 2])]).bears(&[0], Kind::MayForget);
     Case::new(4, &[Steward(&[0, 1]), Steward(&[0, 2]), Organiser(&[0, 3])]).bears(&[], Kind::Honest);
     Case::new(4, &[Steward(&[0, 1]), Organiser(&[1, 2, 3])]).bears(&[], Kind::Honest);
 }
 
 #[test]
-fn the_marked_vote_of_a_steward_that_could_have_decided_alone_must_not_count() {
-    let alone = Case::new(3, &[Steward(&[0])]);
+fn marked_votes_must_not_count_if_their_voters_could_have_decided_with_the_steward() {
+    let with_one = Case::new(4, &[Steward(&[0, 1])]);
+    with_one.bears(&[0, 1], Kind::MayBeRestored).forks(&[0, 1], Kind::MayBeRestored, Rules::MarksIgnoreTheSteward);
+    let alone = Case::new(2, &[Steward(&[0])]);
     alone.bears(&[STEWARD], Kind::MayBeRestored).forks(&[STEWARD], Kind::MayBeRestored, Rules::MarksIgnoreTheSteward);
 }
 
