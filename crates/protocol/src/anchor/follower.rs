@@ -126,7 +126,7 @@ impl Follower {
 
     pub fn advance(&mut self, cx: &mut Context, position: &Position, rounds: &Rounds, file: &mut FileWriter) {
         let listed = cx.anchors.voters().get(&cx.me.id.key).copied();
-        self.steward.is_current |= position.replica.assurance.has_quorum;
+        self.steward.advance(cx, position);
         let duties = Duties::refresh(&mut self.duties, cx, position.plan);
         let is_next = cx.anchors.warrants().iter().any(|warrant| warrant.next.get(&cx.me.id.key).is_some());
         if listed.is_none() && !duties.is_nominee && !is_next || cx.invitation.is_none() {
@@ -172,9 +172,7 @@ impl Follower {
         let may_join = listed.is_some() || has_reached(position, cx.anchors.newest().head);
         // One that stays only to vote, or to serve its last update, must not be seated.
         let offered = file.voter(cx).filter(|_| may_join && !position.is_leaving && !file.is_out_of_order(cx));
-        // Two of the steward's warrants may share no other signer, so its vote must not count under them from an old disk.
-        let is_doubtful = cx.anchors.steward() == Some(cx.me.id.key) && !self.steward.is_current;
-        let counts = |warrant: &&Warrant| !is_doubtful || warrant.id != Warrant::BY_STEWARD;
+        let counts = |warrant: &&Warrant| self.steward.counts_under(cx, warrant);
         let mut warrants = Vec::from_iter(cx.anchors.written_warrants().filter(counts).map(Warrant::digest));
         warrants.drain(..warrants.len().saturating_sub(Report::MAX_WARRANTS));
         let gist = (

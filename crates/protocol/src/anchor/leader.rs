@@ -423,7 +423,8 @@ impl Leader {
         let latest = (proposal.map(|proposal| proposal.ballot), self.lock_ballot());
         let is_slow = latest.0.is_some() && latest.0 == self.slow_ballot;
         let steward = cx.anchors.steward();
-        let mut willing = Vec::from_iter(steward.iter().flat_map(|_| self.willing(cx)).map(|(voter, _)| voter));
+        let willing = steward.iter().flat_map(|_| self.willing(cx));
+        let mut willing = Vec::from_iter(willing.map(|(voter, report)| (voter, report.consent.clone())));
         for (key, reporter) in &mut self.reporters {
             let votes = cx.anchors.voters().get(key).is_some() && reporter.report.after == cx.anchors.id();
             let proposal = proposal.filter(|_| votes && reporter.told.0 != latest.0 && latest.0 > latest.1);

@@ -2,32 +2,50 @@
 //!
 //! Each of its warrants names it as a signer, so any two of them meet. It is no server: a quorum goes on without it.
 
+use super::Position;
 use super::log::{AnchorLog, Warrant};
-use super::voters::{Voter, Voters};
+use super::voters::{Consent, Voter, Voters};
 use crate::context::{Context, SILENCE};
 use crate::ids::PeerKey;
+use crate::plan::Plan;
 use crate::time::Time;
 
 /// What the charter's steward knows in one life. No other peer uses it.
 #[derive(Default)]
 pub(super) struct Steward {
     /// Whether it has had a quorum since it started. Until then its disk may be an old one that has forgotten a warrant.
-    pub is_current: bool,
+    is_current: bool,
     /// Those who its leader says would vote, and since when they have been the same.
     willing: Option<(Vec<Voter>, Time)>,
+    /// Theirs, if the leader has just spoken.
+    consents: Option<Vec<Consent>>,
 }
 
 impl Steward {
-    /// Takes its leader's word on who is there, and signs a warrant if they need one and have settled.
-    pub fn on_willing(&mut self, cx: &mut Context, willing: Vec<Voter>) {
+    /// Whether this peer's votes may count under a warrant. Two of the steward's may share no other signer.
+    pub fn counts_under(&self, cx: &Context, warrant: &Warrant) -> bool {
+        self.is_current || warrant.id != Warrant::BY_STEWARD || cx.anchors.steward() != Some(cx.me.id.key)
+    }
+
+    /// Takes its leader's word on who is there.
+    pub fn on_willing(&mut self, cx: &Context, willing: Vec<(Voter, Option<Consent>)>) {
+        let (willing, consents): (Vec<_>, Vec<_>) = willing.into_iter().unzip();
         self.willing.take_if(|(known, _)| *known != willing);
-        let (willing, since) = self.willing.get_or_insert((willing, cx.now));
+        self.willing.get_or_insert((willing, cx.now));
+        self.consents = Some(consents.into_iter().flatten().collect());
+    }
+
+    /// Signs a warrant if those who are there need one, and have been the same for a moment.
+    pub fn advance(&mut self, cx: &mut Context, position: &Position) {
+        self.is_current |= position.replica.assurance.has_quorum;
+        let (Some(consents), Some((willing, since))) = (self.consents.take(), &self.willing) else { return };
         // A fresh anchor shows that a quorum was there lately, unless a warrant made it.
         let is_stalled = cx.anchors.age(cx.now).is_none() || !cx.anchors.warrants().is_empty();
         if self.is_current
             && is_stalled
             && cx.since(*since) >= SILENCE
             && let Some(draft) = needed_warrant(&cx.anchors, cx.me.id.key, willing)
+            && is_credible(cx, position.plan, willing, &consents)
         {
             let warrant = Warrant { signature: cx.signer.sign(&draft.digest()), ..draft };
             let added = cx.anchors.add_warrant(warrant, &*cx.signer);
@@ -35,6 +53,21 @@ impl Steward {
             cx.wake_soon();
         }
     }
+}
+
+/// Any member may lead. So, as in any handover, it may leave out no voter that is in the roster and could vote, and may bring
+/// in only nominees who have consented.
+fn is_credible(cx: &Context, plan: &Plan, willing: &[Voter], consents: &[Consent]) -> bool {
+    let (voters, nominees) = (cx.anchors.voters(), cx.anchors.voters().nominees(plan, &cx.resignations));
+    let is_accounted_for = |voter: &Voter| {
+        !voter.is_in(plan) || cx.resignations.has(&voter.peer) || willing.iter().any(|it| it.peer == voter.peer)
+    };
+    let is_genuine = |voter: &Voter| match voters.get(&voter.peer) {
+        Some(listed) if listed == voter => true,
+        None if !nominees.contains(&voter.peer) => false,
+        _ => consents.iter().any(|consent| consent.voter == *voter && consent.is_genuine(cx)),
+    };
+    voters.unrevoked(cx).list().iter().all(is_accounted_for) && willing.iter().all(is_genuine)
 }
 
 /// The warrant by which the `willing` become the voters, if `me` may sign it and they cannot go on without it. It names every

@@ -117,9 +117,10 @@ pub struct Call {
     pub lock: Option<Lock>,
     /// Whether this ballot has had to wait for a voter's disk. Another leader would have to begin again.
     pub is_slow: bool,
-    /// To the steward only: the voters and would-be voters who report to the leader.
+    /// To the steward only: the voters and would-be voters who report to the leader, with the consents of those who
+    /// are not listed as they are.
     #[serde(deserialize_with = "bounded::list::<MAX_WILLING, _, _, _>")]
-    pub willing: Vec<Voter>,
+    pub willing: Vec<(Voter, Option<Consent>)>,
 }
 
 /// See [`Call::proposal`].

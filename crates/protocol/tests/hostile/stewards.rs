@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Refusal, WarrantError};
+use serde_json::{Value, json};
+use swarmstep_protocol::{Charter, FileId, InvitationId, Refusal, Voter, WarrantError};
 
 use crate::RECOVERY;
 use crate::known_issues::wait;
@@ -142,6 +143,34 @@ fn two_of_three_go_on_with_the_organisers_warrant_once_the_steward_is_gone() {
     give(&mut swarm, 1, &warrant);
     assert!(get_backed(&mut swarm, &[1, 2], STALE));
     assert_all_rejoin(&mut swarm);
+}
+
+/// Peer 1 leads, since the steward cannot be dialled. Whether the steward signs when that tells it `lie` of who is there.
+fn signs_on(lie: fn(&mut Vec<Value>)) -> bool {
+    let mut swarm = settled(8, 5);
+    [STEWARD, 2].into_iter().for_each(|index| swarm.hide(index));
+    assert!(swarm.closes(4, RECOVERY));
+    swarm.tamper = Box::new(move |mut letter| {
+        let mut json = json!(letter.message);
+        if let Some(Value::Array(willing)) =
+            json.pointer_mut("/Anchoring/Call/willing").filter(|_| letter.to == STEWARD)
+        {
+            lie(willing);
+            letter.message = serde_json::from_value(json).expect("it is still a message");
+        }
+        (letter.from < 3 && letter.to < 3).then_some(letter)
+    });
+    wait(&mut swarm, 3 * STALE);
+    anchors(&swarm).any(|anchor| anchor.warrant().is_some()) || !swarm.peer(STEWARD).anchors().warrants().is_empty()
+}
+
+#[test]
+fn a_leader_can_neither_slip_its_own_voters_into_the_stewards_warrant_nor_keep_a_member_out() {
+    let invents = |willing: &mut Vec<Value>| {
+        willing.push(json!([Voter { peer: id(9).key, file: FileId(1), invitation: InvitationId(9) }, null]));
+    };
+    let omits = |willing: &mut Vec<Value>| willing.retain(|it| it[0]["peer"] != json!(id(2).key));
+    assert_eq!([signs_on(|_| {}), signs_on(invents), signs_on(omits)], [true, false, false]);
 }
 
 #[test]
