@@ -118,10 +118,8 @@ impl Command {
             return Err(Problem::MissedOrder(self.file).into());
         }
         // A forced recovery's voters say nothing of what was saved before it, until they have moved the floor.
-        let order = &fetched.first.body;
-        let is_at_recovery = order.is_order() && fetched.seal.closed <= order.floor.rank.closed;
-        let is_undone = destination.era().is_some_and(|theirs| theirs < order.rollback);
-        let may_be_stale = is_guarded && (!fetched.is_current || is_at_recovery && !is_undone);
+        let is_undone = destination.era().is_some_and(|theirs| theirs < fetched.first.body.rollback);
+        let may_be_stale = is_guarded && (!fetched.is_current || fetched.is_at_recovery && !is_undone);
         let ours = fetched.seal.epoch;
         if may_be_stale && let Some(theirs) = destination.epoch().filter(|&theirs| theirs > ours.0) {
             return Err(Problem::Later { file: self.file, theirs, ours }.into());

@@ -75,6 +75,8 @@ pub struct Fetched {
     pub is_newest: bool,
     /// See [`StateCopy::is_current`].
     pub is_current: bool,
+    /// See [`StateCopy::is_at_recovery`].
+    pub is_at_recovery: bool,
     /// See [`StateCopy::has_conflict`].
     pub has_conflict: bool,
     /// See [`StateCopy::has_answer`].
@@ -175,7 +177,7 @@ impl Visit {
         loop {
             let copy = self.outcome()?;
             let StateCopy { has_conflict, has_answer, run_epoch, first, .. } = copy;
-            let StateCopy { seal, chunks, is_saved, is_newest, is_current, .. } = copy;
+            let StateCopy { seal, chunks, is_saved, is_newest, is_current, is_at_recovery, .. } = copy;
             let state = match chunks {
                 Some(chunks) => {
                     let chunk =
@@ -193,6 +195,7 @@ impl Visit {
                     is_saved,
                     is_newest,
                     is_current,
+                    is_at_recovery,
                     has_conflict,
                     has_answer,
                     run_epoch,
@@ -414,7 +417,19 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let (is_saved, run_epoch) = (saved == Some(seal.checkpoint()), anchor.head.epoch.max(seal.epoch));
     // The journal may be further on, and so may a state that is damaged.
     let is_newest = disk::last_stored_epoch(folder).is_ok_and(|last| last <= seal.epoch);
-    let (is_current, has_conflict, has_answer) = (false, false, false);
+    let (is_current, is_at_recovery, has_conflict, has_answer) = Default::default();
     let first = log.first_anchor().clone();
-    Ok(Fetched { charter, seal, state, is_saved, is_newest, is_current, has_conflict, has_answer, run_epoch, first })
+    Ok(Fetched {
+        charter,
+        seal,
+        state,
+        is_saved,
+        is_newest,
+        is_current,
+        is_at_recovery,
+        has_conflict,
+        has_answer,
+        run_epoch,
+        first,
+    })
 }

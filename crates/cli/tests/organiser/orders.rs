@@ -37,14 +37,14 @@ pub fn name_in_office(run: &Run, peer: &Helper) {
     fs::write(run.path("office/peers"), &peer.place).unwrap();
 }
 
-/// Runs a command until it prints a line with `prompt` in it, and types in the answer to that line.
-pub fn answering(run: &Run, line: &str, prompt: &str, answer: impl FnOnce(&str) -> String) -> Outcome {
+/// Runs a command, and types in an answer to each line that has `prompt` in it.
+pub fn answering(run: &Run, line: &str, prompt: &str, mut answer: impl FnMut(&str) -> String) -> Outcome {
     let mut command = run.command(line);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let (mut said, mut answer) = (String::new(), Some(answer));
+    let mut said = String::new();
     for line in BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap) {
-        if let Some(answer) = answer.take_if(|_| line.contains(prompt)) {
-            writeln!(child.stdin.take().unwrap(), "{}", answer(&line)).unwrap();
+        if line.contains(prompt) {
+            writeln!(child.stdin.as_mut().unwrap(), "{}", answer(&line)).unwrap();
         }
         said += &(line + "\n");
     }

@@ -2,11 +2,12 @@
 
 use std::fs;
 
+use nix::sys::signal::Signal;
 use swarmstep_node::disk::read_votes;
 
 use crate::backups::shell;
 use crate::orders::{answering, name_in_office, save_beyond};
-use crate::program::eventually;
+use crate::program::{Program, eventually};
 use crate::run::{Helper, Run};
 use crate::trainer::Training;
 
@@ -140,4 +141,38 @@ fn a_key_that_is_offline_signs_a_warrant() {
     });
     assert!(said.succeeded && said.said.contains("In effect"), "{}", said.said);
     assert_eq!((run.anchor("ada").id.era, run.anchor("ada").floor.rank.closed), (0, steps));
+}
+
+#[test]
+fn a_warrant_whose_signer_has_gone_is_followed_by_an_order_if_that_was_forced() {
+    let (run, helpers, trainer, steps) = friends();
+    drop((helpers, trainer));
+    let [ben, _ada] = wake(&run, ["ada", "ben"]);
+    let mut recovery = Program::start(run.command(&format!("{RECOVER} --force")));
+    recovery.says("The new voters");
+    ben.program.signal(Signal::SIGKILL);
+    recovery.says("The warrant has had no effect");
+    assert!(recovery.ends().success() && run.anchor("ada").id.era > 0);
+    assert_eq!(run.anchor("ada").floor.rank.closed, steps);
+}
+
+#[test]
+fn an_offline_key_refuses_a_warrant_that_could_fork_the_log_and_signs_an_order_by_force() {
+    let (run, helpers, trainer, _) = friends();
+    drop((helpers, trainer));
+    let half = wake(&run, ["ada", "ben"]);
+    run.succeed(RECOVER);
+    drop(half);
+    let _other_half = wake(&run, ["cleo", "trainer"]);
+    let mut requests = 0;
+    let said = answering(&run, "recover --dir cleo --offline --force", "swarmstep_request_", |request| {
+        let outcome = run.attempt(&format!("sign {request} --dir office --yes --force"));
+        requests += 1;
+        if requests == 1 {
+            outcome.assert_refused("answer it with an empty line");
+            return String::new();
+        }
+        outcome.said.lines().last().unwrap().into()
+    });
+    assert!(said.succeeded && requests == 2 && run.anchor("cleo").id.era > 0, "{}", said.said);
 }

@@ -181,7 +181,8 @@ impl Visitor {
             Some(Wish::Seal(_)) => self.is_anchored(&seal.rank()),
             _ => seal.checkpoint() == self.survey.anchors.newest().floor || self.target().is_some(),
         };
-        let era = self.survey.anchors.id().era;
+        let (first, newest) = (self.survey.anchors.first(), self.survey.anchors.newest());
+        let era = newest.id.era;
         let is_sure = self.survey.is_fresh() && !self.survey.has_conflict;
         let confirmed = self.survey.confirmed.filter(|it| it.0 == era && is_sure);
         let is_newest = match self.wish {
@@ -192,6 +193,7 @@ impl Visitor {
             is_newest,
             is_saved: is_anchored && self.saved().is_some_and(|saved| seal.closed <= saved.closed),
             is_current: confirmed.is_some(),
+            is_at_recovery: first.is_order() && !first.is_rollback() && newest.floor == first.floor,
             has_conflict: self.survey.has_conflict,
             has_answer: self.survey.has_answer(),
             run_epoch: self.survey.run_epoch().max(seal.epoch),
