@@ -80,6 +80,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [planted-bugs](planted-bugs.md) | whether the fuzzer can fail |
 | [model-checking](model-checking.md) | exhaustive models, hostile peers and fuzzed decoders |
 | [orders](orders.md) | export by the anchors, recovery and rollback |
+| [recovering-by-warrant](recovering-by-warrant.md) | what `recover` and `revoke` sign, and why late floors went |
+| [superseding-orders](superseding-orders.md) | which of two orders counts, with no clock |
 | [telling-users](telling-users.md) | what is backed, saved and waited for, as users see it |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

@@ -456,3 +456,11 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | In `long_absences.rs` the sleeper wakes at 120 s and 144 s, where it woke at 144 s and 175 s, and the wait is `NewerState` (the same commit) | At 175 s it demanded a wait of 90 s for some 20 updates | The same assertions within the minute. A new test demands that the swarm goes on between 145 s and 175 s |
 | `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers` trains ten times as fast (the same commit) | It demanded an endless wait for 27 updates | The same assertions, with over 100 updates lost |
 | The five unit tests of `anchor/absent.rs` are gone (the same commit) | They tested rules on rosters that only the endless wait needed, and that are deleted | Nothing is left for them to test |
+| The tests of late floors are gone: `visit/tests/late_floor.rs`, seven in `in_time.rs`, two in `status/backing.rs`, the old model in `overruling.rs`, and five in `hostile/recoveries.rs`, with six expected failures of LOST 18 ("Remove late floors") | They tested a mechanism that is deleted. A forced order no longer promises to keep what is saved on its way | For `recover` without `--force` the promise is now stricter, and `hostile/warrants.rs` and `organiser/warrants.rs` test it. For a forced order it is weaker, on purpose: a new test in `recoveries.rs` demands that the checkpoint stays on every holder's disk and is no longer called saved |
+| `what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_…` becomes `what_is_saved_while_a_forced_recovery_is_on_its_way_stays_…` (the same commit) | The same | The same story. It demands that an export of that checkpoint is not replaced, and that `--seal` gets it from the swarm and from a disk |
+| `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_…` becomes `what_a_quorum_saves_while_the_prompt_waits_is_kept_…`, and three tests of renewed drafts in `in_time.rs` go ("Recover through warrants…") | `recover --force` signs no order beside a sound quorum, and drafts are not renewed | The same floor is demanded, and also that no order is signed. A draft must still go stale when the floor moves. It no longer must when only backed epochs move, as every draft beside a quorum now warns that its head is unverified |
+| The other two expected failures of LOST 18, in `in_time.rs` and `organiser/orders.rs`, are tests (the same commit) | They pass | The same assertions. Where a test needs a recovery's order beside a sound quorum, it now gives one through the library |
+| Tests in `organiser/orders.rs` and `backups.rs` that recover with one voter of four give `--force`, and the warning of a copied folder has new words (the same commit) | That is now refused without `--force` | They also demand that refusal, and that no warrant is signed |
+| The four expected failures of LOST 16, and the four tests of how eras follow clocks, become `orders_of_two_folders_that_know_nothing_of_each_other_…`, a test of the same in `hostile/forks.rs`, and the model in `overruling.rs` (the same commit) | They demanded that the later of two orders wins, which loses the other's saved work, or that a folder knows what its copy has done | Stricter: neither order may win, whichever era is higher, both sides must warn, and no file may go |
+| The two expected failures of HANG 32 are tests. `revoke_says_so_if_it_has_ended_the_saving` becomes `the_other_goes_on_when_one_of_two_voters_is_revoked` (the same commit) | It demanded that the saving ends | It demands a list without the revoked voter, and no order. The test of a copied folder also demands that no warrant is signed |
+| `a_draft_is_sure_of_what_is_saved_only_if_…` takes three voters of three, where it took one (the same commit) | One may have missed a warrant for the other two | Stricter: it demands that one is not sure |

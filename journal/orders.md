@@ -22,9 +22,8 @@ None of the alternatives below was built or measured: they were ruled out by arg
 - **An offline key signs while the command waits.** `revoke` signs first and delivers later, but an order depends on who is
   online and on what they hold. With three separate steps, the loan would end and the list of voters go stale in between. So
   the request is carried to the key and a short answer back, through the same code as the question "Sign this order?".
-- **The era is at least the time in seconds,** and above all that the organiser's folder lists. The folder covers a wrong
-  clock, and the clock covers a folder restored from a backup. For both at once, a copy's era is
-  [far ahead of its clock](bugs/lost-16-restored-organiser-undoes-an-order.md).
+- **The era was at least the time in seconds,** so that a folder restored from a backup outranked what it had forgotten. That lost
+  saved work, and [an order now names what it supersedes](superseding-orders.md).
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # HANG 32: two revocations in a row ended the saving, and `revoke` did not say so
 
-**Narrowed.** `revoke` waits until the voters have dropped the revoked, and says so if they cannot. A revocation that leaves no quorum still ends the saving until `recover`.
+**Fixed.** `revoke` [signs a warrant](../recovering-by-warrant.md#revoke) for the other voters. The rest of this page is about the earlier rules, which only narrowed it.
 
 ## How it showed
 
@@ -51,6 +51,10 @@ After an order that was signed and never delivered, `revoke` only warns until th
 A copy of the folder no longer says that a handover is pending: it gives the general warning.
 
 ## What is left
+
+If the remaining voters who are online do not meet every quorum, nobody can know what was saved, and it takes `recover --force`.
+
+At 5a969e5 this was left:
 
 **A revocation that leaves the other voters short of a quorum ends the saving** until `recover`. So it is with one of three voters or fewer, with a volunteer whose machines are two fifths of the voters, and with
 revocations that overlap. `revoke --deliver` has no invitation to visit with, so it only warns, as `revoke` does if too few voters answer. The expected failure is `the_others_go_on_when_one_of_three_voters_is_revoked`.

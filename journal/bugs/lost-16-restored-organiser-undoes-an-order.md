@@ -1,6 +1,6 @@
 # LOST 16: from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it
 
-**Narrowed.** An organiser's folder knows that it is a copy. It then promises nothing, and signs its first order only with `--force`.
+**Fixed.** [An order names what it supersedes](../superseding-orders.md), and no clock is read. The rest of this page is about the earlier rules, which only narrowed it.
 
 ## How it showed
 
@@ -51,6 +51,10 @@ Once a copy has signed, a folder that takes itself for the original outranks tha
 An era that was put forward is up to 68 minutes later than it need be, and for that long outranks the orders of a folder that does not know of it.
 
 ## What is left
+
+Two copies of the key can split the run. Nothing is lost until the organiser chooses a history.
+
+At 5a969e5 this was left:
 
 **A folder that has not moved cannot tell that it is out of date.** So it is if its copy has signed an order meanwhile, if its whole disk was put back from a snapshot,
 or if a backup was claimed. Among peers that have all missed the order, it undoes that without a word. Neither they nor the folder have any trace of the order, and

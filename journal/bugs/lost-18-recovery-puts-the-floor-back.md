@@ -1,6 +1,6 @@
 # LOST 18: `recover --force` beside a working quorum loses what was saved during its prompt
 
-**Narrowed.** A recovery names the newest floor that the peers in reach know just before it is handed over, or is not handed over.
+**Fixed.** [`recover` goes through the log](../recovering-by-warrant.md), and late floors are gone. The rest of this page is about the earlier rules, which only narrowed it.
 
 ## How it showed
 
@@ -158,6 +158,10 @@ Its message says so. Each such try leaves an order in the folder's list, so the 
 warns that an earlier order is undone, and takes `--force`.
 
 ## What is left
+
+A forced order gives up what is saved out of its reach or on its way, and says so. Its holders set that aside.
+
+At 5a969e5 this was left:
 
 **A checkpoint that the old quorum saves between the second look and the order's arrival is still lost if a quorum of the new voters makes an anchor without it.** That takes a quorum in which nobody
 both knows of the checkpoint and is on a branch that has it:
