@@ -14,6 +14,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [one-commit-point](one-commit-point.md) | why only the seal commits, and where we left the first design |
 | [one-history](one-history.md) | how the longest branch lost saved checkpoints, and the anchors that replaced it |
 | [bounded-waits](bounded-waits.md) | why the voters wait a minute for up to 100 backed updates, and for ever beyond that |
+| [warrants](warrants.md) | why a recovery goes through the log, and the forks that the model found |
+| [steward](steward.md) | the peer that signs warrants for a small swarm, and the slack that this costs |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 ## Speed, and the three failures
