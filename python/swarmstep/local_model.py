@@ -5,8 +5,10 @@ import warnings
 import torch
 from torch import nn
 
-from . import _core, weights
+from . import _core, matching, memory
+from .buffers import AveragedBuffers
 from .errors import ModelMismatchError
+from .inventory import Inventory, Slot, real_view
 from .records import Run, Values
 
 
@@ -14,19 +16,31 @@ class LocalModel:
     """A module whose tensors have been matched to a run's. Raises `ModelMismatchError` if they differ."""
 
     def __init__(self, model: nn.Module, run: Run) -> None:
-        named = weights.match(model, run)
         self.model = model
         self._run = run
+        self._inventory = Inventory(model)
+        found = matching.match(self._inventory, run)
+        trained, averaged, fixed = (
+            [(tensor, found.slots[tensor.name]) for tensor in tensors if tensor.name in found.slots]
+            for tensors in (run.tensors, run.averaged, run.fixed)
+        )
         self._parameters = self._current_parameters()
-        self._trained = [(tensor, named[tensor.name]) for tensor in run.tensors]
-        self._fixed = [(tensor, named[tensor.name]) for tensor in run.fixed]
-        self._frozen = [(tensor, ours) for tensor, ours in self._fixed if isinstance(ours, nn.Parameter)]
+        self._trained = [(tensor, slots[0].tensor) for tensor, slots in trained]
+        self._frozen = [(tensor, slots[0].tensor) for tensor, slots in fixed if slots[0].kind == "parameter"]
+        self._loaded_once = [(tensor, slot) for tensor, slots in fixed for slot in slots if slot.kind != "parameter"]
+        for slots in found.slots.values():
+            _make_loadable(slots)
+        memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
+        self._averaged = AveragedBuffers(averaged)
         self._places = self._current_places()
-        self._versions: list[tuple[int, int]] = []
-        if idle := [tensor.name for tensor, ours in self._frozen if ours.requires_grad]:
+        self._hashes: list[int] | None = None
+        idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
+        if idle := [name for name in idle if found.slots[name][0].tensor.requires_grad]:
             advice = "it will never change, so save the work with requires_grad_(False)"
-            others = f", like {len(idle) - 1} more," if len(idle) > 1 else ""
-            warnings.warn(f"{idle[0]}{others} is frozen in the run and not here: {advice}", stacklevel=5)
+            warnings.warn(f"{_first_of(idle)} is frozen in the run and not here: {advice}", stacklevel=5)
+        if found.unshared:
+            advice = "see that every peer has the same values, as it would in a run from save_weights"
+            warnings.warn(f"{_first_of(found.unshared)} is not in the run, and is not loaded: {advice}", stacklevel=5)
 
     def parameters_of(self, group: int) -> list[torch.Tensor]:
         """The parameters in one of the run's groups."""
@@ -34,19 +48,26 @@ class LocalModel:
 
     def load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         """Writes a state into the module, over any edits."""
-        # Buffers are loaded once, and are the model's own from then on.
-        if not self._versions:
-            for plane, pairs in [(parameters, self._trained), (fixed, self._fixed)]:
-                for tensor, ours in pairs:
-                    _copy(plane, tensor.offset, ours)
+        if self._hashes is None:
+            self._load_parameters(parameters, fixed)
+            for tensor, slot in self._loaded_once:
+                _copy(fixed, tensor.offset, real_view(slot.tensor))
             # A module may read its parameters here, or write to them. So they are loaded before and after.
-            weights.set_extra_states(self.model, {tensor.name: ours for tensor, ours in self._fixed})
-        if self.is_edited():
+            self._inventory.set_extra_states()
+        self._load_parameters(parameters, fixed if self.is_edited() else None)
+        self._hashes = self._current_hashes()
+
+    def _load_parameters(self, parameters: _core.Plane, fixed: _core.Plane | None) -> None:
+        if fixed is not None:
             for tensor, ours in self._frozen:
                 _copy(fixed, tensor.offset, ours)
         for tensor, ours in self._trained:
             _copy(parameters, tensor.offset, ours)
-        self._versions = self._current_versions()
+        self._averaged.load(parameters)
+
+    def restore_buffers(self) -> None:
+        """Takes back what a batch has made of the averaged buffers, so that the module is the state's again."""
+        self._averaged.restore()
 
     def check(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
@@ -57,16 +78,24 @@ class LocalModel:
             )
         # `.data = ...` keeps the parameter. With another shape it would be read and written over its neighbours.
         if (places := self._current_places()) != self._places:
-            weights.match_again(self._trained + self._frozen, self._run)
-            self._places = places
+            pairs = self._trained + self._frozen
+            matching.match_again(pairs, self._run)
+            moved = zip(pairs, places, self._places, strict=True)
+            memory.make_writable(ours for (_, ours), place, before in moved if place != before)
+            self._places = self._current_places()
+        self._averaged.check()
 
     def is_edited(self) -> bool:
-        """Whether the loop has changed a parameter since the last `load`."""
-        return self._current_versions() != self._versions
+        """Whether the loop has changed a parameter's values since the last `load`."""
+        return self._current_hashes() != self._hashes
 
     def gradient(self) -> list[tuple[int, Values]]:
         """The batch's gradient as flat parts, each with its offset. Empty if no parameter has a gradient."""
         return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
+
+    def changed_buffers(self, scale: float) -> list[tuple[int, Values]]:
+        """More parts, for the averaged buffers. `scale` is meant for the gradient, and is to multiply these too."""
+        return self._averaged.changes(1.0 / scale) if scale else []
 
     def clear_frozen_gradients(self) -> None:
         """They are in no parameter group, so PyTorch's `zero_grad` would let them pile up."""
@@ -82,9 +111,25 @@ class LocalModel:
             for _, ours in self._trained + self._frozen
         ]
 
-    def _current_versions(self) -> list[tuple[int, int]]:
-        """PyTorch counts a parameter's changes, but not those through `.data` or NumPy, so the values are hashed."""
-        return [(ours._version, _core.fingerprint(_flat(ours))) for _, ours in self._trained + self._frozen]
+    def _current_hashes(self) -> list[int]:
+        """PyTorch's own count of writes misses those through `.data` or NumPy, and has those that change nothing."""
+        return [_core.fingerprint(_flat(ours)) for _, ours in self._trained + self._frozen]
+
+
+def _first_of(names: list[str]) -> str:
+    return names[0] + (f", like {len(names) - 1} more," if len(names) > 1 else "")
+
+
+def _make_loadable(slots: list[Slot]) -> None:
+    """PyTorch refuses to write to an expanded tensor, or to one that was made under `inference_mode`."""
+    for slot in slots:
+        ours = slot.tensor
+        if ours.layout == torch.strided and (0 in ours.stride() or ours.is_inference()):
+            copy = ours.detach().clone(memory_format=torch.contiguous_format)
+            if slot.kind == "parameter":
+                ours.data = copy
+            else:
+                slot.table[slot.key] = copy
 
 
 def _flat(tensor: torch.Tensor) -> Values:

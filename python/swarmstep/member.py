@@ -392,7 +392,7 @@ def read(plane: _core.Plane, size: int) -> Values:
 
 def _run(text: str) -> Run:
     facts = json.loads(text)
-    for plane in ("tensors", "fixed"):
+    for plane in ("tensors", "averaged", "fixed"):
         facts[plane] = tuple(Tensor(name, tuple(shape), offset, group) for name, shape, offset, group in facts[plane])
     return Run(**facts | {"groups": tuple(facts["groups"])})
 

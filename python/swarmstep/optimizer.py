@@ -142,6 +142,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             # A step inside an autocast region would otherwise leave it computing on casts of the old parameters.
             # The cache may be this thread's own, and `_load` may run on another.
             torch.clear_autocast_cache()
+            self._local.restore_buffers()
         self._show_groups()
 
     def sampler(
@@ -241,7 +242,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             elif edited or flaw or not used:
                 self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                self._hand_in(parts, scale, used, mean_loss, batch_weight)
+                self._hand_in(parts + self._local.changed_buffers(scale), scale, used, mean_loss, batch_weight)
         finally:
             del parts
             self.zero_grad(set_to_none=False)

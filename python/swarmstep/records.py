@@ -19,7 +19,7 @@ class Tensor:
     shape: tuple[int, ...]
     offset: int
     group: int | None
-    """An index into `Run.groups`; `None` for a fixed tensor."""
+    """An index into `Run.groups`; `None` for a tensor that is not trained."""
 
     @property
     def size(self) -> int:
@@ -45,13 +45,17 @@ class Run:
     tensors: tuple[Tensor, ...]
     """The layout of the parameters, and of a gradient."""
     fixed: tuple[Tensor, ...]
-    """The layout of the frozen parameters and buffers, which no step changes."""
+    """The layout of the frozen parameters and the other buffers, which no step changes."""
     tied: Mapping[str, str]
     """The other names of tied tensors, each with the name that its tensor is listed under."""
     groups: tuple[Mapping[str, Any], ...]
     """The settings of each parameter group, under PyTorch's names for them."""
     fingerprint: str | None = field(default=None, repr=False)
     """What `save_fingerprint` wrote of the data set, if the organiser has given it."""
+    averaged: tuple[Tensor, ...] = ()
+    """The layout of the buffers that are averaged over each epoch's batches. They follow the parameters."""
+    is_published: bool = False
+    """Whether the first weights were a published file, and not one from `save_weights`."""
 
     @property
     def size(self) -> int:

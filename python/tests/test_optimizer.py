@@ -95,15 +95,17 @@ def test_groups_and_tied_frozen_and_unused_parameters_step_as_in_adamw_on_batche
     torch.testing.assert_close(model.unused, unused * 0.999**4)
 
 
-def test_buffers_are_loaded_once_and_are_then_the_models_own(office):
-    original, model, optimizer, batches = begin(office)
+@pytest.mark.parametrize("unshared", [[], ["calls"]])
+def test_buffers_are_loaded_and_are_then_the_runs_unless_it_leaves_them_to_each_peer(office, unshared):
+    original, model, optimizer, batches = begin(office, unshared_buffers=unshared)
     assert torch.equal(model.shift, original.shift)
     steps = 0
     while optimizer.epoch < 2:
         model(next(batches)).backward()
         optimizer.step()
         steps += 1
-    assert model.calls == 7 + steps
+    assert model.calls == 7 + (steps if unshared else 2)
+    assert torch.equal(model.shift, original.shift)
 
 
 def test_accumulated_batches_skipped_batches_and_closures_count_the_right_rows(office):

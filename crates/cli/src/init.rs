@@ -9,7 +9,7 @@ use clap::Args;
 use swarmstep_node::trust::Place;
 use swarmstep_organiser::{Estimate, Founded, init, memory_bytes};
 use swarmstep_protocol::Charter;
-use swarmstep_tensor::Codec;
+use swarmstep_tensor::{Codec, Tensor};
 
 use crate::Failure;
 
@@ -43,7 +43,12 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     let Founded { charter, resumed, schedule_reached, fixed_by_weights, .. } = founded;
     let model = &charter.model;
     writeln!(out, "Made the run {:?} ({:.8}).", charter.name, charter.id())?;
-    writeln!(out, "  trained   {} parameters in {} tensors", model.parameters(), model.tensors().len())?;
+    writeln!(out, "  trained   {} parameters in {} tensors", model.trained_values(), model.trained().len())?;
+    if let Some(largest) = model.averaged().max_by_key(|buffer| buffer.parameters()) {
+        let values: u64 = model.averaged().map(Tensor::parameters).sum();
+        let (count, name) = (model.averaged().count(), &largest.name);
+        writeln!(out, "  averaged  {values} values in {count} buffers, which travel as f32; the largest is {name:?}")?;
+    }
     writeln!(out, "  fixed     {} values in {} tensors", model.fixed_values(), model.fixed().len())?;
     if let [name, others @ ..] = &fixed_by_weights[..] {
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
@@ -89,9 +94,6 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
             out,
             "Note: with no `fingerprint`, a volunteer who has other rows, or has them in another order, is not noticed."
         )?;
-    }
-    if let Some(fixed) = model.fixed().iter().find(|fixed| fixed.name.ends_with("running_mean")) {
-        writeln!(out, "Note: buffers never change, so recompute statistics such as {} after the export.", fixed.name)?;
     }
     Ok(())
 }

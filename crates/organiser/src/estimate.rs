@@ -45,7 +45,7 @@ impl Estimate {
     /// Adds up the stages from a contribution to its seal, each at the speed of the links that bound it. The last
     /// update spreads meanwhile, and sets the pace if that takes longer.
     pub fn of(model: &Model, codec: Codec) -> Self {
-        let bytes = |stage| codec.bytes(stage, model.parameters() as usize) as f64;
+        let bytes = |stage| model.coded_bytes(codec, stage) as f64;
         let (contribution, update) = (bytes(Stage::Contribution), bytes(Stage::Update));
         let upload_s = contribution / CABLE_UP_BYTES_PER_S;
         let decide_s = (bytes(Stage::GroupSum) + update) / FIBRE_DOWN_BYTES_PER_S;

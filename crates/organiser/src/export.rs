@@ -9,7 +9,7 @@ use swarmstep_node::office::KEY_FILE;
 use swarmstep_node::visit::Fetched;
 use swarmstep_tensor::Hash;
 use swarmstep_tensor::checkpoint::{self, Metadata};
-use swarmstep_tensor::weights::{self, OPTIMIZER_STEPS_KEY, SCHEDULE_STEPS_KEY, Slots};
+use swarmstep_tensor::weights::{self, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, SCHEDULE_STEPS_KEY, Slots};
 use tempfile::NamedTempFile;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
@@ -102,6 +102,9 @@ impl Destination {
         let before = charter.model.steps_before();
         for (key, before) in [(OPTIMIZER_STEPS_KEY, before.optimizer), (SCHEDULE_STEPS_KEY, before.schedule)] {
             metadata.insert(key.into(), before.saturating_add(seal.closed).to_string());
+        }
+        if charter.clauses.published_weights {
+            metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }
         let attempt = || {
             let mut draft = self.draft()?;

@@ -55,6 +55,10 @@ fn assert_refused(text: &str, weights: &[u8], line: usize, words: &str) {
     assert_eq!(message.lines().count(), 1, "{message}");
 }
 
+fn trained_groups(model: &swarmstep_tensor::Model) -> Vec<ParameterGroup> {
+    model.groups().iter().copied().filter(|group| group.optimizer.takes_gradients()).collect()
+}
+
 fn exported(recipe: &Recipe, slots: Slots) -> Vec<u8> {
     let mut bytes = Vec::new();
     weights::write(&mut bytes, &recipe.charter.model, &recipe.initial_state, slots, Default::default()).unwrap();
@@ -65,16 +69,14 @@ fn exported(recipe: &Recipe, slots: Slots) -> Vec<u8> {
 fn staleness_0_gives_pytorchs_adamw_with_the_ties_and_buffers_of_the_weights() {
     let charter = load("staleness = 0").charter;
     let adamw = ParameterGroup { weight_decay: 0.01, ..ParameterGroup::new(Optimizer::AdamW(Moments::default())) };
-    assert_eq!((charter.model.groups(), charter.model.schedule()), (&[adamw][..], &Schedule::constant(1e-3)));
+    assert_eq!((trained_groups(&charter.model), charter.model.schedule()), (vec![adamw], &Schedule::constant(1e-3)));
     assert_eq!((charter.target.0, charter.rows, charter.staleness), (100, None, Staleness::Zero));
-    assert_eq!(charter.model.parameters(), 6);
+    assert_eq!(charter.model.trained_values(), 6);
     assert_eq!(charter.model.aliases()["head.weight"], "embed.weight");
-    let fixed = [
-        Fixed::new("mask", &[2], Dtype::F32),
-        Fixed::new("norm.num_batches_tracked", &[], Dtype::I64),
-        Fixed::new("seen", &[3], Dtype::BOOL),
-    ];
+    let fixed = [Fixed::new("mask", &[2], Dtype::F32), Fixed::new("seen", &[3], Dtype::BOOL)];
     assert_eq!(charter.model.fixed(), fixed);
+    let averaged = charter.model.averaged().map(|it| (&*it.name, charter.model.groups()[it.group].optimizer));
+    assert_eq!(averaged.collect::<Vec<_>>(), [("norm.num_batches_tracked", Optimizer::Average(Dtype::I64))]);
 }
 
 #[test]
@@ -122,13 +124,13 @@ fn every_setting_reaches_the_charter() {
     assert_eq!(charter.model.schedule(), &Schedule { peak_rate: 0.5, warmup_steps: 5, decay });
     let optimizer = Optimizer::Lamb(Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-6 });
     let model = charter.model;
-    let trained: Vec<_> = model.tensors().iter().map(|tensor| (&*tensor.name, model.groups()[tensor.group])).collect();
+    let trained: Vec<_> = model.trained().iter().map(|tensor| (&*tensor.name, model.groups()[tensor.group])).collect();
     let group = |weight_decay, rate_scale| ParameterGroup { optimizer, weight_decay, rate_scale };
     assert_eq!(trained, [("layer.bias", group(0.0, 1.0)), ("layer.weight", group(0.1, 2.0))]);
     assert_eq!(model.fixed()[0], Fixed::new("embed.weight", &[2, 1], Dtype::BF16));
 
     let sgd = load("staleness = 0\noptimizer = { kind = 'sgd', momentum = 0.9 }").charter.model;
-    assert_eq!(sgd.groups(), [ParameterGroup::new(Optimizer::Sgd { momentum: 0.9 })]);
+    assert_eq!(trained_groups(&sgd), [ParameterGroup::new(Optimizer::Sgd { momentum: 0.9 })]);
 }
 
 #[test]

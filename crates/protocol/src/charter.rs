@@ -77,6 +77,11 @@ impl Charter {
         Hash::of_value("charter", self)
     }
 
+    /// Whether a folder with this charter is one that only format 5 can read.
+    pub fn needs_format_5(&self) -> bool {
+        self.clauses.need_format_5() || self.model.averaged().next().is_some()
+    }
+
     /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows. Peers
     /// differ in speed and aim a little over, so each needs room to spare.
     pub fn fewest_rows(target: Samples) -> u64 {
@@ -119,15 +124,21 @@ impl Charter {
         Hash::of_value("codec seed", &(epoch, index)).prefix()
     }
 
+    /// How chunk `index` of a gradient travels. Averaged buffers travel exactly: they differ widely in scale, so a
+    /// codec's noise would swamp the small ones.
+    pub fn codec_of(&self, index: u32) -> Codec {
+        if self.model.holds_buffers(index) { Codec::F32 } else { self.codec }
+    }
+
     /// Whether a chunk has the format and the length of chunk `index` at `stage`.
     pub(crate) fn fits(&self, stage: Stage, index: u32, chunk: &Payload) -> bool {
-        chunk.format() == self.codec.format(stage) && chunk.value_count() == self.model.gradient_chunk_len(index)
+        chunk.format() == self.codec_of(index).format(stage)
+            && chunk.value_count() == self.model.gradient_chunk_len(index)
     }
 
     /// The size of one whole contribution, group sum or update as it travels.
     pub fn bytes(&self, stage: Stage) -> u64 {
-        let last = self.model.gradient_chunks().saturating_sub(1);
-        u64::from(last) * self.chunk_bytes(stage) + self.codec.bytes(stage, self.model.gradient_chunk_len(last)) as u64
+        self.model.coded_bytes(self.codec, stage)
     }
 
     /// The size of one of its full chunks.

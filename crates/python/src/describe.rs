@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Checkpoint, Contribution, Loss, Seal, Staleness, Update};
-use swarmstep_tensor::{Lookahead, Moments, Optimizer, ParameterGroup};
+use swarmstep_tensor::{Lookahead, Model, Moments, Optimizer, ParameterGroup, Tensor};
 
 pub fn run(charter: &Charter) -> String {
     let model = &charter.model;
@@ -13,10 +13,12 @@ pub fn run(charter: &Charter) -> String {
         "staleness": u8::from(charter.staleness == Staleness::One),
         "rows": charter.rows,
         "fingerprint": charter.clauses.fingerprint,
-        "tensors": layout(model.tensors().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
+        "is_published": charter.clauses.published_weights,
+        "tensors": layout(model.trained().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
+        "averaged": averaged(model),
         "fixed": layout(model.fixed().iter().map(|fixed| (&fixed.name, &fixed.shape, None))),
         "tied": model.aliases(),
-        "groups": model.groups().iter().map(group).collect::<Value>(),
+        "groups": model.groups().iter().filter_map(group).collect::<Value>(),
     })
     .to_string()
 }
@@ -31,10 +33,23 @@ fn layout<'a>(tensors: impl Iterator<Item = (&'a String, &'a Vec<u64>, Option<us
     tensors.map(place).collect()
 }
 
-fn group(group: &ParameterGroup) -> Value {
+/// Each buffer's values follow its flag.
+fn averaged(model: &Model) -> Value {
+    let mut end = model.trained_values();
+    let place = |buffer: &Tensor| {
+        let offset = end + 1;
+        end = offset + buffer.parameters();
+        json!([buffer.name, buffer.shape, offset, null])
+    };
+    model.averaged().map(place).collect()
+}
+
+/// The groups of averaged buffers are left out. They come last, so the others keep their indices.
+fn group(group: &ParameterGroup) -> Option<Value> {
     let adam = |rule, Moments { beta1, beta2, epsilon }| json!({"rule": rule, "betas": [beta1, beta2], "eps": epsilon});
     let mut settings = match group.optimizer {
         Optimizer::Sgd { momentum } => json!({"rule": "sgd", "momentum": momentum}),
+        Optimizer::Flag | Optimizer::Average(_) => return None,
         Optimizer::AdamW(moments) => adam("adamw", moments),
         Optimizer::Lamb(moments) => adam("lamb", moments),
         Optimizer::Lookahead(Lookahead { moments, steps, cautious }) => {
@@ -46,7 +61,7 @@ fn group(group: &ParameterGroup) -> Value {
     };
     settings["weight_decay"] = group.weight_decay.into();
     settings["rate_scale"] = group.rate_scale.into();
-    settings
+    Some(settings)
 }
 
 pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {

@@ -43,7 +43,13 @@ impl Model {
                 let is_cut = |plane: usize| {
                     offsets[plane].is_multiple_of(chunk_len) || offsets[plane] == self.plane_values(plane)
                 };
-                if (0..STEPPED_PLANES).all(is_cut) && (skip == 0 || !matches!(optimizer, Optimizer::Lamb(_))) {
+                let may_begin = match optimizer {
+                    Optimizer::Lamb(_) => skip == 0,
+                    // It needs the flag before it.
+                    Optimizer::Average(_) => false,
+                    _ => true,
+                };
+                if may_begin && (0..STEPPED_PLANES).all(is_cut) {
                     starts.push((offsets.map(|offset| offset.div_ceil(chunk_len) as u32), (at, skip)));
                 }
             }

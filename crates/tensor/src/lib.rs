@@ -5,6 +5,7 @@
 //! an add unless it is asked to.
 
 mod band;
+pub mod buffers;
 pub mod checkpoint;
 mod chunk;
 mod codec;

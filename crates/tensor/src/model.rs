@@ -45,7 +45,7 @@ impl Tensor {
     }
 }
 
-/// A frozen parameter or a buffer. It is in every state, with the values that it began with, and in no gradient.
+/// A frozen parameter, or a buffer that is not averaged. It is in every state, with the values that it began with, and in no gradient.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fixed {
     /// Its key in a checkpoint.
@@ -76,6 +76,8 @@ pub struct Model {
     description: Description,
     /// Values in each plane. Follows from the description; kept because every message is checked against it.
     plane_lens: [u64; PLANES],
+    /// Kept for the same reason.
+    trained_values: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -118,6 +120,8 @@ pub enum ModelError {
     Group(usize),
     #[error("a setting of the learning-rate schedule is out of range")]
     Schedule,
+    #[error("the averaged buffers are not laid out after the parameters, each behind its flag")]
+    Buffers,
 }
 
 impl Model {
@@ -164,11 +168,12 @@ impl Model {
     }
 
     fn described(description: Description) -> Self {
-        let mut model = Self { description, plane_lens: [0; PLANES] };
+        let mut model = Self { description, plane_lens: [0; PLANES], trained_values: 0 };
         model.plane_lens = std::array::from_fn(|plane| match plane {
             FIXED_PLANE => model.fixed().iter().map(|fixed| values_in(&fixed.shape)).fold(0, u64::saturating_add),
             _ => model.tensors_in(plane).map(Tensor::parameters).fold(0, u64::saturating_add),
         });
+        model.trained_values = model.trained().iter().map(Tensor::parameters).fold(0, u64::saturating_add);
         model
     }
 
@@ -197,13 +202,16 @@ impl Model {
         if let Some(tensor) = self.tensors().iter().find(|tensor| tensor.group >= self.groups().len()) {
             return Err(ModelError::NoSuchGroup(tensor.name.clone()));
         }
+        if !self.has_buffers_in_order() {
+            return Err(ModelError::Buffers);
+        }
         if let Some(index) = self.groups().iter().position(|group| !group.is_valid(self.schedule().peak_rate)) {
             return Err(ModelError::Group(index));
         }
         self.schedule().is_valid().then_some(()).ok_or(ModelError::Schedule)
     }
 
-    /// The tensors that are trained, in the order in which they are laid out.
+    /// The tensors that a step changes, as they are laid out: the [trained](Self::trained), then any averaged buffers.
     pub fn tensors(&self) -> &[Tensor] {
         &self.description.tensors
     }
@@ -243,7 +251,12 @@ impl Model {
         self.description.chunk_len
     }
 
-    /// How many parameters there are, which is also how many values a gradient has.
+    /// How many values of a gradient or an update are true gradients. They come first, and only they belong in a norm.
+    pub fn trained_values(&self) -> u64 {
+        self.trained_values
+    }
+
+    /// How many values a gradient has: one for each parameter, and those of the averaged buffers.
     pub fn parameters(&self) -> u64 {
         self.plane_lens[0]
     }

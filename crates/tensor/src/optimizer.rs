@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Dtype;
+
 /// A rule that turns an update (the mean gradient) into new parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Optimizer {
@@ -16,6 +18,10 @@ pub enum Optimizer {
     Lamb(Moments),
     /// AdamW with two remedies for gradients that come a step late (journal/staleness.md).
     Lookahead(Lookahead),
+    /// Not trained: a scalar that says how much of the update has changed the next tensor. See [`buffers`](crate::buffers).
+    Flag,
+    /// Not trained: a buffer of this type, which becomes the mean of what the epoch's batches made of it.
+    Average(Dtype),
 }
 
 /// With no `steps` and no caution this is AdamW.
@@ -50,10 +56,15 @@ impl Default for Moments {
 }
 
 impl Optimizer {
+    /// Whether its part of an update is a true gradient.
+    pub fn takes_gradients(&self) -> bool {
+        !matches!(self, Self::Flag | Self::Average(_))
+    }
+
     /// The settings of its moving averages, if it has Adam's.
     pub fn moments(&self) -> Option<Moments> {
         match *self {
-            Self::Sgd { .. } => None,
+            Self::Sgd { .. } | Self::Flag | Self::Average(_) => None,
             Self::AdamW(moments) | Self::Lamb(moments) | Self::Lookahead(Lookahead { moments, .. }) => Some(moments),
         }
     }
@@ -61,7 +72,7 @@ impl Optimizer {
     /// The values that it keeps for each parameter, under PyTorch's names for them.
     pub fn slots(&self) -> &'static [&'static str] {
         match *self {
-            Self::Sgd { momentum: 0.0 } => &[],
+            Self::Sgd { momentum: 0.0 } | Self::Flag | Self::Average(_) => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
             // Not PyTorch's name, since PyTorch would take the root of a negative value.
@@ -96,6 +107,7 @@ impl ParameterGroup {
         is_amount(self.weight_decay)
             && is_amount(self.rate_scale)
             && match self.optimizer {
+                Optimizer::Flag | Optimizer::Average(_) => true,
                 Optimizer::Sgd { momentum } => is_share(momentum),
                 Optimizer::AdamW(moments) | Optimizer::Lamb(moments) => are_moments(moments),
                 Optimizer::Lookahead(Lookahead { moments, steps, .. }) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::model::{FIXED_PLANE, SLOT_PREFIX, STEPPED_PLANES, values_in};
-use crate::{Chunk, Dtype, Model};
+use crate::{Chunk, Dtype, Model, Optimizer};
 
 /// What a name in a state stands for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -12,7 +12,7 @@ pub enum Kind {
     Trained,
     /// What the optimizer keeps for a trained tensor.
     Slot,
-    /// A frozen parameter or a buffer.
+    /// A frozen parameter, or a buffer that is not averaged.
     Fixed,
 }
 
@@ -25,7 +25,7 @@ pub struct Place {
     pub tied_to: Option<String>,
     /// Its dimensions.
     pub shape: Vec<u64>,
-    /// The type of its values outside the swarm: `F32`, unless it is fixed.
+    /// The type of its values outside the swarm: `F32`, unless it is fixed or an averaged buffer.
     pub dtype: Dtype,
     /// What it stands for.
     pub kind: Kind,
@@ -66,7 +66,13 @@ impl Model {
             ends[plane] += values_in(shape);
             places.push(Place { name, tied_to: None, shape: shape.to_vec(), dtype, kind, offset, first_chunk, skip });
         };
-        self.tensors().iter().for_each(|tensor| add(0, tensor.name.clone(), &tensor.shape, Dtype::F32, Kind::Trained));
+        for tensor in self.tensors() {
+            let dtype = match self.groups()[tensor.group].optimizer {
+                Optimizer::Average(dtype) => dtype,
+                _ => Dtype::F32,
+            };
+            add(0, tensor.name.clone(), &tensor.shape, dtype, Kind::Trained);
+        }
         for plane in 1..STEPPED_PLANES {
             for tensor in self.tensors_in(plane) {
                 let slot = self.groups()[tensor.group].optimizer.slots()[plane - 1];

@@ -5,7 +5,7 @@ use crate::model::STEPPED_PLANES;
 use crate::plane::{Editor, Reader};
 use crate::rule::{Adam, Sgd};
 use crate::state::{StepError, finite};
-use crate::{Band, Chunk, Model, Optimizer};
+use crate::{Band, Chunk, Dtype, Model, Optimizer, buffers};
 
 /// The most values worked on at a time, so that they fit the fastest cache.
 const BLOCK_LEN: usize = 2048;
@@ -66,6 +66,7 @@ impl Model {
         let is_first = count == 1 || number == 1 && self.steps_before().schedule == 0;
         let rate_before = if is_first { 0.0 } else { self.rate(number - 1) };
 
+        let mut flag = 0.0;
         for tensor in &self.tensors()[first_tensor..] {
             if left == 0 {
                 break;
@@ -88,6 +89,8 @@ impl Model {
                 Optimizer::Lookahead(settings) => {
                     walk.ahead(&Ahead::new(settings, group.weight_decay, count, rate_before, rate), len);
                 }
+                Optimizer::Flag => flag = walk.flag(),
+                Optimizer::Average(dtype) => walk.average(flag, dtype, len),
             }
         }
         finite(band.state(), walk.planes.into_iter().flat_map(Editor::finish).collect())
@@ -126,6 +129,19 @@ impl Walk<'_> {
             let len = next_block(&mut left, self.planes.iter().map(Editor::ahead));
             let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
             rule.apply(weights, means, squares, self.update.take(len));
+        }
+    }
+
+    /// A flag's value in the update. In the state it stays zero.
+    fn flag(&mut self) -> f32 {
+        self.planes[0].edit(1);
+        self.update.take(1)[0]
+    }
+
+    fn average(&mut self, flag: f32, dtype: Dtype, mut left: u64) {
+        while left > 0 {
+            let len = next_block(&mut left, [self.planes[0].ahead()]);
+            buffers::average(self.planes[0].edit(len), self.update.take(len), flag, dtype);
         }
     }
 

@@ -10,14 +10,19 @@ use safetensors::{SafeTensorError, SafeTensors};
 use serde::de::value::StrDeserializer;
 use serde::de::{Deserialize, DeserializeOwned};
 
+use crate::buffers::{FLAG_PREFIX, UNSAVED_PREFIX};
 use crate::checkpoint::{self, Entry, Header, Metadata};
 use crate::model::{FIXED_PLANE, SLOT_PREFIX};
 use crate::{Chunk, Dtype, Kind, Model, Place, StepsBefore};
 
 /// `{alias: name}`. An alias need not have values of its own in the file.
 pub const TIED_KEY: &str = "swarmstep.tied";
-/// `[name]`: the frozen parameters and the buffers.
+/// `[name]`: the frozen parameters, and the buffers that are not averaged.
 pub const FIXED_KEY: &str = "swarmstep.fixed";
+/// `[name]`: the buffers that are averaged.
+pub const AVERAGED_KEY: &str = "swarmstep.averaged";
+/// `true` in the export of a run that began from a [published](Weights::is_published) file.
+pub const PUBLISHED_KEY: &str = "swarmstep.published";
 /// How many steps the optimizer's slots have been through, those of earlier runs included.
 pub const OPTIMIZER_STEPS_KEY: &str = "swarmstep.optimizer_steps";
 /// How far the schedule had come.
@@ -35,6 +40,10 @@ pub struct Weights<'a> {
     pub tied: BTreeMap<String, String>,
     /// What its metadata says under [`FIXED_KEY`].
     pub fixed: BTreeSet<String>,
+    /// What its metadata says under [`AVERAGED_KEY`].
+    pub averaged: BTreeSet<String>,
+    /// Whether another program chose its tensors, so that they need not be exactly those of any module.
+    pub is_published: bool,
     /// The optimizer's state, if the file has one.
     pub optimizer: Option<OptimizerState<'a>>,
     /// What its metadata says under [`SCHEDULE_STEPS_KEY`].
@@ -118,7 +127,7 @@ pub enum Error {
     Missing(String),
     #[error("{0:?} holds a value that float32 cannot hold exactly: NaN, most of float64, or an integer beyond 2^24")]
     Inexact(String),
-    #[error("{0:?} holds an infinity, so it cannot be trained")]
+    #[error("{0:?} holds an infinity, so it cannot be trained or averaged")]
     Infinite(String),
 }
 
@@ -141,7 +150,9 @@ impl<'a> Weights<'a> {
         let knows_steps = steps.optimizer > 0 || slots.values().all(|slot| slot.bytes.iter().all(|&byte| byte == 0));
         let optimizer = (!slots.is_empty()).then_some(OptimizerState { steps, slots, knows_steps, betas });
         let (tied, fixed) = (entry(&metadata, TIED_KEY)?, entry(&metadata, FIXED_KEY)?);
-        Ok(Self { tensors, tied, fixed, optimizer, schedule_steps: schedule })
+        let averaged = entry(&metadata, AVERAGED_KEY)?;
+        let is_published = !metadata.contains_key(FIXED_KEY) || entry(&metadata, PUBLISHED_KEY)?;
+        Ok(Self { tensors, tied, fixed, averaged, is_published, optimizer, schedule_steps: schedule })
     }
 
     /// The state in which `model` begins with these weights, and with the optimizer's slots or else zeros. No value is
@@ -170,7 +181,9 @@ fn cut<'a>(
 ) -> Result<Vec<Chunk>, Error> {
     let (mut chunks, mut chunk, mut len) = (Vec::new(), Vec::new(), 0);
     for Place { name, shape, kind, .. } in places {
-        let found = tensors.get(name).filter(|found| found.shape == *shape);
+        let flag = Values { dtype: Dtype::U8, shape: Vec::new(), bytes: &[0] };
+        let found = if name.starts_with(FLAG_PREFIX) { Some(&flag) } else { tensors.get(name) };
+        let found = found.filter(|found| found.shape == *shape);
         let Values { dtype, bytes, .. } = found.ok_or_else(|| Error::Missing(name.clone()))?;
         for value in bytes.chunks_exact(dtype.bytes()).map(|bytes| dtype.widen(bytes)) {
             if chunk.is_empty() {
@@ -197,11 +210,16 @@ fn entry<T: DeserializeOwned + Default>(metadata: &Metadata, key: &'static str) 
     Ok(parsed.map_err(|cause| Error::Metadata(key, cause))?.unwrap_or_default())
 }
 
-/// Whether a file of weights has the optimizer's slots as well, which a strict `load_state_dict` refuses.
+/// Whether a file of weights has the optimizer's slots, and which names it has beside them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs)]
 pub enum Slots {
+    /// The names of a `state_dict`, as a strict `load_state_dict` wants them.
     Without,
+    /// The same with one name for each tied tensor, as `safetensors.torch.load_model` wants them.
+    WithoutAliases,
+    /// A whole state whose slots are zeros: a `state_dict`, and the buffers that are in none.
+    Zeros,
+    /// A whole state.
     With,
 }
 
@@ -213,7 +231,7 @@ impl Slots {
     }
 }
 
-/// Writes a state's weights, a tied tensor under each of its names, and flushes. Of `state` it reads only
+/// Writes a state's weights, and flushes. Of `state` it reads only
 /// [`Slots::chunks`], so the others may be empty.
 pub fn write(
     writer: impl Write,
@@ -226,9 +244,21 @@ pub fn write(
     if !slots.chunks(model).all(fits) {
         return Err(checkpoint::Error::AnotherModel);
     }
-    let fixed: Vec<&String> = model.fixed().iter().map(|fixed| &fixed.name).collect();
+    let is_written = |name: &str| match slots {
+        Slots::With => !name.starts_with(FLAG_PREFIX),
+        Slots::Zeros => ![FLAG_PREFIX, SLOT_PREFIX].iter().any(|prefix| name.starts_with(prefix)),
+        Slots::Without | Slots::WithoutAliases => {
+            ![FLAG_PREFIX, SLOT_PREFIX, UNSAVED_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+        }
+    };
+    let fixed: Vec<&String> = model.fixed().iter().map(|fixed| &fixed.name).filter(|name| is_written(name)).collect();
+    let tied: BTreeMap<_, _> = model.aliases().iter().filter(|(alias, _)| is_written(alias)).collect();
+    let averaged: Vec<&String> = model.averaged().map(|buffer| &buffer.name).collect();
     metadata.insert(FIXED_KEY.into(), serde_json::json!(fixed).to_string());
-    metadata.insert(TIED_KEY.into(), serde_json::json!(model.aliases()).to_string());
+    metadata.insert(TIED_KEY.into(), serde_json::json!(tied).to_string());
+    if !averaged.is_empty() {
+        metadata.insert(AVERAGED_KEY.into(), serde_json::json!(averaged).to_string());
+    }
     if slots == Slots::With {
         metadata.insert(BETAS_KEY.into(), serde_json::json!(betas(model)).to_string());
     }
@@ -236,7 +266,7 @@ pub fn write(
     metadata.insert("format".into(), "pt".into());
 
     let mut places = model.places();
-    places.retain(|place| slots == Slots::With || place.kind != Kind::Slot);
+    places.retain(|place| is_written(&place.name) && (slots != Slots::WithoutAliases || place.tied_to.is_none()));
     // With the widest types first, every value is aligned.
     places.sort_by_key(|place| std::cmp::Reverse(place.dtype.bytes()));
     let mut writer = BufWriter::new(writer);

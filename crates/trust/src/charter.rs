@@ -69,7 +69,7 @@ impl SignedCharter {
     /// For a file or the wire.
     pub fn encode(&self) -> Vec<u8> {
         let signed = postcard::to_stdvec(&(self.run.organiser, self.signature, &self.charter));
-        let line = if self.charter.clauses.need_format_5() { NEWEST_LINE } else { FORMAT_LINE };
+        let line = if self.charter.needs_format_5() { NEWEST_LINE } else { FORMAT_LINE };
         [line, &signed.expect("plain data always encodes")].concat()
     }
 

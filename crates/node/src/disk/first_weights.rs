@@ -17,7 +17,7 @@ pub(super) const FILE: &str = "first-weights.safetensors";
 /// Keeps the state at epoch 0 in a peer's folder, for the peer to begin with.
 pub fn write_first_weights(folder: &Path, model: &Model, state: &[Chunk]) -> Result<(), checkpoint::Error> {
     // Slots that no step has been through are zeros.
-    let slots = if model.steps_before().optimizer > 0 { Slots::With } else { Slots::Without };
+    let slots = if model.steps_before().optimizer > 0 { Slots::With } else { Slots::Zeros };
     file::replace(&folder.join(FILE), |file| weights::write(file, model, state, slots, Default::default()))
 }
 

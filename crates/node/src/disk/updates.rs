@@ -84,7 +84,7 @@ impl Updates {
             file.read_exact(gain_lengths.as_flattened_mut())?;
         }
         let chunk = |(index, gain_bytes)| {
-            let format = charter.codec.format(Stage::Update);
+            let format = charter.codec_of(index).format(Stage::Update);
             let (len, gain_bytes) = (charter.model.gradient_chunk_len(index), u32::from_le_bytes(gain_bytes) as usize);
             // This kind tells a damaged file from one that may yet be read.
             let damaged = |error| io::Error::new(io::ErrorKind::UnexpectedEof, error);

@@ -41,7 +41,8 @@ pub(super) fn spawn(
                     .first()
                     .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
                 let starts = charter.model.row_starts(index);
-                let sum = || measured(charter.codec.sum(&parts, &starts, divisor.map(Weight::divisor), stage));
+                let sum =
+                    || measured(charter.codec_of(index).sum(&parts, &starts, divisor.map(Weight::divisor), stage));
                 even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
             });
             match sums.into_iter().collect::<Result<_, _>>() {

@@ -86,7 +86,7 @@ fn encode(charter: &Charter, counters: &Counters, contribution: &Contribution, c
     cores::map(&charter.model, chunks, |index, chunk| {
         let seed = Charter::codec_seed(contribution.epoch, index);
         counters.charge(Labour::Encode, || match chunk.peak() <= limit {
-            true => measured(charter.codec.encode(&chunk, &charter.model.row_starts(index), seed)),
+            true => measured(charter.codec_of(index).encode(&chunk, &charter.model.row_starts(index), seed)),
             false => measured(chunk),
         })
     })

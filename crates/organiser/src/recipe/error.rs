@@ -35,6 +35,11 @@ pub enum Flaw {
          use `kind = \"adamw\"`, or a smaller model"
     )]
     TooLargeForLamb,
+    #[error(
+        "a state of over 1 GB can average about four million values of buffers, and this one has more, most in {0:?}: \
+         list those that never change under `unshared_buffers`"
+    )]
+    TooManyBuffers(String),
     #[error("cannot read {path}: {cause}")]
     NoWeights { path: PathBuf, cause: io::Error },
     #[error("cannot use {path}: {cause}")]

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use swarmstep_protocol::{Charter, Clauses, Manifest, PeerKey, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Model, StepsBefore};
+use swarmstep_tensor::{Chunk, Fixed, Model, Optimizer, StepsBefore, buffers};
 use swarmstep_tensor::{Codec, weights::Weights};
 use toml::Spanned;
 
@@ -61,6 +61,10 @@ struct File {
     go_on_alone: bool,
     frozen: Option<Spanned<Vec<Spanned<String>>>>,
     #[serde(default)]
+    averaged: Vec<Spanned<String>>,
+    #[serde(default)]
+    unshared_buffers: Vec<Spanned<String>>,
+    #[serde(default)]
     tied: BTreeMap<String, Spanned<String>>,
     #[serde(default)]
     optimizer: OptimizerTable,
@@ -105,7 +109,7 @@ impl Recipe {
         };
         let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
         let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
-        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
+        let (schedule, mut groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
         let in_weights = |flaw| Mistake::at(&file.weights, flaw);
@@ -113,7 +117,11 @@ impl Recipe {
         let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
         let mut weights = Weights::parse(&bytes).map_err(unusable)?;
         let aliases = tensors::tie(&file, &mut weights)?;
-        let tensors::Sorted { trained, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
+        let tensors::Sorted { mut trained, averaged, fixed, fixed_by_weights } =
+            tensors::sort(&file, &weights, &aliases)?;
+        for Fixed { name, shape, dtype } in &averaged {
+            buffers::append(&mut trained, &mut groups, name, shape, *dtype);
+        }
         weights.optimizer.take_if(|_| file.optimizer.reset);
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
         let before = StepsBefore { schedule: file.schedule.skip_epochs, ..resumed.unwrap_or_default() };
@@ -139,10 +147,12 @@ impl Recipe {
             // `init` names the founder, whose key it makes.
             founder: PeerKey([0; 32]),
             go_on_alone: file.go_on_alone,
-            clauses: Clauses { fingerprint, ..Clauses::default() },
+            clauses: Clauses { fingerprint, published_weights: weights.is_published, ..Clauses::default() },
         };
         if !charter.lets_newcomers_catch_up() {
-            return Err(in_weights(Flaw::TooLargeForLamb));
+            let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));
+            let largest = charter.model.averaged().max_by_key(|buffer| buffer.parameters()).filter(|_| !has_lamb);
+            return Err(in_weights(largest.map_or(Flaw::TooLargeForLamb, |it| Flaw::TooManyBuffers(it.name.clone()))));
         }
         Ok(Self { charter, initial_state, resumed, schedule_reached: weights.schedule_steps, fixed_by_weights })
     }

@@ -1,8 +1,9 @@
-//! Sorts the first weights by their names: which are tied, which are fixed, and in which group the rest are trained.
+//! Sorts the first weights by their names: which are tied, averaged or fixed, and in which group the rest are trained.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use swarmstep_tensor::weights::Weights;
+use swarmstep_tensor::buffers::UNSAVED_PREFIX;
+use swarmstep_tensor::weights::{Values, Weights};
 use swarmstep_tensor::{Fixed, Tensor};
 use toml::Spanned;
 use wildmatch::WildMatch;
@@ -11,6 +12,11 @@ use super::File;
 use super::error::{Flaw, Mistake};
 
 type Aliases = BTreeMap<String, String>;
+
+/// What PyTorch's norm layers call their statistics. A file without our metadata says no more of what its tensors are.
+const STATISTICS: [&str; 3] = ["running_mean", "running_var", "num_batches_tracked"];
+/// Constant buffers that published files have.
+const CONSTANTS: [&str; 2] = ["inv_freq", "masked_bias"];
 
 /// Gives the ties of the weights' metadata and of the file, and leaves each tensor in `weights` under one name only.
 pub(super) fn tie(file: &File, weights: &mut Weights) -> Result<Aliases, Mistake> {
@@ -34,6 +40,7 @@ pub(super) fn tie(file: &File, weights: &mut Weights) -> Result<Aliases, Mistake
 /// The tensors, each list in the order of their names.
 pub(super) struct Sorted {
     pub trained: Vec<Tensor>,
+    pub averaged: Vec<Fixed>,
     pub fixed: Vec<Fixed>,
     /// Those of the fixed that would be trained but for the weights' metadata.
     pub fixed_by_weights: Vec<String>,
@@ -53,16 +60,38 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
         Ok(found)
     };
 
+    let listed = |name: &String| {
+        names.get(name).copied().ok_or_else(|| Mistake::at(&file.weights, Flaw::NoSuchTensor(name.clone())))
+    };
+
+    let is_statistic = |name: &&String| STATISTICS.contains(&last_part(name)) && !name.starts_with(UNSAVED_PREFIX);
+    let mut averaged: BTreeSet<&String> = weights.tensors.keys().filter(is_statistic).collect();
+    for name in &weights.averaged {
+        averaged.insert(listed(name)?);
+    }
+    for pattern in &file.averaged {
+        averaged.extend(matching(pattern)?);
+    }
+
+    // All that is not trained. Those that are averaged are told apart at the end.
+    let is_buffer =
+        |name, values: &Values| !values.dtype.is_float() || weights.is_published && is_constant(name, values);
     let mut fixed: BTreeSet<&String> =
-        weights.tensors.iter().filter(|(_, values)| !values.dtype.is_float()).map(|(name, _)| name).collect();
+        weights.tensors.iter().filter(|(name, values)| is_buffer(name, values)).map(|(name, _)| name).collect();
+    fixed.extend(&averaged);
+    for pattern in &file.unshared_buffers {
+        for name in matching(pattern)? {
+            averaged.remove(name);
+        }
+    }
     let frozen = file.frozen.as_ref().map_or(&[][..], |frozen| frozen.get_ref());
     for pattern in frozen {
         fixed.extend(matching(pattern)?);
     }
     let mut fixed_by_weights = Vec::new();
     for name in &weights.fixed {
-        let own = *names.get(name).ok_or_else(|| Mistake::at(&file.weights, Flaw::NoSuchTensor(name.clone())))?;
-        if fixed.insert(own) {
+        let own = listed(name)?;
+        if fixed.insert(own) && !own.starts_with(UNSAVED_PREFIX) {
             fixed_by_weights.push(own.clone());
         }
     }
@@ -88,10 +117,29 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
     }
 
     let (fixed, trained): (Vec<_>, Vec<_>) = weights.tensors.iter().partition(|(name, _)| fixed.contains(name));
+    let (averaged, fixed) = fixed
+        .into_iter()
+        .map(|(name, values)| Fixed::new(name, &values.shape, values.dtype))
+        .partition(|tensor| averaged.contains(&tensor.name));
     let group_of = |name| groups.get(name).copied().unwrap_or(0);
     Ok(Sorted {
         trained: trained.into_iter().map(|(name, values)| Tensor::new(name, &values.shape, group_of(name))).collect(),
-        fixed: fixed.into_iter().map(|(name, values)| Fixed::new(name, &values.shape, values.dtype)).collect(),
+        averaged,
+        fixed,
         fixed_by_weights,
     })
+}
+
+fn last_part(name: &str) -> &str {
+    name.rsplit_once('.').map_or(name, |(_, last)| last)
+}
+
+/// Whether a published tensor is a constant buffer: one of the well-known, or a causal attention mask.
+fn is_constant(name: &str, Values { dtype, shape, bytes }: &Values) -> bool {
+    let is_causal_mask = |side: u64| {
+        let is_right = |(at, value)| dtype.widen(value) == Some(f32::from(u8::from(at % side <= at / side)));
+        (0..).zip(bytes.chunks_exact(dtype.bytes())).all(is_right)
+    };
+    CONSTANTS.contains(&last_part(name))
+        || matches!(shape[..], [1, 1, rows, columns] if rows == columns && rows > 1 && is_causal_mask(rows))
 }

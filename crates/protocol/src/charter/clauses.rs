@@ -12,6 +12,8 @@ pub struct Clauses {
     pub fingerprint: Option<String>,
     /// The peer that may sign a [`Warrant`](crate::Warrant) for a few voters, itself among them.
     pub steward: Option<PeerKey>,
+    /// Whether the first weights were a published file, which may have old buffers and heads that the model has not.
+    pub published_weights: bool,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -19,6 +21,7 @@ pub struct Clauses {
 enum Clause {
     Fingerprint(String),
     Steward(PeerKey),
+    PublishedWeights,
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -48,10 +51,11 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward } = clauses;
+        let Clauses { fingerprint, steward, published_weights } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
+        list.extend(published_weights.then_some(Clause::PublishedWeights));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -72,6 +76,7 @@ impl From<Stored> for Clauses {
             match clause {
                 Clause::Fingerprint(text) => clauses.fingerprint = Some(text),
                 Clause::Steward(peer) => clauses.steward = Some(peer),
+                Clause::PublishedWeights => clauses.published_weights = true,
             }
         }
         clauses

@@ -1,0 +1,164 @@
+"""Matching a model's tensors to a run's, and saying how they differ."""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+
+import torch
+
+from .errors import ModelMismatchError
+from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
+from .memory import shared_memory
+from .records import Run, Tensor
+
+MOST_DIFFERENCES_NAMED = 6
+MOST_PREFIX_PARTS = 3
+# Today's ending of a name, and the one that published files may still have.
+OLD_ENDINGS = {
+    "LayerNorm.weight": "LayerNorm.gamma",
+    "LayerNorm.bias": "LayerNorm.beta",
+    "parametrizations.weight.original0": "weight_g",
+    "parametrizations.weight.original1": "weight_v",
+}
+
+
+@dataclass(frozen=True)
+class Match:
+    """How a model stands to a run that it fits."""
+
+    slots: dict[str, list[Slot]]
+    """Where the model keeps each of the run's tensors that it has: in several places if it is tied."""
+    unshared: list[str]
+    """The model's buffers and hidden frozen parameters that the run lacks, and that may so differ between peers."""
+
+
+def match(inventory: Inventory, run: Run) -> Match:
+    """Raises `ModelMismatchError`, naming the tensors that differ."""
+    listed = {tensor.name: tensor for tensor in run.tensors + run.averaged + run.fixed}
+    ours, prefixes = inventory.slots, _prefixes(inventory, run)
+    by_key = {_key(name.removeprefix(prefixes[0])): name for name in ours}
+    differences: list[str] = []
+    slots: dict[str, list[Slot]] = {}
+    taken: set[str] = set()
+    for name in [*listed, *run.tied]:
+        theirs = listed[run.tied.get(name, name)]
+        key = _their_key(name, inventory, prefixes[1])
+        if (found := by_key.get(key)) is None:
+            # A tensor needs only one of its names here.
+            is_needed = name not in run.tied and not name.startswith(UNSAVED_PREFIX)
+            if is_needed and not (run.is_published and _is_surplus(theirs, key, inventory, prefixes[0])):
+                differences.append(f"{name} is missing")
+            elif name in run.tied and theirs.group is not None:
+                differences.append(f"{name} is tied to {theirs.name} in the run and not here")
+        elif not _is_scratch(name, theirs, ours[found], run):
+            taken.add(found)
+            slots.setdefault(theirs.name, []).append(ours[found])
+            differences += _differences(name, theirs, ours[found], slots[theirs.name][0])
+
+    first_names: dict[int, str] = {}
+    for name, [slot, *_] in slots.items():
+        if (first := first_names.setdefault(id(slot.tensor), name)) != name and slot.kind == "parameter":
+            differences.append(f"{name} is tied to {first} here and not in the run (which takes `tied` in its file)")
+    differences += shared_memory({name: slots[name][0].tensor for name in first_names.values()})
+
+    # Published files leave out all but one name of a tied tensor.
+    left = {name: slot for name, slot in ours.items() if name not in taken and id(slot.tensor) not in first_names}
+    differences += [f"{name} is not in the run" for name, slot in left.items() if _must_be_in(slot, run)]
+    _refuse(differences, run)
+    return Match(slots, [name for name, slot in left.items() if not _follows_from_settings(slot)])
+
+
+def match_again(pairs: list[tuple[Tensor, torch.Tensor]], run: Run) -> None:
+    """Raises `ModelMismatchError` if tensors that did match now have another shape, or each other's memory."""
+    misshapen = [_misshapen(theirs.name, theirs, ours) for theirs, ours in pairs if tuple(ours.shape) != theirs.shape]
+    _refuse([*misshapen, *shared_memory({theirs.name: ours for theirs, ours in pairs})], run)
+
+
+def _key(name: str) -> str:
+    for new, old in OLD_ENDINGS.items():
+        if name.endswith(old):
+            return name.removesuffix(old) + new
+    return name
+
+
+def _their_key(name: str, inventory: Inventory, prefix: str) -> str:
+    return _key(inventory.unwrapped(name.removeprefix(UNSAVED_PREFIX)).removeprefix(prefix))
+
+
+def _prefixes(inventory: Inventory, run: Run) -> tuple[str, str]:
+    """What to take off the model's names and off the run's, so that most of them agree. One of the two is empty.
+
+    A published file may be of a model without its head, and a loop may hold the model inside a module of its own.
+    """
+    ours = {_key(name) for name in inventory.slots}
+    theirs = {_their_key(tensor.name, inventory, "") for tensor in run.tensors + run.averaged + run.fixed}
+    if 2 * len(ours & theirs) > len(theirs):
+        return "", ""
+
+    def agreeing(prefixes: tuple[str, str]) -> int:
+        here, there = {it.removeprefix(prefixes[0]) for it in ours}, {it.removeprefix(prefixes[1]) for it in theirs}
+        return len(here & there) if (len(here), len(there)) == (len(ours), len(theirs)) else 0
+
+    choices = [("", ""), *((it, "") for it in _beginnings(ours)), *(("", it) for it in _beginnings(theirs))]
+    return max(choices, key=agreeing)
+
+
+def _beginnings(names: Iterable[str]) -> list[str]:
+    paths = [name.split(".")[:-1] for name in names]
+    return sorted({".".join(path[:end]) + "." for path in paths for end in range(1, MOST_PREFIX_PARTS + 1) if path})
+
+
+def _is_surplus(theirs: Tensor, key: str, inventory: Inventory, prefix: str) -> bool:
+    """Whether a published tensor is an old buffer, or of a head that this model does not have.
+
+    One of a missing layer in a numbered stack, or a parameter that a module is set to do without, is neither.
+    """
+    modules = {path.removeprefix(prefix): module for path, module in inventory.modules.items()}
+    *path, last = key.split(".")
+    for end, part in enumerate(path, 1):
+        if ".".join(path[:end]) + "." not in modules:
+            return not part.isdigit()
+    owner = modules["".join(f"{part}." for part in path)]
+    return theirs.group is None and last not in owner._parameters
+
+
+def _is_scratch(name: str, theirs: Tensor, slot: Slot, run: Run) -> bool:
+    """Whether a buffer that the module does not save keeps its own values, though the run has some by its name."""
+    if slot.kind != "unsaved buffer" or theirs.group is not None:
+        return False
+    is_stale = run.is_published and not name.startswith(UNSAVED_PREFIX)
+    return is_stale or tuple(real_view(slot.tensor).shape) != theirs.shape
+
+
+def _differences(name: str, theirs: Tensor, slot: Slot, first: Slot) -> Iterator[str]:
+    ours = slot.tensor
+    if tuple(real_view(ours).shape) != theirs.shape:
+        yield _misshapen(name, theirs, ours)
+    elif theirs.group is not None and not ours.requires_grad:
+        yield f"{name} is {'frozen' if slot.kind == 'parameter' else 'a buffer'} here and trained in the run"
+    # `.to()` unties buffers, so those are loaded one by one.
+    elif ours is not first.tensor and "parameter" in (slot.kind, first.kind):
+        yield f"{name} is tied to {theirs.name} in the run and not here"
+
+
+def _must_be_in(slot: Slot, run: Run) -> bool:
+    """Whether a run that lacks this tensor is of another model. Others are only kept out of what a file holds."""
+    if slot.kind == "parameter":
+        return slot.tensor.requires_grad or slot.is_in_state_dict
+    return slot.is_in_state_dict and not run.is_published
+
+
+def _follows_from_settings(slot: Slot) -> bool:
+    """Whether every peer builds this buffer alike. Those of transformers' models follow from their configuration."""
+    is_of_transformers = type(slot.owner).__module__.startswith("transformers.")
+    return slot.kind != "parameter" and (is_of_transformers or is_attention_mask(slot.tensor))
+
+
+def _misshapen(name: str, theirs: Tensor, ours: torch.Tensor) -> str:
+    return f"{name} is {list(ours.shape)} here and {list(theirs.shape)} in the run"
+
+
+def _refuse(differences: list[str], run: Run) -> None:
+    if differences:
+        shown, more = differences[:MOST_DIFFERENCES_NAMED], len(differences) - MOST_DIFFERENCES_NAMED
+        listed = "; ".join(shown) + (f"; and {more} more" if more > 0 else "")
+        raise ModelMismatchError(f"this is not the model of run {run.name!r}: {listed}. Ask the organiser for its code")

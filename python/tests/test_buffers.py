@@ -1,0 +1,219 @@
+"""Buffers that a forward pass changes are averaged, are the same on every peer, and are exported."""
+
+import copy
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import swarmstep
+import torch
+from runs import PATIENCE_S, command
+from safetensors.torch import load_file
+from torch import nn
+
+BATCH = 8
+SLOW_SGD = '[optimizer]\nkind = "sgd"\nlr = 0.05\nweight_decay = 0.01\n'
+# The columns' variances go from 1e-8 to 1e8, which is far over the default `gradient_limit`.
+ROWS = torch.randn(4096, 9, generator=torch.Generator().manual_seed(0)) * torch.logspace(-4, 4, 9)
+
+
+class Codebook(nn.Module):
+    """Keeps a moving average, a counter that it assigns anew, and a constant."""
+
+    def __init__(self, width):
+        super().__init__()
+        self.register_buffer("codes", torch.randn(width))
+        self.register_buffer("calls", torch.tensor(0))
+        self.register_buffer("constant", torch.randn(width) / 3)
+
+    def forward(self, rows):
+        shifted = rows - self.codes.clone() + self.constant
+        if self.training:
+            self.codes.data.lerp_(rows.detach().mean(0), 0.5)
+            self.calls = self.calls + 1
+        return shifted
+
+
+def network(width=16):
+    return nn.Sequential(
+        nn.BatchNorm1d(9, momentum=None),
+        nn.Linear(9, width),
+        nn.BatchNorm1d(width),
+        nn.Unflatten(1, (2, -1)),
+        nn.InstanceNorm1d(2, track_running_stats=True),
+        nn.Flatten(),
+        Codebook(width),
+        nn.Tanh(),
+        nn.utils.parametrizations.spectral_norm(nn.Linear(width, 3)),
+    )
+
+
+def loss_of(model, rows):
+    return (model(ROWS[rows]) - ROWS[rows, 3:6]).square().mean()
+
+
+def train(model, optimizer, epochs):
+    """The model's state after each step, by its hash, and the rows of each batch."""
+    states, batches = {}, []
+    for rows in optimizer.sampler(ROWS, BATCH):
+        loss_of(model, rows).backward()
+        batches.append(tuple(rows))
+        optimizer.step()
+        state = copy.deepcopy(model.state_dict())
+        torch.testing.assert_close(state, states.setdefault(optimizer.state_hash, state), rtol=0, atol=0)
+        if optimizer.epoch >= epochs:
+            return states, batches
+
+
+def train_three(office, width, epochs):
+    """Every state that a peer has had, by its hash, with all batches and the first peer."""
+    models = [network(width) for _ in range(3)]
+    first = office.first(models[0])
+    peers = [first, *(office.join(name, first.address, model) for name, model in zip("ab", models[1:], strict=True))]
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(train, model, peer, epochs) for model, peer in zip(models, peers, strict=True)]
+        records = [job.result(PATIENCE_S) for job in jobs]
+    states = {}
+    for theirs, _ in records:
+        for name, state in theirs.items():
+            torch.testing.assert_close(state, states.setdefault(name, state), rtol=0, atol=0)
+    assert len(states) < sum(len(theirs) for theirs, _ in records), "no two peers had a state in common"
+    return states, {batch for _, batches in records for batch in batches}, first
+
+
+def one_step(model, optimizer, batches):
+    """What one process does with several batches for a step, when each begins from the same buffers."""
+    before, after = copy.deepcopy(dict(model.named_buffers())), []
+    for rows in batches:
+        model.load_state_dict(before, strict=False)
+        (loss_of(model, rows) / len(batches)).backward()
+        after.append(copy.deepcopy(dict(model.named_buffers())))
+    model.load_state_dict({name: sum(it[name].double() for it in after) / len(after) for name in before}, strict=False)
+    optimizer.step()
+    optimizer.zero_grad()
+
+
+def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_rows(office):
+    alone = network()
+    office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
+    states, batches, first = train_three(office, 16, epochs=12)
+    reference, contributors, compared = torch.optim.SGD(alone.parameters(), lr=0.05, weight_decay=0.01), set(), 0
+    for seal in first.seals():
+        counted = [first.rows_of(it.ids) for it in seal.contributions]
+        epoch = [rows[at : at + BATCH] for rows in counted for at in range(0, len(rows), BATCH)]
+        assert all(tuple(rows) in batches for rows in epoch)
+        if epoch:
+            one_step(alone, reference, epoch)
+        contributors |= {it.peer for it in seal.contributions}
+        if seal.state in states:
+            torch.testing.assert_close(states[seal.state], alone.state_dict(), rtol=1e-4, atol=1e-5)
+            compared += 1
+    assert compared >= 12 and len(contributors) == 3
+
+
+@pytest.mark.parametrize("staleness", [0, 1])
+def test_a_lossy_codec_leaves_statistics_of_every_scale_exact_and_they_are_exported(office, staleness):
+    original = network(width=2048)
+    office.init(original, "", rows=len(ROWS), target_samples=96, codec="rot2-4", staleness=staleness)
+    states, _, first = train_three(office, 2048, epochs=12)
+    assert first.run.size > 16384, "some chunks are coded"
+    for state in states.values():
+        assert all((values > 0).all() for name, values in state.items() if name.endswith("running_var"))
+        assert torch.equal(state["6.constant"], original[6].constant)
+    last = states[first.state_hash]
+    torch.testing.assert_close(last["0.running_var"], ROWS.var(0), rtol=0.3, atol=0)
+    assert first.epoch // (1 + staleness) <= last["6.calls"] <= first.epoch
+
+    first.close()
+    command("export", office.folder / "out.safetensors", "--dir", office.first_folder, "--offline")
+    exported = network(width=2048)
+    exported.load_state_dict(load_file(office.folder / "out.safetensors"))
+    assert exported[0].num_batches_tracked.dtype == torch.int64 and exported[0].num_batches_tracked >= 6
+    torch.testing.assert_close(exported[0].running_var, ROWS.var(0), rtol=0.3, atol=0)
+
+
+def normed():
+    return nn.Sequential(nn.BatchNorm1d(1, momentum=1.0), nn.Linear(1, 1))
+
+
+def test_a_batch_that_is_skipped_or_dropped_leaves_nothing_in_the_statistics(office):
+    office.init(model := normed())
+    optimizer = office.first(model)
+    model(torch.full((2, 1), 100.0))
+    optimizer.skip()
+    assert model[0].running_mean.item() == 0
+    model(torch.full((2, 1), torch.nan)).sum().backward()
+    with pytest.warns(UserWarning, match="dropped"):
+        optimizer.step(samples=16)
+    model(torch.tensor([[1.0], [3.0]])).sum().backward()
+    optimizer.step(samples=16)
+    assert (optimizer.epoch, model[0].running_mean.item(), model[0].running_var.item()) == (1, 2, 2)
+
+
+def test_a_batch_weighs_the_same_in_the_statistics_with_a_gradscaler_as_without(office):
+    office.init(model := normed())
+    optimizer, scaler = office.first(model), torch.amp.GradScaler("cpu", init_scale=1024)
+    model(torch.tensor([[0.0], [2.0]])).sum().backward()
+    optimizer.step(samples=8)
+    scaler.scale(model(torch.tensor([[2.0], [4.0]])).square().sum()).backward()
+    scaler.step(optimizer, samples=8)
+    assert (optimizer.epoch, model[0].running_mean.item()) == (1, 2)
+
+
+class Remembering(nn.Linear):
+    def __init__(self):
+        super().__init__(2, 1)
+        self.register_buffer("last", torch.zeros(2))
+
+    def forward(self, rows):
+        self.last = rows[0]
+        return super().forward(rows[:, :2])
+
+
+def test_a_buffer_that_is_assigned_part_of_a_batch_is_restored_without_writing_to_the_batch(office):
+    office.init(model := Remembering())
+    optimizer, rows = office.first(model), torch.ones(4, 2)
+    model(rows).sum().backward()
+    optimizer.step(samples=1)
+    assert model.last.tolist() == [0, 0] and rows.unique().tolist() == [1]
+
+
+def test_a_buffer_that_is_resized_is_refused_unless_the_run_leaves_it_to_each_peer(office):
+    office.init(model := Remembering())
+    optimizer = office.first(model)
+    model(torch.ones(4, 3)).sum().backward()
+    with pytest.raises(swarmstep.ModelMismatchError, match=r"last.*`unshared_buffers`"):
+        optimizer.step(samples=16)
+
+    other = type(office)(office.folder / "other", office.cleanup)
+    other.init(model := Remembering(), unshared_buffers=["last"])
+    optimizer = other.first(model)
+    model(torch.ones(4, 3)).sum().backward()
+    optimizer.step(samples=16)
+    assert (optimizer.epoch, model.last.tolist()) == (1, [1, 1, 1])
+
+
+def test_the_statistics_of_a_frozen_layer_are_averaged_and_so_is_a_parameter_that_the_run_lists(office):
+    model = normed().append(nn.Linear(1, 1).requires_grad_(False))
+    model[0].requires_grad_(False)
+    office.init(model, frozen=["0.*"], averaged=["2.bias"])
+    optimizer = office.first(model)
+    for teacher, rows in [(1.0, [[0.0], [2.0]]), (5.0, [[2.0], [5.0]])]:
+        model[2].bias.fill_(teacher)
+        model(torch.tensor(rows)).square().sum().backward()
+        optimizer.step(samples=8)
+    assert (optimizer.epoch, model[0].running_mean.item(), model[2].bias.item()) == (1, 2.25, 3)
+
+
+def test_masks_and_tables_cost_no_traffic(office):
+    model, angles = normed(), torch.arange(8.0)[:, None] * torch.rand(3)
+    tables = {
+        "causal": torch.ones(1, 1, 4, 4).tril(),
+        "additive": torch.full((4, 4), -1e9).triu(1),
+        "endless": torch.tensor([-torch.inf]),
+        "sinusoids": torch.cat([angles.sin(), angles.cos()], 1),
+        "indices": torch.arange(6).view(2, 3),
+    }
+    for name, values in (tables | {"covariance": torch.eye(3)}).items():
+        model.register_buffer(name, values)
+    office.init(model)
+    assert {tensor.name for tensor in office.first(model).run.fixed} == set(tables)
