@@ -1,96 +1,48 @@
 """A data set's fingerprint, by which a peer tells whether it has the organiser's rows in the organiser's order.
 
-A hash would refuse rows that are only rounded otherwise. So each part of a few rows is reduced to a *sketch*, a short
-vector that keeps distances. Only plain data is read, such as a tensor or a list: running a data set's own code, in this
-process or in a forked one, has broken sound loops. See journal/bugs/wrong-01-data-sets-of-different-lengths.md.
+It has a root of the rows' hashes for each shard. Data that does not match may still be the run's, rounded otherwise
+or under another folder, so it also has a summary of each part. It says nothing of any single row.
 """
 
-import base64
-import bisect
 import dataclasses
-import functools
-import hashlib
 import json
-import operator
 import os
-import re
-import sys
 import warnings
-from collections import Counter, UserDict
-from collections.abc import Container, Iterator, Sized
-from itertools import islice
-from pathlib import PurePath
+from collections.abc import Callable, Iterator, Sized
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
+from .data import old_fingerprint, paths, summary
+from .data.plain import ADVICE, TEXT, NotPlainError, Reader, is_only_a_length
+from .data.summary import Hashes, Part, Root, Sample, Sketch
 from .errors import DataSetError
 
-FORMAT = "swarmstep fingerprint 1"
-ROWS_READ = 32
-SKETCH_VALUES = 32
-MOST_PARTS = 32
-"""Of a row, such as its image and its label."""
-MOST_VALUES = 1 << 18
-"""Of a part."""
-MOST_FOREIGN_ROWS = ROWS_READ // 4
-"""Masking or noise that each peer has added can make a few rows look like others."""
-ROUNDING = 0.02
-"""The share of the usual distance between two rows that another decoder may move one."""
-MOST_SUM_WEIGHT = 10
-"""In a second comparison no sum counts for more than so many usual ones. A column of times would hide the rest."""
-FLOAT_ERROR = 1e-6
-"""The share of a sum's size by which float32 arithmetic may move it."""
-NARROW_FLOAT_ERROR = 2**-8
-"""The same for bfloat16. Once the large sums are scaled down, room for their rounding no longer covers the rest."""
-SEPARATOR = re.compile(r"[/\\]")
-OTHER_WAY = " again"
-"""Ends the name of the second sketch that a text with slashes has. See `_without_shared_folders`."""
-ADVICE = "the array, tensor or list that its rows are made from, such as the list of its files"
-
-
-@dataclasses.dataclass
-class _Part:
-    """One part of all the rows that were read."""
-
-    sketches: NDArray[np.float64]
-    precision: float
-    """The share of a value by which its type may have rounded it."""
-
-
-class _NotPlainError(Exception):
-    """Reading a row would run the data set's own code."""
+FORMAT = "swarmstep fingerprint 2"
+SKETCH_SUMS = 32
+LEAST_SPREAD = 16
+"""Unless rows differ from each other by so many times their rounding, another order might pass for rounding."""
+SAME_ORDER = "every peer needs the organiser's data in the same order"
+AS_THEY_WERE = "If you have that, and change the rows on purpose, pass them here as they were before the change"
 
 
 def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
-    """Writes the file that `fingerprint` names in a run's TOML file.
+    """Reads all of `data`, and writes the file that `fingerprint` names in a run's TOML file.
 
-    `data` is what the volunteers' loops give to `sampler` or `draw`: an array, a tensor, a list, or a `TensorDataset`,
-    `Subset` or `ConcatDataset` of those. It replaces a file that this function wrote, and raises `FileExistsError` for
-    any other.
+    `data` is what the volunteers' loops give to `sampler` or `draw`: an array, a tensor, a list, a `datasets.Dataset`
+    or one of its columns, or a `TensorDataset`, `Subset` or `ConcatDataset` of those. It replaces a file that this
+    function wrote, and raises `FileExistsError` for any other.
     """
     if os.path.lexists(path) and not _is_fingerprint(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and is no fingerprint: remove it first")
+    if is_only_a_length(data) or not len(data):
+        raise _too_alike()
     try:
-        parts = _read(data) if _has_rows(data) else {}
-    except _NotPlainError as error:
+        try:
+            noted = _describe(data, Reader())
+        except summary.TooManyPartsError:
+            noted = _describe(data, Reader(splits_rows=False))
+    except NotPlainError as error:
         raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
-    telling = {name: it for name, it in parts.items() if _spread(it.sketches) > 0}
-    if not telling:
-        raise DataSetError(
-            "these rows cannot be told apart, as they hold no numbers or text, or are all alike: give this function "
-            "and sampler() what they are made from, such as the list of their files"
-        )
-    rotated = (_compare(np.roll(it.sketches, 1, axis=0), it.sketches, 0)[1] for it in telling.values())
-    if all(is_foreign.sum() <= MOST_FOREIGN_ROWS for is_foreign in rotated):
-        warnings.warn("these rows are so alike that a peer with them in another order may not be refused", stacklevel=2)
-    if sum(not name.endswith(OTHER_WAY) for name in parts) >= MOST_PARTS:
-        warnings.warn(f"only the first {MOST_PARTS} parts of a row are read: put those that differ first", stacklevel=2)
-    encoded = {name: base64.b64encode(it.sketches.astype("<f4").tobytes()).decode() for name, it in telling.items()}
-    precisions = {name: it.precision for name, it in telling.items()}
     with open(path, "w", encoding="utf-8") as file:
-        noted = {"format": FORMAT, "rows": len(data), "whole_rows": True, "parts": encoded, "precisions": precisions}
         json.dump(noted, file)
 
 
@@ -98,222 +50,154 @@ def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
     if not os.path.isfile(path):
         return False
     with open(path, "rb") as file:
-        return FORMAT.encode() in file.read(64)
+        beginning = file.read(64)
+    return any(it.encode() in beginning for it in (FORMAT, old_fingerprint.FORMAT))
+
+
+def _too_alike() -> DataSetError:
+    return DataSetError(
+        "these rows cannot be told apart, as they hold no numbers or text, or are nearly all alike: give this function "
+        "and sampler() what they are made from, such as the list of their files"
+    )
+
+
+def _describe(data: Sized, reader: Reader) -> dict[str, Any]:
+    sample, whole = Sample(data, reader), Root()
+    texts = {name: sample.texts(name) for name in sample.parts}
+    parts = {
+        name: Part(sample.sketch(name), paths.without_shared_folders(it) if paths.look_like_paths(it) else [])
+        for name, it in texts.items()
+    }
+    shards = summary.summarise(data, reader, parts, whole.add)
+    for message in _unread(reader):
+        warnings.warn(message, stacklevel=3)
+    if not whole.is_varied:
+        raise _too_alike()
+    described = {}
+    key = next((name for name, it in parts.items() if it.root.is_varied and not it.sketch), None)
+    for name, part in parts.items():
+        if part.is_filled:
+            described[name] = part.publish(SKETCH_SUMS) | {"is_exact": not part.sketch and not name.endswith(TEXT)}
+            if texts.get(name):
+                described[name]["depth"] = paths.depth(texts[name])
+            if key is not None and not part.root.is_varied:
+                roots = sorted({part.root.under(it) for it in parts[key].roots if it.is_varied})
+                described[name]["under"] = {"part": key, "roots": roots}
+    noted = {"format": FORMAT, "rows": len(data), "splits_rows": reader.splits_rows, "parts": described}
+    return noted | {"shards": [it.text for it in shards], "in_any_order": whole.in_any_order, "unread": _unread(reader)}
+
+
+def _unread(reader: Reader) -> list[str]:
+    unread = list(reader.unread.items())[:1]
+    return [f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}" for name, kind in unread]
 
 
 def check(fingerprint: str | None, data: Sized) -> None:
-    """Raises `DataSetError` if `data` is plainly not the run's, and warns if it may not be."""
-    if fingerprint is None or isinstance(data, range):
+    """Raises `DataSetError` if `data` is not the run's, and warns if it may not be."""
+    if fingerprint is None or is_only_a_length(data):
         return
     noted = json.loads(fingerprint)
+    if noted["format"] == old_fingerprint.FORMAT:
+        return old_fingerprint.check(noted, data)
     try:
-        ours = _read(data, {name.removesuffix(OTHER_WAY) for name in noted["parts"]}, "whole_rows" in noted)
-    except _NotPlainError as error:
+        verdict = compare(noted, data)
+    except NotPlainError as error:
+        verdict = Verdict.not_plain(error)
+    verdict.tell()
+
+
+@dataclasses.dataclass
+class Verdict:
+    refusal: str | None = None
+    doubts: list[str] = dataclasses.field(default_factory=list)
+    is_compared: bool = True
+    is_reordered: bool = False
+    """Whether the data has exactly the run's rows, in another order."""
+
+    @classmethod
+    def not_plain(cls, reason: object) -> "Verdict":
         advice = f"give sampler() or draw() {ADVICE}, as the organiser did"
-        return warnings.warn(f"the data set was not compared with the run's, as {error}: {advice}", stacklevel=3)
-    theirs = {name: text for name, text in noted["parts"].items() if name in ours}
-    if not theirs:
-        return warnings.warn("the data set was not compared with the run's: its rows have other parts", stacklevel=3)
-    rows, doubt = _rows(len(data)), None
-    ways: dict[str, list[tuple[NDArray[np.bool_], NDArray[np.bool_]]]] = {}
-    for name, text in theirs.items():
-        runs = np.frombuffer(base64.b64decode(text), "<f4").reshape(ROWS_READ, -1).astype(np.float64)
-        # Two sides with one type have rounded alike.
-        precisions = {noted["precisions"][name], ours[name].precision}
-        compared = _compare(ours[name].sketches, runs, max(precisions) if len(precisions) > 1 else 0)
-        ways.setdefault(name.removesuffix(OTHER_WAY), []).append(compared)
-    if lacking := [name for name in noted["parts"] if name.removesuffix(OTHER_WAY) not in ways]:
-        doubt = f"the run's rows have a part {lacking[0]}, which was not compared"
-    for name, results in ways.items():
-        differs, is_foreign = min(results, key=lambda it: (it[1].sum(), it[0].sum()))
-        if is_foreign.sum() > MOST_FOREIGN_ROWS:
-            raise DataSetError(
-                f"{is_foreign.sum()} of the {ROWS_READ} rows that were compared are not the run's, such as "
-                f"data[{rows[is_foreign.argmax()]}]{name}: every peer needs the organiser's data in the same order. If "
-                "you have that, and change the rows on purpose, pass them here as they were before the change"
-            )
-        if differs.any():
-            doubt = f"some rows differ from the run's, such as data[{rows[differs.argmax()]}]{name}"
-    if doubt:
-        warnings.warn(f"{doubt}: check that you have the organiser's data in the same order", stacklevel=3)
+        return cls(doubts=[f"the data set was not compared with the run's, as {reason}: {advice}"], is_compared=False)
+
+    def tell(self) -> None:
+        if self.refusal:
+            raise DataSetError(self.refusal)
+        for doubt in self.doubts:
+            warnings.warn(doubt, stacklevel=4)
 
 
-def _compare(
-    ours: NDArray[np.float64], runs: NDArray[np.float64], narrowing: float
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    """For each row, whether it differs from the run's by more than a little, and whether it is foreign.
-
-    A foreign row differs by more than a narrower type explains, and is no nearer to the run's than to another.
-    """
-    # A label or a token is one whole number. Nothing rounds it, and the next is as unlike it as any other.
-    is_exact = not narrowing and not runs[:, 1:].any() and not (runs % 1).any()
-    # Large sums may hide the others, or may be all that tells rows apart, so both ways are tried.
-    scales = [(np.ones(SKETCH_VALUES), FLOAT_ERROR), (_weights(runs), NARROW_FLOAT_ERROR)]
-    ways = [_compare_once(ours * weights, runs * weights, is_exact, error, narrowing) for weights, error in scales]
-    differs, is_foreign = max(ways, key=lambda it: (it[1].sum() > MOST_FOREIGN_ROWS, it[0].any()))
-    return differs, is_foreign
-
-
-def _compare_once(
-    ours: NDArray[np.float64], runs: NDArray[np.float64], is_exact: bool, error: float, narrowing: float
-) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-    distances = np.linalg.norm(ours[:, None] - runs, axis=-1)
-    own = distances.diagonal().copy()
-    np.fill_diagonal(distances, np.inf)
-    rounding = (0 if is_exact else ROUNDING * _spread(runs)) + error * np.abs(runs).max()
-    is_far = own > rounding + narrowing * np.linalg.norm(runs, axis=-1)
-    return own > rounding, is_far & (is_exact | (distances.min(axis=1) <= own))
-
-
-def _weights(sketches: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Scales down the sums whose room for rounding is far above the usual. None is scaled up, with its rounding."""
-    spreads = np.abs(sketches[:, None] - sketches).mean(axis=(0, 1))
-    if not spreads.any():
-        return np.ones(SKETCH_VALUES)
-    sizes = spreads + NARROW_FLOAT_ERROR / ROUNDING * np.abs(sketches).max(axis=0)
-    most = MOST_SUM_WEIGHT * np.quantile(sizes[spreads > 0], 0.5, method="lower")
-    return np.asarray(most / np.maximum(sizes, most))
+def compare(noted: dict[str, Any], data: Sized, keep: Callable[[Hashes], object] = lambda _: None) -> Verdict:
+    """Reads all of `data`, and gives `keep` its rows' hashes. If they are not the run's, it reads some parts again."""
+    runs: dict[str, dict[str, Any]] = noted["parts"]
+    if len(data) != noted["rows"]:
+        return Verdict(f"the data set has {len(data)} rows, and the run's has {noted['rows']}: {SAME_ORDER}")
+    parts, whole, doubts = {name: Part() for name in runs}, Root(), list(noted["unread"])
+    shards = summary.summarise(data, Reader(runs, noted["splits_rows"]), parts, whole.add, keep)
+    places = zip(summary.shards(len(data)), shards, noted["shards"], strict=True)
+    if not (wrong := [rows for rows, ours, theirs in places if ours.text != theirs]):
+        return Verdict(doubts=doubts)
+    parts = {name: it for name, it in parts.items() if it.is_filled}
+    if not parts:
+        return Verdict.not_plain(f"its rows lack the run's parts ({', '.join(f'row{name}' for name in runs)})")
+    if lacking := [name for name in runs if name not in parts]:
+        doubts.append(f"the run's rows have a part {lacking[0]}, which was not compared")
+    is_reordered = whole.in_any_order == noted["in_any_order"]
+    for name, is_same in _differences(noted, data, parts):
+        part = name.removesuffix(TEXT)
+        if is_same is False or is_reordered:
+            where = f"some rows from data[{wrong[0].start}]{part} to data[{wrong[-1].stop - 1}]{part}"
+            how = "are in another order" if is_reordered else "are not the run's"
+            return Verdict(f"{where} {how}: {SAME_ORDER}. {AS_THEY_WERE}", is_reordered=is_reordered)
+        if is_same is None:
+            doubts.append(f"some rows differ from the run's in row{part}, which may do no harm: {SAME_ORDER}")
+    return Verdict(doubts=doubts)
 
 
-def _spread(sketches: NDArray[np.float64]) -> float:
-    """The mean distance between two rows."""
-    return float(np.linalg.norm(sketches[:, None] - sketches, axis=-1).mean())
-
-
-def _has_rows(data: Sized) -> bool:
-    """A range stands for a length alone."""
-    return hasattr(data, "__getitem__") and not isinstance(data, range)
-
-
-def _rows(count: int) -> list[int]:
-    """The rows to read: one from each of so many equal stretches, at a place that follows no period."""
-    places = [int.from_bytes(hashlib.sha256(bytes([at])).digest()[:8], "little") for at in range(ROWS_READ)]
-    return [(at * count + place % count) // ROWS_READ for at, place in enumerate(places)]
-
-
-def _read(data: Sized, wanted: Container[str] | None = None, whole_rows: bool = True) -> dict[str, _Part]:
-    """The parts of the rows, by name. It warns of one that it cannot read, since the rest may be only a label."""
-    rows = [dict(islice(_values(_row(data, at), "", depth=4), MOST_PARTS**2)) for at in _rows(len(data))]
-    if not whole_rows:
-        # An older fingerprint was made of each row's own first parts, with the empty ones last.
-        rows = [dict(sorted(row.items(), key=lambda it: _is_empty(it[1]))[:MOST_PARTS]) for row in rows]
-    unread = {name: kind for it in rows for name, kind in it.items() if isinstance(kind, type)}
-    for name, kind in islice(unread.items(), 1):
-        warnings.warn(f"each row{name} of type {kind.__name__} is not compared: give {ADVICE}", stacklevel=4)
-    filled = Counter[str]()
-    for row in rows:
-        filled.update({name: int(not _is_empty(it)) for name, it in row.items() if name not in unread})
-    if wanted is None:
-        # The first, and those that most rows have, so that no Nones use up the room.
-        wanted = {*islice(filled, MOST_PARTS), *dict(filled.most_common(MOST_PARTS))}
-    parts: dict[str, _Part] = {}
-    for name in filter(wanted.__contains__, filled):
-        values = [it.get(name, "") for it in rows]
-        ways = _without_shared_folders(values)
-        parts.update(zip([name, name + OTHER_WAY], map(_part, ways), strict=False))
-    return parts
-
-
-def _is_empty(value: object) -> bool:
-    return isinstance(value, str) and not value
-
-
-def _without_shared_folders(rows: list[Any]) -> list[list[Any]]:
-    """Each machine has its files in a folder of its own, so the folders that all texts have are left out, in two ways.
-
-    The first leaves out every one of such a name, for texts with any number of paths. The second leaves each out only
-    as often as all have it, for a data set that has a folder of the same name. Rows that match either way are the same.
-    """
-    folders = [Counter(SEPARATOR.split(it)[:-1]) for it in rows if isinstance(it, str) and it]
-    if not any(folders):
-        return [rows]
-    shared = functools.reduce(operator.and_, folders)
-    ways = [Counter(dict.fromkeys(shared, MOST_VALUES)), shared]
-    return [[_without(way.copy(), it) if isinstance(it, str) else it for it in rows] for way in ways]
-
-
-def _without(shared: Counter[str], text: str) -> str:
-    *folders, last = SEPARATOR.split(text)
-    kept = []
-    for folder in folders:
-        shared[folder] -= 1
-        if shared[folder] < 0:
-            kept.append(folder)
-    return "/".join([*kept, last])
-
-
-def _row(data: Any, at: int) -> object:
-    """Goes by exact types, since a subclass may read its rows in a way of its own."""
-    kind, torch = type(data), sys.modules.get("torch")
-    if kind in (list, tuple, range, np.ndarray, np.memmap) or (torch and kind is torch.Tensor):
-        return data[at]
-    if torch and kind is torch.utils.data.TensorDataset:
-        return tuple(_row(it, at) for it in data.tensors)
-    if torch and kind is torch.utils.data.Subset:
-        inner: Any = _row(data.indices, at)
-        return _row(data.dataset, int(inner))
-    if torch and kind is torch.utils.data.ConcatDataset:
-        which = bisect.bisect_right(data.cumulative_sizes, at)
-        return _row(data.datasets[which], at - (data.cumulative_sizes[which - 1] if which else 0))
-    raise _NotPlainError(f"a {kind.__name__} is no plain array, tensor or list")
-
-
-def _values(part: Any, name: str, depth: int) -> Iterator[tuple[str, Any]]:
-    """The texts, arrays and tensors in a row. None counts as an empty text. For anything else it gives the type."""
-    torch = sys.modules.get("torch")
-    if isinstance(part, UserDict):
-        part = part.data
-    elif dataclasses.is_dataclass(type(part)):
-        part = {field.name: getattr(part, field.name, None) for field in dataclasses.fields(part)}
-    # A short tuple of NumPy's numbers is what zip() makes of columns, each of which has a scale of its own.
-    is_columns = isinstance(part, tuple) and len(part) < MOST_PARTS
-    number = (int, float) if is_columns else (int, float, np.number)
-    if isinstance(part, list | tuple) and all(isinstance(it, number) for it in part[:MOST_VALUES]):
-        part = np.array(part[:MOST_VALUES])
-    if isinstance(part, str | PurePath):
-        yield name, str(part)[:MOST_VALUES]
-    elif isinstance(part, bytes):
-        yield name, np.frombuffer(part, np.uint8)
-    elif isinstance(part, dict) and depth:
-        for key, value in islice(dict.items(part), MOST_PARTS):
-            yield from _values(value, f"{name}[{key!r}]", depth - 1)
-    elif isinstance(part, list | tuple) and depth:
-        for at, value in enumerate(part[:MOST_PARTS]):
-            yield from _values(value, f"{name}[{at}]", depth - 1)
-    elif isinstance(part, int | float | np.ndarray | np.generic) and np.asarray(part).dtype.kind in "biuf":
-        yield name, np.asarray(part)
-    elif torch and type(part) is torch.Tensor and _is_dense(part):
-        yield name, part
-    else:
-        yield name, "" if part is None else type(part)
-
-
-def _is_dense(tensor: Any) -> bool:
-    is_odd = tensor.is_nested or tensor.is_quantized or tensor.is_meta or tensor.is_complex()
-    return tensor.layout == sys.modules["torch"].strided and not is_odd
-
-
-def _part(rows: list[Any]) -> _Part:
-    sketches, precision = [], 0.0
-    for row in rows:
-        if isinstance(row, str):
-            row = np.frombuffer(row.encode(errors="replace"), np.uint8)
-        if isinstance(row, np.ndarray):
-            precision = max(precision, float(np.finfo(row.dtype).eps) if row.dtype.kind == "f" else 0)
-            values = row.flat[:MOST_VALUES]
+def _differences(noted: dict[str, Any], data: Sized, parts: dict[str, Part]) -> Iterator[tuple[str, bool | None]]:
+    """The parts that are not exactly the run's, each with whether it counts as the same. None if that is unsure."""
+    runs = noted["parts"]
+    differing = [name for name, it in parts.items() if runs[name].get("root", it.root.text) != it.root.text]
+    for name in sorted(differing, key=lambda it: not runs[it]["is_exact"]):
+        reader = Reader([name], noted["splits_rows"])
+        if runs[name]["is_exact"]:
+            yield name, False
+        elif name.endswith(TEXT):
+            parts[name], is_same = _compare_paths(runs[name], data, reader, name)
+            yield name, is_same
         else:
-            precision = max(precision, sys.modules["torch"].finfo(row.dtype).eps if row.is_floating_point() else 0)
-            values = row.detach().reshape(-1)[:MOST_VALUES].cpu().double().resolve_neg().numpy()
-        sketches.append(_sketch(values))
-    # A sketch is kept as float32, so a finer type counts as exact.
-    return _Part(np.array(sketches, np.float64), precision if precision > FLOAT_ERROR else 0)
+            yield name, _compare_floats(runs[name], data, reader, name)
+    # A part that hardly varies, such as sorted labels, has no root of its own, but may have one under another part's.
+    steady = sorted((name for name in parts if "root" not in runs[name]), key=lambda it: runs[it]["is_exact"])
+    for at, name in enumerate(steady):
+        under = runs[name].get("under")
+        if under and under["part"] in parts:
+            differs = not any(parts[name].root.under(it) in under["roots"] for it in parts[under["part"]].roots)
+        else:
+            # The shards differ, so if no other part does then one of these does.
+            differs = at == 0 and not differing and len(parts) == len(runs)
+        if differs:
+            yield name, False if runs[name]["is_exact"] else None
 
 
-def _sketch(values: NDArray[Any]) -> NDArray[np.float32]:
-    """Each value is added to one of the sketch's, with a sign that follows from its place."""
-    finite = np.nan_to_num(values.astype(np.float64), posinf=0, neginf=0).clip(-1e30, 1e30)
-    mixed = np.arange(1, len(finite) + 1, dtype=np.uint64)
-    for _ in range(3):
-        mixed = (mixed ^ (mixed >> np.uint64(29))) * np.uint64(0xD1342543DE82EF95)
-    signed = np.where(mixed >> np.uint64(63), -finite, finite)
-    return np.bincount(np.arange(len(finite)) % SKETCH_VALUES, signed, SKETCH_VALUES).astype(np.float32)
+def _compare_paths(runs: dict[str, Any], data: Sized, reader: Reader, name: str) -> tuple[Part, bool | None]:
+    """Whether a text differs from the run's only by its folders."""
+    texts = Sample(data, reader).texts(name)
+    rewrites = paths.without_shared_folders(texts)
+    # The files may be spread over several disks. But folders that differ may also hold other files.
+    doubtful = [paths.last_names(runs["depth"])] if runs.get("depth") and paths.are_absolute(texts) else []
+    part = Part(rewrites=[*rewrites, *doubtful])
+    summary.summarise(data, reader, {name: part})
+    matches = [it.text in [runs["root"], *runs.get("rewritten", [])] for it in part.roots]
+    return part, any(matches[: 1 + len(rewrites)]) or (None if any(matches) else False)
+
+
+def _compare_floats(runs: dict[str, Any], data: Sized, reader: Reader, name: str) -> bool | None:
+    """Whether floats differ from the run's only by rounding."""
+    if "sketch" not in runs:
+        return None
+    ours, theirs = Sketch(runs["sketch"]["exponent"]), runs["sketch"]
+    summary.summarise(data, reader, {name: Part(ours)})
+    rounding = summary.rounding(ours.bits, theirs["bits"])
+    if summary.distance(ours.folded(len(theirs["sums"])), theirs["sums"], ours.nonzero) > rounding:
+        return False
+    return True if Sample(data, reader).spread(name, ours.exponent) > LEAST_SPREAD * rounding else None

@@ -13,7 +13,8 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 import torch
 from torch import nn
 
-from . import _core, clipping, fingerprint
+from . import _core, clipping
+from .data import checks
 from .errors import DataSetError
 from .gradients import Gradients
 from .local_model import LocalModel
@@ -154,14 +155,14 @@ class Optimizer(Member, torch.optim.Optimizer):
         sampler has no end, unless `batches` gives it a length. It replaces any that was made before. If a prefetcher
         stands between the DataLoader and the loop, `ahead` is the number of batches that it holds at each step.
 
-        If the run has a fingerprint, the first pass begins by comparing a few rows of `data` with it. That takes an
-        array, a tensor or a list: in place of a `Dataset` of your own, give the one that its rows are made from.
+        `data` is checked against the run's fingerprint, or else against the other trainers' rows. That takes an array,
+        a tensor, a list or a `datasets.Dataset`: in place of a `Dataset` of your own, give what its rows are made from.
         """
         self = self._unwrapped()
         self._node.use_rows(len(data))
-        check = functools.partial(fingerprint.check, self.run.fingerprint, data)
         clear = functools.partial(self.zero_grad, set_to_none=False)
-        sampler = Sampler(self._draw, clear, check, len(data), batch_size, batches, ahead)
+        check = checks.of(self._node, self.run.fingerprint)
+        sampler = Sampler(self._draw, clear, check, data, batch_size, batches, ahead)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
             replaced.is_replaced = True

@@ -6,7 +6,8 @@ from typing import TYPE_CHECKING
 import numpy as np
 from numpy.typing import ArrayLike
 
-from . import _core, fingerprint
+from . import _core
+from .data import checks
 from .errors import DataSetError, ModelMismatchError
 from .member import Invitation, Member, Settings, checked_weight, read
 from .records import Batch, Values
@@ -31,7 +32,6 @@ class Peer(Member):
     """What the next gradient must be computed on, laid out as `run.tensors` says. Read-only; new with each state."""
     fixed: Values
     """The frozen parameters and buffers, laid out as `run.fixed` says."""
-    _checked_data: Sized | None = None
     # Whether a batch has been drawn since `step` was last given any, or `skip` was called.
     _has_drawn = False
 
@@ -52,15 +52,15 @@ class Peer(Member):
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.
 
         `rows` is the size of the data set, which is then checked against the run's. `data` is the data set itself:
-        its size is checked, and the first time a few rows are compared with the run's fingerprint, if it has one.
+        its size is checked, and its rows are, against the run's fingerprint or else against the other trainers'.
         """
         self._node.use_rows(rows)
         if data is not None:
             self._node.use_rows(len(data))
-            if data is not self._checked_data:
-                fingerprint.check(self.run.fingerprint, data)
-                self._checked_data = data
-        batch, self._has_drawn = self._draw(count), True
+        batch = self._draw(count)
+        if data is not None:
+            checks.of(self._node, self.run.fingerprint).check(data, np.array(batch.rows))
+        self._has_drawn = True
         return batch
 
     def step(

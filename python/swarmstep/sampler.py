@@ -4,10 +4,14 @@ import inspect
 import warnings
 import weakref
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence, Sized
 from itertools import cycle, islice
 from typing import Any
 
+import numpy as np
+
+from .data.checks import RowCheck
+from .data.own_class import LoaderWatch
 from .errors import DataSetError
 from .records import Batch
 
@@ -26,8 +30,8 @@ class Sampler:
         self,
         draw: Callable[[int], Batch],
         clear_gradients: Callable[[], None],
-        check_data: Callable[[], None],
-        rows: int,
+        row_check: RowCheck,
+        data: Sized,
         batch_size: int | Sequence[int],
         batches: int | None,
         ahead: int,
@@ -36,7 +40,9 @@ class Sampler:
         if min(self._sizes, default=0) < 1:
             raise ValueError("a batch has at least one row")
         self._draw, self._clear_gradients, self._batches, self._ahead = draw, clear_gradients, batches, ahead
-        self._check_data, self._is_checked, self._rows = check_data, False, rows
+        self._row_check, self._data, self._rows = row_check, data, len(data)
+        self._watch: LoaderWatch | None = None
+        row_check.prepare(data)
         # The iterators of earlier passes from which the loop may still have a batch, or get one.
         self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
         # How many passes in a row have lost their first step to one of those.
@@ -76,16 +82,28 @@ class Sampler:
         if not self._loader.get("_in_order", True):
             raise DataSetError("with in_order=False no step could tell which rows its batch has: leave in_order on")
         self._check_length()
-        if not self._is_checked:
-            self._check_data()
-            self._is_checked = True
+        self._row_check.check(self._data, np.empty(0, np.int64))
+        watch = self._watch_loader()
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
                 raise DataSetError("two loops are reading one sampler: give the other a DataLoader of its own")
             batch = self._draw(size)
+            self._row_check.check(self._data, rows := np.array(batch.rows))
+            if watch is not None:
+                watch.expect(rows)
             drawn.append(batch)
             self._count += 1
             yield list(batch.rows)
+
+    def _watch_loader(self) -> LoaderWatch | None:
+        """The loader's data set may not be the one that was checked, or may reorder its rows."""
+        if self._loader.get("_index_sampler") is not self:
+            return None
+        watch: LoaderWatch | None = self._watch or self._row_check.watch()
+        if watch is not None:
+            watch.attach(self._iterator())
+        self._watch = watch
+        return watch
 
     def _check_length(self) -> None:
         """The sampler may have been given a list of files in place of the loader's own data set."""

@@ -10,8 +10,9 @@ import numpy as np
 import pytest
 import swarmstep
 import torch
-from runs import COMMAND, KnownIssue
+from runs import COMMAND
 from swarmstep import fingerprint
+from swarmstep.data import summary
 from torch import nn
 from torch.utils.data import ConcatDataset, DataLoader, Dataset, Subset, TensorDataset
 
@@ -21,6 +22,7 @@ IMAGES = torch.from_numpy(_numbers.normal(size=(ROWS, 8, 8)))
 TOKENS = torch.from_numpy(_numbers.integers(1000, size=(ROWS, 128)))
 LABELS = torch.arange(ROWS) * 4 // ROWS
 SHUFFLED = _numbers.permutation(ROWS).tolist()
+SWAPPED = [1, 0, *range(2, ROWS)]
 
 
 class Made(Dataset):
@@ -144,11 +146,11 @@ def test_a_narrower_type_on_either_side_is_not_refused(compare, narrow, mean, sh
         compare(table, table.to(narrow)[SHUFFLED])
 
 
-def test_masking_that_is_fixed_for_each_peer_is_only_warned_of(compare):
+def test_tokens_that_each_peer_has_masked_beforehand_are_refused_with_advice(compare):
     def masked_by(seed):
         return torch.where(torch.from_numpy(np.random.default_rng(seed).random(TOKENS.shape) < 0.15), 0, TOKENS)
 
-    with pytest.warns(UserWarning, match="rows differ"):
+    with pytest.raises(swarmstep.DataSetError, match="as they were before the change"):
         compare(masked_by(0), masked_by(1))
 
 
@@ -276,22 +278,20 @@ def test_and_so_is_one_that_comes_late_in_a_row(compare, make):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
-@pytest.mark.filterwarnings("ignore:only the first")
 def test_parts_that_are_none_leave_room_for_a_later_one(compare):
     data = [(row // 16, [None] * 20, [None] * 20, IMAGES[row]) for row in range(ROWS)]
     with pytest.raises(swarmstep.DataSetError, match="same order"):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
-@pytest.mark.filterwarnings("ignore:only the first")
 def test_a_part_is_compared_though_it_is_none_in_the_first_row_that_is_read(compare):
     data = [{"image": IMAGES[row], "tags": [f"{row // 16} {tag}" for tag in range(32)]} for row in range(ROWS)]
-    data[fingerprint._rows(ROWS)[0]]["image"] = None
+    for row in [0, *summary.sample_rows(ROWS)]:
+        data[row]["image"] = None
     with pytest.raises(swarmstep.DataSetError, match="same order"):
         compare(data, Subset(data, [row ^ 15 for row in range(ROWS)]))
 
 
-@pytest.mark.filterwarnings("ignore:only the first")
 def test_wide_rows_with_nones_may_have_their_keys_in_another_order(compare):
     numbers = np.random.default_rng(1)
 
@@ -300,16 +300,6 @@ def test_wide_rows_with_nones_may_have_their_keys_in_another_order(compare):
 
     data = [{"b": texts(), "a": texts()} for _ in range(ROWS)]
     compare(data, json.loads(json.dumps(data, sort_keys=True)))
-
-
-@pytest.mark.filterwarnings("ignore:only the first")
-def test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them(tmp_path):
-    data = [{"words": [f"{it}" for it in TOKENS[row, : 10 + row % 51].tolist()], "label": row} for row in range(ROWS)]
-    cut = [{key: it[key] for key in it if key == "words" or len(it["words"]) < 32} for it in data]
-    swarmstep.save_fingerprint(cut, tmp_path / "rows.json")
-    older = json.loads((tmp_path / "rows.json").read_text())
-    older.pop("whole_rows", None)
-    fingerprint.check(json.dumps(older), data)
 
 
 def test_a_dictionarys_keys_are_warned_of(compare):
@@ -327,26 +317,29 @@ def test_a_loader_whose_own_data_set_has_another_length_is_refused(office, worke
     assert len(next(iter(DataLoader(cut, batch_sampler=optimizer.sampler(IMAGES, 4), num_workers=workers)))) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: only folders that all rows share are left out")
 def test_files_may_be_spread_over_two_disks(compare):
     ours = [f"/mnt/ann/{row * 7919}.png" for row in range(ROWS)]
-    try:
-        compare(ours, [f"/disk{row % 2}/{row * 7919}.png" for row in range(ROWS)])
-    except swarmstep.DataSetError as error:
-        raise KnownIssue("the right rows are refused") from error
+    theirs = [f"/disk{row % 2}/{row * 7919}.png" for row in range(ROWS)]
+    with pytest.warns(UserWarning, match="rows differ"):
+        compare(ours, theirs)
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(ours, Subset(theirs, SWAPPED))
 
 
+@pytest.mark.filterwarnings("error")
 @pytest.mark.parametrize("first", [0, None])
-def test_the_organiser_is_warned_of_rows_with_more_parts_than_are_read(tmp_path, first):
-    with pytest.warns(UserWarning, match="only the first"):
-        swarmstep.save_fingerprint(
-            [(first, *[row // 16] * 40, IMAGES[row]) for row in range(ROWS)], tmp_path / "rows.json"
-        )
+def test_every_part_of_a_wide_row_is_compared(compare, first):
+    data = [(first, *[row // 16] * 40, IMAGES[row]) for row in range(ROWS)]
+    compare(data, data)
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
+        compare(data, Subset(data, SWAPPED))
 
 
-def test_a_huge_data_set_is_hardly_read(compare):
+def test_a_huge_range_stands_for_a_length_and_is_not_read(compare, tmp_path):
     huge = Subset(range(10**15), range(10**15))
-    compare(huge, huge)
+    compare(IMAGES, huge)
+    with pytest.raises(swarmstep.DataSetError, match="cannot be told apart"):
+        swarmstep.save_fingerprint(huge, tmp_path / "rows.json")
 
 
 class Lazy:
@@ -409,11 +402,6 @@ def test_each_worker_is_set_up_once_and_rows_that_the_loader_wraps_are_compared(
         first_batch(Subset(IMAGES, SHUFFLED))
 
 
-def test_the_organiser_is_warned_of_a_fingerprint_that_would_let_another_order_pass(tmp_path):
-    with pytest.warns(UserWarning, match="another order"):
-        swarmstep.save_fingerprint(1.7e9 + np.arange(ROWS) / 2, tmp_path / "rows.json")
-
-
 @pytest.mark.parametrize("data", [range(ROWS), torch.zeros(ROWS)])
 def test_no_fingerprint_is_made_of_rows_that_cannot_be_told_apart(compare, data):
     with pytest.raises(swarmstep.DataSetError, match="cannot be told apart"):
@@ -443,14 +431,11 @@ def test_init_says_if_the_fingerprint_is_missing_or_of_other_data(office, keys, 
     assert (done.returncode == 0, words in done.stdout + done.stderr) == (is_made, True)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: only a few rows are read")
 def test_a_data_set_with_two_rows_swapped_is_refused(compare):
     with pytest.raises(swarmstep.DataSetError):
-        compare(IMAGES, IMAGES[[1, 0, *range(2, ROWS)]])
-        raise KnownIssue("each of the two rows has two ids")
+        compare(IMAGES, IMAGES[SWAPPED])
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: the rows are compared once")
 def test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused(office):
     begin(office, data := IMAGES.clone())
     peer = office.first()
@@ -458,22 +443,17 @@ def test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused(office):
     data[:] = IMAGES[SHUFFLED]
     with pytest.raises(swarmstep.DataSetError):
         peer.draw(4, data=data)
-        raise KnownIssue("its rows have other ids from now on")
 
 
-@pytest.mark.filterwarnings("ignore:the data set")
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: a data set with code of its own is not compared")
-def test_a_shuffled_data_set_of_a_class_of_its_own_is_refused(office):
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_shuffled_data_set_of_a_class_of_its_own_is_refused(office, workers):
     optimizer, data = office.first(begin(office, IMAGES)), Made(lambda row: IMAGES[SHUFFLED[row]])
     with pytest.raises(swarmstep.DataSetError):
-        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4))))
-        raise KnownIssue("it is only warned of")
+        next(iter(DataLoader(data, batch_sampler=optimizer.sampler(data, 4), num_workers=workers)))
 
 
-@pytest.mark.filterwarnings("ignore:.*another order")
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: rows may differ by too little for their size")
 def test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused(compare):
     times = 1.7e9 + np.arange(ROWS) / 2
-    with pytest.raises(swarmstep.DataSetError):
-        compare(times, times[SHUFFLED])
-        raise KnownIssue("the difference is taken for rounding")
+    for theirs in (times, np.nextafter(times, 0)):
+        with pytest.raises(swarmstep.DataSetError):
+            compare(times, theirs[SHUFFLED])

@@ -36,14 +36,12 @@ def test_nor_does_a_peer_draw_them_by_a_count_of_its_own(office):
             peer.draw(4, rows=rows)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssue, reason="WRONG 1: this run has no fingerprint")
 def test_a_peer_that_has_the_rows_in_another_order_is_refused(office):
     _, first = begin(office)
     first.sampler(DATA, 4)
     ben = office.join("ben", first.address, nn.Linear(1, 1))
-    with suppress(swarmstep.DataSetError):
+    with pytest.raises(swarmstep.DataSetError, match="same order"):
         next(iter(ben.sampler(DATA.flip(0), 4)))
-        raise KnownIssue("one row has two ids, and can count under both")
 
 
 def two_layers(first, second):

@@ -92,7 +92,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     if charter.rows.is_some() && charter.clauses.fingerprint.is_none() {
         writeln!(
             out,
-            "Note: with no `fingerprint`, a volunteer who has other rows, or has them in another order, is not noticed."
+            "Note: with no `fingerprint`, trainers compare only some of their rows, and only with each other's."
         )?;
     }
     Ok(())
