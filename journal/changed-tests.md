@@ -465,3 +465,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The two expected failures of HANG 32 are tests. `revoke_says_so_if_it_has_ended_the_saving` becomes `the_other_goes_on_when_one_of_two_voters_is_revoked` (the same commit) | It demanded that the saving ends | It demands a list without the revoked voter, and no order. The test of a copied folder also demands that no warrant is signed |
 | `a_draft_is_sure_of_what_is_saved_only_if_…` takes three voters of three, where it took one (the same commit) | One may have missed a warrant for the other two | Stricter: it demands that one is not sure |
 | Two tests in `disk/tests/votes.rs`, that a folder is raised to format 4 before or when it holds an overruled anchor, become one on format 5 and a warrant, and one that such a folder opens ("Let a warrant make a blocking set of voters a quorum") | No overruled anchor is written any more | The same obstacle and the same order of writes, from formats 3 and 4. The folder with an overruled anchor keeps its vote and its later handovers. It is no longer raised at a start, which 5a969e5 has done |
+| `a_folder_in_an_earlier_or_a_later_format_…` strips the line of format 5, where it stripped that of 3 ("Make the first peer the steward of a new run") | A charter with a steward is in format 5 | Yes: nothing else changes |

@@ -83,6 +83,9 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
             writeln!(out, "  codec     {codec}: gradients travel rounded, but unbiased (`codec = \"f32\"` is exact)")?
         }
     }
+    if charter.clauses.steward.is_some() {
+        writeln!(out, "  steward   the first peer lets a few voters go on while others are off, so leave it running")?;
+    }
     if charter.go_on_alone {
         writeln!(
             out,

@@ -52,9 +52,11 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
         return Err(InitError::Taken(taken.clone()));
     }
-    let Recipe { charter, initial_state, resumed, schedule_reached, fixed_by_weights } = Recipe::load(recipe)?;
+    let Recipe { mut charter, initial_state, resumed, schedule_reached, fixed_by_weights } = Recipe::load(recipe)?;
     let secret = rand::random();
-    let charter = Arc::new(Charter { founder: public_key(secret), ..charter });
+    charter.founder = public_key(secret);
+    charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
+    let charter = Arc::new(charter);
     let office = Office::found(folder, charter.clone(), peers)?;
     identity_from(&first_peer, secret).map_err(OfficeError::from)?;
     office.prepare_peer(&first_peer, &OWN_NAME.parse().expect("it is a plain word"))?;

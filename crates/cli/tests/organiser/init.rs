@@ -39,6 +39,16 @@ fn too_many_peers_are_refused_and_nothing_is_made() {
 }
 
 #[test]
+fn the_first_peer_is_the_steward_unless_the_file_wants_none() {
+    for (line, has_one) in [("", true), ("steward = false", false)] {
+        let run = Run::describe(&format!("{RECIPE}{line}"));
+        assert_eq!(run.succeed("init run.toml --dir office").contains("so leave it running"), has_one);
+        let charter = read_charter(&run.path("office")).unwrap().unwrap();
+        assert_eq!(charter.clauses.steward, has_one.then_some(charter.founder));
+    }
+}
+
+#[test]
 fn going_on_alone_is_off_unless_the_file_asks_for_it() {
     for (line, goes_on) in [("", false), ("go_on_alone = true", true)] {
         let run = Run::describe(&format!("{RECIPE}{line}"));

@@ -59,6 +59,7 @@ struct File {
     // journal/bugs/wrong-06-answers-before-catching-up.md.
     #[serde(default)]
     go_on_alone: bool,
+    steward: Option<bool>,
     frozen: Option<Spanned<Vec<Spanned<String>>>>,
     #[serde(default)]
     averaged: Vec<Spanned<String>>,
@@ -134,6 +135,9 @@ impl Recipe {
         let initial_state = weights.initial_state(&model).map_err(unusable)?;
 
         let codec = file.codec.unwrap_or_else(|| codec_for(&model));
+        // `init` names the founder, whose key it makes, and that peer is the steward.
+        let founder = PeerKey([0; 32]);
+        let steward = file.steward.unwrap_or(true).then_some(founder);
         let charter = Charter {
             name: file.name.into_inner(),
             model,
@@ -144,10 +148,9 @@ impl Recipe {
             checkpoint_every: every.unwrap_or(DEFAULT_CHECKPOINT_EVERY),
             gradient_limit: limit.unwrap_or(DEFAULT_GRADIENT_LIMIT) as f32,
             codec,
-            // `init` names the founder, whose key it makes.
-            founder: PeerKey([0; 32]),
+            founder,
             go_on_alone: file.go_on_alone,
-            clauses: Clauses { fingerprint, published_weights: weights.is_published, ..Clauses::default() },
+            clauses: Clauses { fingerprint, steward, published_weights: weights.is_published },
         };
         if !charter.lets_newcomers_catch_up() {
             let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));
