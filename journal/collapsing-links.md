@@ -6,7 +6,7 @@ On death-mid-round a kill costs the time to send one owner's chunks again, and a
 gain came from [elsewhere](spreading.md): while deciders took 5 s to fetch the update, a second-round owner could be lost
 for all that time, and the longest epoch was up to 12.4 s above the median.
 
-`crates/lab/ablations/wait-for-the-timeout.patch` takes the remedy out: an owner that is gone keeps its chunks for 30 s.
+`crates/lab/ablations/wait-for-the-timeout.patch`, last in 5a969e5, takes the remedy out: an owner that is gone keeps its chunks for 30 s.
 Simulated, seeds 31 to 33, at 4153ff4 with the patch and 94d118c without:
 
 | | staleness | epochs an hour | longest epoch, s | median, s |

@@ -34,7 +34,7 @@ are not like for like, so the saving is unmeasured.
 
 ## The remedy taken out
 
-`crates/lab/ablations/one-donor-each.patch` (`patch -p1`) makes each straggler fetch everything from one peer that has it
+`crates/lab/ablations/one-donor-each.patch` (`patch -p1`; last in 5a969e5) makes each straggler fetch everything from one peer that has it
 whole, and takes the ration away. The running round still goes first. Simulated, seed 101, at 02e045e, until 105 s after
 the healing:
 

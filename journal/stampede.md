@@ -60,7 +60,7 @@ neither counted nor paced: each of the invitation's peers still answers 800 gree
 
 ## The remedy taken out
 
-    patch -p1 < crates/lab/ablations/one-shared-key.patch
+    patch -p1 < crates/lab/ablations/one-shared-key.patch    # last in 5a969e5
 
 Everybody then checks in under one key, and is in one group.
 
