@@ -64,10 +64,10 @@ fn after_a_recovery_a_swarm_in_which_nobody_trains_is_backed() {
                   { at_s = 100, do = 'kill', class = 'kept', share = 1.0, for_s = 5 }";
     let options = Options { interventions: vec![(140.0, Intervention::Recovery)], ..Options::default() };
     let is_backed = plays_with(RUN, &classes, events, 300, options).all(|played| {
-        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).orders(f64::MAX).count()), (4, 1));
+        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).warrants(f64::MAX).count()), (4, 1));
         backed(&played, "kept", 299.0) == 4
     });
-    assert!(is_backed, "over two minutes after the order not everybody is backed");
+    assert!(is_backed, "over two minutes after the warrant not everybody is backed");
 }
 
 #[test]

@@ -4,16 +4,12 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::Promise::Checkpoints;
+use super::quorums::{Quorums, quorum};
 use super::{Excuse, Findings, Gaps};
-use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
+use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
 
 /// So many voters must have stored a checkpoint before it becomes the floor, or all if there are fewer.
 const FLOOR_COPIES: usize = 3;
-
-/// Over three fifths of the voters, and all of three or fewer.
-pub(super) fn quorum(voters: usize) -> usize {
-    if voters <= 3 { voters } else { voters * 3 / 5 + 1 }
-}
 
 /// The eras whose logs old disks forked. From then on only what both logs share is final.
 #[derive(Default)]
@@ -58,6 +54,7 @@ struct Log<'a> {
     anchors: HashMap<(u64, u64), (f64, &'a Anchored)>,
     voters: HashMap<&'a Name, Voter>,
     stored_by: HashMap<Digest, BTreeSet<&'a Name>>,
+    keys: Keys<'a>,
 }
 
 pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &mut Findings) -> Forks {
@@ -100,6 +97,7 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, findings: &m
 
 impl<'a> Log<'a> {
     fn follow(&mut self, line: &'a Line) {
+        self.keys.follow(line);
         let Some(peer) = &line.peer else { return };
         match line.entry {
             Entry::Offline { how } if how != Exit::Sleep => {
@@ -137,10 +135,8 @@ impl<'a> Log<'a> {
         }
         let Some((last_s, last)) = self.before(anchor, 1) else { return faults };
         let voters = last.voters.len();
-        // A peer whose folder was emptied can be listed under both of its keys, and votes with one.
-        let listed: BTreeSet<&Name> = last.voters.iter().map(|(name, _)| name).collect();
-        let votes = listed.into_iter().filter(|name| anchor.signers.contains(name)).count();
-        if votes < quorum(voters) {
+        if !Quorums::after(last, history, &self.keys, t).suffice(|name| anchor.signers.contains(name)) {
+            let votes = last.voters.iter().filter(|(name, _)| anchor.signers.contains(name)).count();
             faults.push(format!("has the votes of only {votes} of {voters} voters"));
         }
         if !history.descends(anchor.floor, last.floor) {
@@ -176,7 +172,7 @@ impl<'a> Log<'a> {
         faults
     }
 
-    /// Whether every voter that two quorums must share may have forgotten its vote, and one did so by an old disk. A
+    /// Whether every voter that the rivals' signers must share may have forgotten its vote, and one did so by an old disk. A
     /// wiped voter knows that it has forgotten, so its vote counts only where all vote.
     fn may_fork(&self, first_s: f64, rivals: [&Anchored; 2]) -> bool {
         let (from_s, voters): (_, Vec<&Name>) = match self.before(rivals[0], 1) {
@@ -187,7 +183,9 @@ impl<'a> Log<'a> {
         let have_all_voted = rivals.iter().any(|rival| rival.signers.len() == voters.len());
         let is_empty = |voter: &Voter| have_all_voted && voter.was_wiped;
         let disks = || voters.iter().filter_map(|name| self.voters.get(name));
-        let shared = 2 * quorum(voters.len()) - voters.len();
+        // Fewer than a quorum can sign under a warrant, and then share fewer with the rival.
+        let signed = rivals.map(|rival| rival.signers.len().min(quorum(voters.len())));
+        let shared = (signed[0] + signed[1]).saturating_sub(voters.len());
         disks().any(is_old) && disks().filter(|voter| is_old(voter) || is_empty(voter)).count() >= shared
     }
 }

@@ -1,12 +1,18 @@
 //! Checks that an update which a user was told is backed stays in the history, while voters that had it run (promise 6).
 //!
-//! What a blackout may lose is for [`blackouts`](super::blackouts) to judge. Other restarts of voters are only an excuse.
+//! Voters that have restarted may give it up after a minute, and fall back by 100 updates at most. Whom a blackout must wait
+//! for is for [`blackouts`](super::blackouts) to judge.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use super::Promise::FreshAnswers;
 use super::{Excuse, Findings, Forks};
 use crate::record::{Anchored, Digest, Entry, Exit, History, Line, Name};
+
+/// Without an order, no anchor's head has over so many updates fewer than a seal that was told as backed.
+pub(super) const MAX_GIVEN_UP: usize = 100;
+/// How long restarted voters wait for backed updates that they lack.
+const WAIT_S: f64 = 60.0;
 
 pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_s: &[f64], findings: &mut Findings) {
     let kept = Vec::from_iter(history.last().iter().map(|known| known.sealed.seal));
@@ -42,6 +48,12 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
         if had.is_some_and(|had| had.era != left.era) || forks.has(left.era, f64::MAX) {
             continue;
         }
+        let (told, kept) = (history.closed(seal), history.closed(left.head));
+        if kept + MAX_GIVEN_UP < told {
+            let evidence = format!("called {told} updates backed, and at {left_s:.1} s the voters fell back to {kept}");
+            findings.blame(FreshAnswers, line, epoch, evidence);
+            continue;
+        }
         let is_in_blackout = blackouts_s.iter().any(|t| (update.t..=left_s).contains(t));
         // An anchor that was locked before a blackout must be finished after it, though nobody has its head any more.
         let is_old_lock = |had: &Anchored| {
@@ -60,11 +72,44 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
             let evidence = format!("called an update backed that was left at {left_s:.1} s, though voter {voter} ran");
             findings.blame(FreshAnswers, line, epoch, evidence);
         } else if !is_in_blackout {
+            let stops_s = left.signers.iter().filter_map(|voter| stops_s.get(voter)).flatten();
+            let waited_s = stops_s.filter(|t| **t >= update.t).map(|t| left_s - t).fold(0.0, f64::max);
+            let keeper = had.and_then(|had| keeper(lines, history, had, left_s, has_it));
+            if let Some(keeper) = keeper.filter(|_| waited_s < WAIT_S) {
+                let evidence =
+                    format!("called an update backed that was left after {waited_s:.1} s, though {keeper} had it");
+                findings.blame(FreshAnswers, line, epoch, evidence);
+                continue;
+            }
             let evidence =
                 || format!("called an update backed that restarted voters left at {left_s:.1} s, in no blackout");
             findings.let_off(Excuse::VotersRestarted, line, epoch, evidence);
         }
     }
+}
+
+/// One of an anchor's voters that has put the update on its disk by `until_s`, and has not had that disk harmed since.
+fn keeper<'a>(
+    lines: &'a [Line],
+    history: &History,
+    anchor: &Anchored,
+    until_s: f64,
+    has_it: impl Fn(Digest) -> bool,
+) -> Option<&'a Name> {
+    let mut keepers = BTreeSet::new();
+    for line in lines.iter().take_while(|line| line.t <= until_s) {
+        let Some(peer) = &line.peer else { continue };
+        _ = match line.entry {
+            Entry::Journaled { seal, .. } => has_it(seal) && keepers.insert(peer),
+            Entry::Stored { epoch, state } => {
+                history.checkpoint(epoch, state).is_some_and(&has_it) && keepers.insert(peer)
+            }
+            Entry::Offline { how } => how.harms_disk() && keepers.remove(peer),
+            Entry::StatesSwapped => keepers.remove(peer),
+            _ => false,
+        };
+    }
+    keepers.into_iter().find(|peer| anchor.voters.iter().any(|(voter, _)| voter == *peer))
 }
 
 /// When the first peer started after the last time that all were stopped, unless one has had the update since.

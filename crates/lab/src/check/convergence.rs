@@ -138,10 +138,10 @@ pub(super) fn check<'a>(
     }
 }
 
-/// An order of the organiser's counts too.
+/// An order or a warrant of the organiser's counts too.
 fn is_churn(line: &Line) -> bool {
-    use Entry::{Anchored, Cut, Disturbed, Healed, Offline, Online};
-    matches!((&line.entry, &line.peer), (Anchored(_), None))
+    use Entry::{Anchored, Cut, Disturbed, Healed, Offline, Online, Warranted};
+    matches!((&line.entry, &line.peer), (Anchored(_) | Warranted(_), None))
         || matches!(
             line.entry,
             Online

@@ -12,7 +12,7 @@ pub enum Excuse {
     NoQuorum,
     /// A peer says that it waits for a state, and none is in reach.
     NoState,
-    /// Peers wait or save nothing, since none in reach has the backed epochs and somebody is away.
+    /// Peers wait or save nothing, since the best state in reach is over 100 updates short of the backed epoch.
     NoBackedState,
     /// After a blackout a peer says that it waits for those who are away, and somebody is.
     BlackoutsMinute,
@@ -40,7 +40,7 @@ pub enum Excuse {
     VotersNotReplaced,
     /// A blackout has lost more than one epoch, which only absent or harmed disks had.
     BlackoutLoss,
-    /// An update that was told as backed is lost with no blackout, after the voters that had it were stopped.
+    /// Restarted voters have given up backed updates in no blackout, after a minute or because no voter's disk had them.
     VotersRestarted,
 }
 
@@ -51,7 +51,6 @@ impl Excuse {
             Self::NewcomerShutOut => Some("LATE 1"),
             Self::VotersNotReplaced => Some("HANG 4"),
             Self::BlackoutLoss | Self::CannotMark | Self::CopyJustLost => Some("CHECK 2"),
-            Self::VotersRestarted => Some("CHECK 9"),
             _ => None,
         }
     }

@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use super::anchors::quorum;
+use super::backing::MAX_GIVEN_UP;
+use super::quorums::Quorums;
 use super::writes::Writes;
 use crate::record::{Anchored, Digest, Entry, Exit, History, Keys, Line, Name};
 use crate::scenario::Deed;
@@ -21,6 +22,8 @@ pub(super) struct Holding {
     stored: BTreeSet<Digest>,
     journaled: Option<Digest>,
     pub vote_file: Option<u64>,
+    /// Whether its process has been backed by a quorum at some time.
+    has_had_quorum: bool,
     /// Whether its disk is full or hangs.
     pub is_full: bool,
     writes: Writes,
@@ -115,6 +118,13 @@ impl<'a> Holdings<'a> {
         let Some(name) = &line.peer else { return };
         let is_only_peer = self.peers.len() == 1;
         let peer = self.peers.entry(name).or_insert_with(|| Holding { exit: Some(Exit::End), ..Holding::default() });
+        peer.has_had_quorum = match line.entry {
+            Entry::Online => peer.has_had_quorum && peer.exit == Some(Exit::Sleep),
+            Entry::Applied { backed, .. } | Entry::CaughtUp { backed, .. } | Entry::Backed { on: backed } => {
+                peer.has_had_quorum || backed
+            }
+            _ => peer.has_had_quorum,
+        };
         match line.entry {
             Entry::Online if peer.exit == Some(Exit::Sleep) => peer.exit = None,
             // No line says that a journal is deleted, so it counts again only once the peer has read it back.
@@ -180,16 +190,15 @@ impl<'a> Holdings<'a> {
         self.peers.iter().any(is_away) || self.keys.is_any_gone()
     }
 
-    /// Whether these peers lack the backed seal, and more than the anchored head's last update, while somebody is away.
-    /// One whose disk takes no writes is in no roster.
+    /// Whether these peers may not go on from what they have, however long they wait: their best state is too far short of
+    /// the backed seal, or lacks it while the disks of all who can be dialled hang.
     pub fn lack_backed(&self, peers: &[&Name]) -> bool {
         let Some((newest, backed)) = self.newest().zip(self.backed) else { return false };
-        let stem = self.history.ancestry(newest.head).filter(|known| known.sealed.update.is_some()).nth(1);
-        let will_do = |seal| {
-            self.history.descends(seal, backed) || stem.is_none_or(|it| self.history.descends(seal, it.sealed.seal))
-        };
-        (self.lack_somebody(peers) || peers.iter().any(|name| self.peers[name].is_full))
-            && !self.states(peers).into_iter().any(will_do)
+        let states = self.states(peers);
+        let is_near = |seal: &Digest| self.history.closed(*seal) + MAX_GIVEN_UP >= self.history.closed(backed);
+        let has_it = |seal: &Digest| self.history.descends(*seal, backed) || self.history.descends(*seal, newest.head);
+        let mut dialable = peers.iter().map(|name| &self.peers[name]).filter(|peer| !peer.is_undialable);
+        !states.iter().any(is_near) || dialable.all(|peer| peer.writes.hang()) && !states.iter().any(has_it)
     }
 
     /// Whether these peers have no state with the head that the voters anchored last.
@@ -224,12 +233,12 @@ impl<'a> Holdings<'a> {
     pub fn lack_quorum(&self, peers: &[&Name]) -> bool {
         let Some((newest, before)) = self.newest else { return false };
         if let Some(overruled) = self.overruled {
-            return !self.can_vote(peers, &overruled.voters);
+            return !self.can_vote(peers, overruled);
         }
         let has_forgotten =
             |name: &&Name| self.peers[name].forgot_s.as_ref().is_some_and(|it| it.contains(&self.newest_at_s));
         peers.iter().all(has_forgotten)
-            || before.into_iter().chain([newest]).any(|anchor| !self.can_vote(peers, &anchor.voters))
+            || before.into_iter().chain([newest]).any(|anchor| !self.can_vote(peers, anchor))
     }
 
     /// The newest anchor's voters that are not among these peers, and have left in good order or lost their keys.
@@ -259,17 +268,27 @@ impl<'a> Holdings<'a> {
             && anchors.any(|anchor| anchor.voters.iter().any(|(voter, _)| voter == name))
     }
 
-    /// An anchor takes a quorum with the vote files that are listed, or everybody and fewer than a quorum of new files.
-    fn can_vote(&self, peers: &[&Name], voters: &[(Name, u64)]) -> bool {
-        let is_listed_file = |listed @ (name, id): &(Name, u64)| {
+    /// An anchor takes a quorum with the vote files that are listed, or those who count as one, or everybody if those
+    /// who have their files are blocking.
+    fn can_vote(&self, peers: &[&Name], anchor: &'a Anchored) -> bool {
+        let present = self.present_voters(peers, anchor);
+        let remembers = |name: &Name| present.get(name) == Some(&true);
+        let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
+        // A steward that has had no quorum since its start may be on an old disk, and one that is alone has nobody to name.
+        let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() > 1;
+        (present.len() == anchor.voters.len() && quorums.are_blocked_by(remembers))
+            || quorums.with_steward_if(can_sign).suffice(remembers)
+    }
+
+    /// An anchor's voters that are among these peers and can write, and whether each has the vote file that is listed.
+    fn present_voters(&self, peers: &[&Name], anchor: &'a Anchored) -> BTreeMap<&'a Name, bool> {
+        let has_file = |listed @ (name, id): &'a (Name, u64)| {
             let is_here = peers.contains(&name) && self.keys.is_alive(listed);
             let voter = self.peers.get(name).filter(|voter| !voter.is_full && is_here)?;
             // One that has room and has not said which file it has is not thereby absent.
-            Some(voter.vote_file.is_none_or(|own| own == *id))
+            Some((name, voter.vote_file.is_none_or(|own| own == *id)))
         };
-        let present: Vec<bool> = voters.iter().filter_map(is_listed_file).collect();
-        let (listed, needed) = (present.iter().filter(|is_listed| **is_listed).count(), quorum(voters.len()));
-        listed >= needed || (present.len() == voters.len() && present.len() - listed < needed)
+        anchor.voters.iter().filter_map(has_file).collect()
     }
 
     /// The highest epoch that these peers could go on from.

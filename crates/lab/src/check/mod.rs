@@ -14,6 +14,7 @@ mod excuses;
 mod gaps;
 mod holdings;
 mod lives;
+mod quorums;
 mod recovery;
 mod seals;
 #[cfg(test)]

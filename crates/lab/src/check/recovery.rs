@@ -14,7 +14,7 @@ pub enum Limit {
     NoState,
     /// The peers that are online do not have a quorum's vote files.
     NoQuorum,
-    /// No peer that is online has the backed epochs, and somebody is away.
+    /// The best state of the peers that are online is over 100 updates short of the backed epoch.
     NoBackedState,
 }
 

@@ -4,6 +4,7 @@ mod convergence;
 mod excuses;
 mod history;
 mod hosts;
+mod warrants;
 
 use super::Promise::*;
 use super::*;

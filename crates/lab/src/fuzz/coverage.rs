@@ -20,8 +20,10 @@ pub struct Coverage {
     /// By kind, then by phase.
     faults: BTreeMap<String, BTreeMap<String, u64>>,
     tricks: BTreeMap<Trick, u64>,
-    /// By what they were needed for.
+    /// The runs that needed `recover`, by what for.
     recoveries: BTreeMap<Limit, u64>,
+    /// Those of them in which no warrant would do.
+    forced: BTreeMap<Limit, u64>,
     /// In how many runs each was used, and the lowest seed among them with its evidence.
     excuses: BTreeMap<Excuse, (u64, u64, String)>,
     runs: u64,
@@ -72,8 +74,15 @@ impl Coverage {
         for (trick, count) in &played.tricks {
             *self.tricks.entry(*trick).or_default() += count;
         }
-        played.limit.iter().for_each(|limit| *self.recoveries.entry(*limit).or_default() += 1);
-        self.rollbacks += usize::from(History::of(&played.lines).rollback(f64::MAX).is_some());
+        let history = History::of(&played.lines);
+        let orders = || history.orders(f64::MAX).map(|(_, order)| order);
+        if let Some(limit) = played.limit {
+            *self.recoveries.entry(limit).or_default() += 1;
+            if orders().any(|order| order.rollback != order.era) {
+                *self.forced.entry(limit).or_default() += 1;
+            }
+        }
+        self.rollbacks += usize::from(orders().any(|order| order.rollback == order.era));
         self.epochs += played.report.epochs;
         self.epochs_discarded += played.report.epochs_discarded;
         self.checkpoints_saved += played.report.checkpoints_saved;
@@ -97,8 +106,13 @@ impl fmt::Display for Coverage {
         }
         let tricks: Vec<_> = self.tricks.iter().map(|(trick, count)| format!("{} {count}", name(trick))).collect();
         writeln!(f, "\ntricks played: {}", tricks.join(", "))?;
-        let limits: Vec<_> = self.recoveries.iter().map(|(limit, count)| format!("{} {count}", name(limit))).collect();
-        writeln!(f, "{} rollbacks; recoveries: {}", self.rollbacks, limits.join(", "))?;
+        for (what, counts) in [("needed `recover`", &self.recoveries), ("needed a forced order", &self.forced)] {
+            let limits: Vec<_> = counts.iter().map(|(limit, count)| format!("{} {count}", name(limit))).collect();
+            let (seeds, runs): (u64, _) = (counts.values().sum(), self.runs);
+            let percent = 100.0 * seeds as f64 / runs.max(1) as f64;
+            writeln!(f, "{what} in {seeds} of {runs} ({percent:.1}%): {}", limits.join(", "))?;
+        }
+        writeln!(f, "{} rollbacks", self.rollbacks)?;
         for (excuse, (runs, seed, evidence)) in &self.excuses {
             writeln!(f, "excused in {runs} of {}: {excuse}\n    as in seed {seed} {evidence}", self.runs)?;
         }

@@ -76,7 +76,8 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
 
     let history = History::of(&played.lines);
     let last = history.last();
-    let calm_s = history.orders(f64::MAX).map(|(at_s, _)| at_s).fold(calm_s, f64::max);
+    let orders_s = history.orders(f64::MAX).map(|(at_s, _)| at_s);
+    let calm_s = orders_s.chain(history.warrants(f64::MAX).map(|(at_s, _)| at_s)).fold(calm_s, f64::max);
     let (mut progress, mut ending) = (BTreeMap::new(), Vec::new());
     for line in played.lines.iter().filter(|line| line.t >= calm_s) {
         let Some(peer) = &line.peer else { continue };
@@ -111,11 +112,12 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
     judge_voters(&history, &Keys::of(&played.lines), &Vec::from_iter(ending.into_iter().map(|(peer, _)| peer)))
 }
 
-/// The checker lets any order give up a saved checkpoint. One that only has to name new voters must not.
+/// The checker lets a forced order give up a saved checkpoint. One that only has to name new voters must not.
 fn judge_recovery(played: &Played, history: &History) -> Result<(), Failure> {
     let order = history
         .orders(f64::MAX)
         .last()
+        .filter(|_| history.warrants(f64::MAX).next().is_none())
         .filter(|_| matches!(played.limit, Some(Limit::NoQuorum | Limit::NoBackedState)));
     let Some((ordered_s, _)) = order else { return Ok(()) };
     let (Some(before), Some(last)) = (newest(history, ordered_s.next_down()), history.last().pop()) else {

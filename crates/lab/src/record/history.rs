@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::iter;
 use std::ops::RangeInclusive;
 
-use super::{Anchored, Digest, Entry, Exit, Line, Name, Offered, Sealed};
+use super::{Anchored, Digest, Entry, Exit, Line, Name, Offered, Sealed, Warranted};
 
 /// A seal, and what the record says of it.
 #[derive(Debug)]
@@ -39,13 +39,17 @@ pub struct History<'a> {
     anchors: Vec<(f64, &'a Anchored)>,
     /// The anchors that the organiser signed.
     orders: Vec<(f64, &'a Anchored)>,
+    warrants: Vec<(f64, &'a Warranted)>,
+    /// The peer that began with the charter's vote file.
+    founder: Option<&'a Name>,
 }
 
 impl<'a> History<'a> {
     /// Indexes a merged record.
     pub fn of(lines: &'a [Line]) -> Self {
-        let (seals, offers, checkpoints, anchors, orders) = Default::default();
-        let mut history = Self { lines, seals, offers, start: None, checkpoints, anchors, orders };
+        let (seals, offers, checkpoints, anchors, orders, warrants) = Default::default();
+        let mut history =
+            Self { lines, seals, offers, start: None, checkpoints, anchors, orders, warrants, founder: None };
         for line in lines {
             match (&line.entry, &line.peer) {
                 (Entry::Sealed(sealed), _) => {
@@ -60,6 +64,8 @@ impl<'a> History<'a> {
                     history.anchors.push((line.t, anchor));
                     history.orders.extend(leader.is_none().then_some((line.t, &**anchor)));
                 }
+                (Entry::Warranted(warrant), _) => history.warrants.push((line.t, warrant)),
+                (Entry::VoteFile { id: 0 }, Some(peer)) => history.founder = history.founder.or(Some(peer)),
                 (Entry::Offered(offered), Some(peer)) => {
                     history.offers.entry(&offered.id).or_insert((peer, offered));
                 }
@@ -138,17 +144,31 @@ impl<'a> History<'a> {
         self.orders.iter().copied().take_while(move |(t, _)| *t <= until_s)
     }
 
-    /// The last of those that is a rollback.
+    /// The last of those that is a rollback, unless a forced recovery has since gone on from a state that it undid.
     pub fn rollback(&self, until_s: f64) -> Option<(f64, &'a Anchored)> {
-        self.orders(until_s).filter(|(_, order)| order.rollback == order.era).last()
+        let rollback = self.orders(until_s).filter(|(_, order)| order.rollback == order.era).last()?;
+        let mut later = self.orders(until_s).filter(|(_, order)| order.era > rollback.1.era);
+        (!later.any(|(_, order)| self.undoes(rollback, order.floor))).then_some(rollback)
+    }
+
+    /// The organiser's warrants up to a time, each with its own.
+    pub fn warrants(&self, until_s: f64) -> impl Iterator<Item = (f64, &'a Warranted)> {
+        self.warrants.iter().copied().take_while(move |(t, _)| *t <= until_s)
+    }
+
+    /// The peer whose first key is the steward's, if the run has one.
+    pub fn steward(&self) -> Option<&'a Name> {
+        self.founder.filter(|_| self.start.is_some_and(|start| start.has_steward))
     }
 
     /// Whether a rollback has by this time undone a seal, or one that it descends from.
     pub fn is_undone(&self, seal: Digest, until_s: f64) -> bool {
-        self.rollback(until_s).is_some_and(|(at_s, order)| {
-            let base = self.ancestry(seal).find(|known| known.t <= at_s);
-            base.is_some_and(|base| !self.descends(order.floor, base.sealed.seal))
-        })
+        self.rollback(until_s).is_some_and(|rollback| self.undoes(rollback, seal))
+    }
+
+    fn undoes(&self, (at_s, rollback): (f64, &Anchored), seal: Digest) -> bool {
+        let base = self.ancestry(seal).find(|known| known.t <= at_s);
+        base.is_some_and(|base| !self.descends(rollback.floor, base.sealed.seal))
     }
 
     /// The history that the swarm ends on, oldest seal first. Of those that peers are on at the end, one that has the

@@ -34,6 +34,11 @@ impl<'a> Keys<'a> {
         !self.0.is_empty()
     }
 
+    /// Whether the peer had this vote file under its first key.
+    pub fn is_first(&self, voter: &(Name, u64)) -> bool {
+        !self.0.contains_key(&voter.0) || !self.is_alive(voter)
+    }
+
     /// Whether the peer still has the key under which an anchor lists it with this vote file.
     pub fn is_alive(&self, (name, file): &(Name, u64)) -> bool {
         self.0.get(name).is_none_or(|files| files.iter().flatten().any(|id| id == file))

@@ -100,6 +100,10 @@ pub enum Entry {
     },
     /// The peer, as leader, has the votes for an anchor. With no peer, the organiser has signed one.
     Anchored(Box<Anchored>),
+    /// The organiser has signed a warrant. It has no peer.
+    Warranted(Box<Warranted>),
+    /// The peer may give its first answer without an anchor, on the word of these voters.
+    Confirmed { signers: Vec<Name> },
     /// The peer has met a log of anchors that conflicts with its own.
     Conflict,
     /// The peer has a vote file with this id on its disk.
@@ -160,7 +164,7 @@ pub enum Wait {
     State,
     /// Enough voters to back its first answer.
     Quorum,
-    /// A state that has the backed epochs, while anybody is away who may have one.
+    /// A state that is at most 100 updates short of the backed epoch.
     Backed,
     /// A newer state than the best that it can get.
     NewerState,
@@ -202,6 +206,17 @@ pub struct Anchored {
     /// Who votes on the next anchor, each with the id of its vote file.
     pub voters: Vec<(Name, u64)>,
     /// Who voted for it. Nobody does for the organiser's.
+    pub signers: Vec<Name>,
+}
+
+/// The fields of a `warranted` line.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Warranted {
+    /// The era of the handover that it is for.
+    pub era: u64,
+    /// The voters that the handover names, each with the id of its vote file.
+    pub voters: Vec<(Name, u64)>,
+    /// Those of them who count as a quorum if all of them sign.
     pub signers: Vec<Name>,
 }
 
@@ -341,6 +356,9 @@ pub struct Sealed {
     /// At epoch 0, the size of a state.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state_bytes: Option<u64>,
+    /// At epoch 0, whether the first peer is the run's steward.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_steward: bool,
 }
 
 impl Sealed {

@@ -15,6 +15,7 @@ impl Entry {
             checkpoint_every: Some(charter.checkpoint_every),
             payload_bytes: Some(charter.gradient_bytes()),
             state_bytes: Some(charter.model.state_values() * size_of::<f32>() as u64),
+            has_steward: charter.clauses.steward == Some(charter.founder),
             ..Sealed::start(genesis.hash().into(), genesis.state_root().into(), charter.target.0, staleness)
         }))
     }

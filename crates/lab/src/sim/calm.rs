@@ -33,7 +33,7 @@ pub struct Calm {
 pub struct Progress {
     calm: Calm,
     look_at_s: f64,
-    /// What the organiser has ordered a recovery for. It does so only once.
+    /// What the organiser has run `recover` for. It does so only once.
     pub limit: Option<Limit>,
     has_saved: bool,
     /// For each machine.

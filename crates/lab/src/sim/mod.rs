@@ -100,7 +100,7 @@ pub struct Played {
     pub halt: Option<Halt>,
     /// How often each trick had an effect.
     pub tricks: BTreeMap<Trick, u64>,
-    /// What the organiser had to order a recovery for, in the calm.
+    /// What the organiser had to run `recover` for, in the calm.
     pub limit: Option<Limit>,
 }
 

@@ -231,6 +231,12 @@ impl Process {
         self.use_disk(now, 0.0, DiskWork::Write(None, deletion));
     }
 
+    /// Whether the deletion of this seal's state is waiting for the disk.
+    pub fn is_deleting(&self, seal: Hash) -> bool {
+        let mut work = self.disk_work.iter().flatten();
+        work.any(|(_, work)| matches!(work, DiskWork::Write(_, Write::Delete(deleted)) if *deleted == seal))
+    }
+
     /// The next batch or job that has ended by `now`.
     pub fn finish(&mut self, now: Duration, disk: &mut Disk) -> Option<Event> {
         let now = self.work_time(now);

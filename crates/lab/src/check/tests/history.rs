@@ -20,11 +20,11 @@ pub(super) fn anchor(number: u64, head: &str, floor: &str, voters: &[&str]) -> A
     }
 }
 
-fn signed_by(signers: &[&str], anchor: Anchored) -> Anchored {
+pub(super) fn signed_by(signers: &[&str], anchor: Anchored) -> Anchored {
     Anchored { signers: signers.iter().map(|name| (*name).into()).collect(), ..anchor }
 }
 
-fn add_anchor(script: &mut Script, t: f64, anchor: Anchored) {
+pub(super) fn add_anchor(script: &mut Script, t: f64, anchor: Anchored) {
     script.add(t, "p", Entry::Anchored(Box::new(anchor)));
 }
 
@@ -77,7 +77,7 @@ pub(super) fn end(script: &mut Script, t: f64) {
 }
 
 #[track_caller]
-fn assert_only(script: &Script, promise: Promise, evidence: &str) {
+pub(super) fn assert_only(script: &Script, promise: Promise, evidence: &str) {
     let found = check(&script.record());
     assert!(
         !found.is_empty() && found.iter().all(|it| it.promise == promise && it.evidence.contains(evidence)),
@@ -494,19 +494,51 @@ fn nor_does_an_earlier_blackout_that_lost_nothing() {
 }
 
 #[test]
-fn backed_updates_that_restarted_voters_give_up_in_no_blackout_are_not_lost_in_silence() {
-    let (violations, excused) = examine(&three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]).record());
-    assert!(
-        violations.is_empty() && excused.iter().any(|it| it.excuse == Excuse::VotersRestarted),
-        "{violations:?} {excused:?}"
-    );
+fn backed_updates_that_restarted_voters_give_up_in_no_blackout_are_excused_after_a_minute_or_if_no_disk_has_them() {
+    let mut harmed = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]);
+    harmed.add(75.5, "p", Entry::Offline { how: Exit::Corrupt });
+    let mut late = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]);
+    late.lines.iter_mut().filter(|line| line.t > 75.5).for_each(|line| line.t += 58.0);
+    for script in [harmed, late] {
+        let (violations, excused) = examine(&script.record());
+        assert_eq!(violations, []);
+        assert!(excused.iter().any(|it| it.excuse == Excuse::VotersRestarted), "{excused:?}");
+    }
+}
+
+/// So many more updates than [`five`] has are backed. Then all are killed, at the time that is given back.
+fn backed_beyond_five(updates: u64) -> (Script, f64) {
+    let (mut script, last) = (five(), 6 + updates);
+    let (head, t) = (format!("a{last}"), 10.0 * (last - 1) as f64);
+    script.close_all('a', 7..=last, FIVE);
+    for epoch in 7..=last {
+        add_anchor(&mut script, 10.0 * (epoch - 1) as f64 + 0.1, anchor(epoch - 3, &format!("a{epoch}"), "a2", FIVE));
+    }
+    add_anchor(&mut script, t + 0.5, anchor(last - 2, &head, "a2", FIVE));
+    script.add(t + 0.6, "p", Entry::ToldBacked { epoch: last, seal: seal(&head) });
+    script.add(t + 0.7, "p", Entry::Journaled { epoch: last, seal: seal(&head) });
+    script.all(t + 1.0, FIVE, Entry::Offline { how: Exit::Kill });
+    script.all(t + 2.0, &FIVE[1..], Entry::Online);
+    script.add(t + 2.1, "q", Entry::Journaled { epoch: 6, seal: seal("a6") });
+    (script, t)
 }
 
 #[test]
-#[should_panic(expected = "known issue CHECK 9")]
+fn voters_fall_back_by_a_hundred_backed_updates_at_most() {
+    for updates in [100, 101] {
+        let (mut script, t) = backed_beyond_five(updates);
+        script.all(t + 3.0, &FIVE[1..], Entry::Waiting { wait: Some(Wait::NewerState) });
+        let answer = skip(&mut script, t + 65.0, "c200", "a6", true);
+        add_anchor(&mut script, t + 66.0, signed_by(&FIVE[1..], anchor(updates + 5, "c200", "a2", FIVE)));
+        script.all(t + 67.0, &FIVE[1..], answer);
+        if updates == 100 { assert_kept(&script) } else { assert_only(&script, FreshAnswers, "fell back to 6") }
+    }
+}
+
+#[test]
 fn a_record_fails_if_restarted_voters_give_up_backed_updates_that_a_sound_disk_had() {
-    let record = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]).record();
-    assert!(!check(&record).is_empty(), "known issue CHECK 9: it passes");
+    let script = three_backed_updates_lost(kill_in_their_sleep, &FIVE[..4]);
+    assert_broken(&script, FreshAnswers, Some("p"), "was left after 3.0 s, though p had it");
 }
 
 #[test]
@@ -784,15 +816,11 @@ fn voters_whose_disks_get_room_have_a_minute_from_then_only_if_the_quorum_needed
 }
 
 #[test]
-fn a_wait_for_backed_epochs_has_cause_only_while_somebody_is_away_and_nobody_in_reach_has_all_but_one() {
-    for (back, journaled, is_allowed) in [(&FIVE[1..], 4, true), (&FIVE[1..], 5, false), (FIVE, 4, false)] {
-        let mut script = five();
-        add_anchor(&mut script, 50.7, anchor(4, "a6", "a2", FIVE));
-        script.all(51.0, FIVE, Entry::Offline { how: Exit::Kill });
-        script.all(52.0, back, Entry::Online);
-        script.add(52.1, "q", Entry::Journaled { epoch: journaled, seal: seal(&format!("a{journaled}")) });
-        script.all(53.0, back, Entry::Waiting { wait: Some(Wait::Backed) });
-        end(&mut script, 500.0);
+fn a_wait_for_backed_epochs_has_cause_only_while_the_best_state_in_reach_is_over_a_hundred_updates_short() {
+    for (updates, is_allowed) in [(101, true), (100, false), (2, false)] {
+        let (mut script, t) = backed_beyond_five(updates);
+        script.all(t + 3.0, &FIVE[1..], Entry::Waiting { wait: Some(Wait::Backed) });
+        end(&mut script, t + 500.0);
         match is_allowed {
             true => assert_kept(&script),
             false => assert_only(&script, CatchingUp, "waits for backed without cause"),

@@ -1,0 +1,61 @@
+//! Fewer than a quorum may anchor only under a warrant, and a warrant excuses no loss.
+
+use super::history::{FIVE, add_anchor, anchor, assert_only, blackout, end, five, signed_by, skip};
+use super::*;
+use crate::record::{Wait, Warranted};
+
+fn add_warrant(script: &mut Script, t: f64, signers: &[&str]) {
+    let voters = anchor(0, "a0", "a0", FIVE).voters;
+    let warrant = Warranted { era: 0, voters, signers: signers.iter().map(|name| (*name).into()).collect() };
+    script.lines.push(Line { t, entry: Entry::Warranted(Box::new(warrant)), peer: None });
+}
+
+/// Five voters, of whom these make the next anchor. Two are a blocking set, and `p` may be the steward.
+fn anchored_by(signers: &[&str], has_steward: bool) -> Script {
+    let mut script = five();
+    script.sealed("a0").has_steward = has_steward;
+    let first_file = script.lines.iter_mut().find(|line| line.entry == Entry::VoteFile { id: 1 }).unwrap();
+    first_file.entry = Entry::VoteFile { id: 0 };
+    add_anchor(&mut script, 53.0, signed_by(signers, anchor(4, "a6", "a2", FIVE)));
+    script
+}
+
+#[test]
+fn an_anchor_without_a_quorum_needs_all_signers_of_an_earlier_warrant_that_is_blocking() {
+    let warrants: [(&[&str], _, _); 4] =
+        [(&["q", "r"], 52.0, true), (&["q", "r"], 54.0, false), (&["q"], 52.0, false), (&["q", "r", "s"], 52.0, false)];
+    for (signers, t, is_enough) in warrants {
+        let mut script = anchored_by(&["q", "r"], false);
+        add_warrant(&mut script, t, signers);
+        if is_enough { assert_kept(&script) } else { assert_only(&script, Checkpoints, "only 2 of 5") }
+    }
+}
+
+#[test]
+fn the_steward_and_a_blocking_set_count_as_a_quorum_so_a_warrant_must_meet_those_too() {
+    assert_kept(&anchored_by(&["p", "q"], true));
+    assert_only(&anchored_by(&["p", "q"], false), Checkpoints, "only 2 of 5");
+    assert_only(&anchored_by(&["p"], true), Checkpoints, "only 1 of 5");
+    let mut script = anchored_by(&["q", "r"], true);
+    add_warrant(&mut script, 52.0, &["q", "r"]);
+    assert_only(&script, Checkpoints, "only 2 of 5");
+}
+
+#[test]
+fn a_warrant_does_not_release_the_swarm_from_a_saved_checkpoint() {
+    let mut script = five();
+    add_warrant(&mut script, 52.0, FIVE);
+    let answer = skip(&mut script, 53.0, "c7", "a1", false);
+    script.all(54.0, FIVE, answer);
+    assert_broken(&script, Checkpoints, Some("p"), "has abandoned");
+}
+
+#[test]
+fn the_signers_of_a_warrant_have_no_cause_to_wait_for_a_quorum() {
+    let mut script = blackout(ALL);
+    script.all(53.0, ALL, Entry::Waiting { wait: Some(Wait::Quorum) });
+    [130.0, 140.0].into_iter().for_each(|t| end(&mut script, t));
+    assert_kept(&script);
+    add_warrant(&mut script, 55.0, ALL);
+    assert_only(&script, CatchingUp, "waits for quorum without cause");
+}
