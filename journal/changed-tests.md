@@ -466,3 +466,8 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `a_draft_is_sure_of_what_is_saved_only_if_…` takes three voters of three, where it took one (the same commit) | One may have missed a warrant for the other two | Stricter: it demands that one is not sure |
 | Two tests in `disk/tests/votes.rs`, that a folder is raised to format 4 before or when it holds an overruled anchor, become one on format 5 and a warrant, and one that such a folder opens ("Let a warrant make a blocking set of voters a quorum") | No overruled anchor is written any more | The same obstacle and the same order of writes, from formats 3 and 4. The folder with an overruled anchor keeps its vote and its later handovers. It is no longer raised at a start, which 5a969e5 has done |
 | `a_folder_in_an_earlier_or_a_later_format_…` strips the line of format 5, where it stripped that of 3 ("Make the first peer the steward of a new run") | A charter with a steward is in format 5 | Yes: nothing else changes |
+| The expected failures of LOST 2 (three), 4, 7 (four) and 9, WRONG 3, 6 and 9, and LIMIT 1 and 8 become passing tests ("State the limits of any system, and test each statement") | Each demanded what no system can do, or that recomputable epochs be kept. An expected failure passes whatever else goes wrong | Each plays the same story, on the same seeds or the first few, and demands the statement in docs/limits.md. LOST 4's story loses its later quits, which would hit the holder that comes back. LOST 7's other two expected failures are fixed, and pass unchanged |
+| The checker's `a_wait_for_backed_epochs_has_cause_only_while…`, and CHECK 9's two tests ("Let the lab's organiser recover by warrant…") | They excused an endless wait for two epochs, and a loss three seconds after a restart | Stricter: the wait needs over 100 updates, and the loss a minute or harmed disks. CHECK 9's expected failure passes on its old record |
+| The checker takes an anchor from fewer than a quorum under a warrant or with the steward. It lets a forced recovery overrule a rollback (the same commit) | Neither was possible in the lab | `check/tests/warrants.rs` refuses a warrant that is late, not blocking or not met, and any loss of what is saved under one |
+| `after_a_recovery_a_swarm_in_which_nobody_trains_is_backed` counts a warrant, where it counted an order. LATE 53's expected failure is a test (the same commit) | Four of eight voters now need no order | The same story. LATE 53's seed must now pass altogether |
+| `every_planted_bug_and_ablation_still_applies` checks only the planted bugs ("Delete the ablations") | The ablations are gone. 5a969e5 has them | The same for what is left |

@@ -1,7 +1,7 @@
 # The bugs
 
 One page for each, worst kind first. Most were found in a review of b89677d. A bug is *narrowed* if part of it is left. Whatever is left has a test that is
-expected to fail, and a line among [the known issues](../../docs/limits.md). `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
+expected to fail, and a line among [the known issues](../../docs/limits.md). It is *a limit* if no system could mend the rest, and then has a passing test of what does hold. `make bugs` runs [the first reproductions](../../outside/README.md) on real processes.
 
 Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](costs.md) has the rates before and after.
 
@@ -10,14 +10,14 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | | what happened | now |
 | --- | --- | --- |
 | [LOST 1](lost-01-forged-checkpoint-saved.md) | any member could have weights of its own called saved | fixed |
-| [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md) | sound disks deleted saved checkpoints after a recovery or a fork | **narrowed** |
+| [LOST 2](lost-02-saved-checkpoints-deleted-after-a-fork.md) | sound disks deleted saved checkpoints after a recovery or a fork | a limit |
 | [LOST 3](lost-03-recover-gives-up-unsaid.md) | `recover` says that nothing saved is lost, and gives up saved checkpoints | fixed |
-| [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | **narrowed** |
+| [LOST 4](lost-04-saved-checkpoint-not-copied.md) | the saved checkpoint was not copied as its holders left | a limit |
 | [LOST 5](lost-05-lost-copies-still-count.md) | a copy that had rotted or been removed still counted | fixed |
 | [LOST 6](lost-06-failed-read-taken-for-damage.md) | one failed read was taken for damage | fixed |
-| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | **narrowed** |
+| [LOST 7](lost-07-old-disks-vote.md) | old disks vote before they have caught up | a limit |
 | [LOST 8](lost-08-commands-destroy-files.md) | commands destroy files that they did not make | fixed |
-| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | **narrowed** |
+| [LOST 9](lost-09-musters-forget-the-head.md) | after sixteen musters with no quorum, an old state beat all the work since | a limit |
 | [LOST 10](lost-10-limit-of-unanchored-epochs.md) | after 65,536 epochs with no quorum nobody can join or recover | fixed |
 | [LOST 11](lost-11-old-run-cannot-be-exported.md) | in an old run, `export` and `recover` time out on the log of handovers | fixed |
 | [LOST 12](lost-12-backed-epochs-on-full-disks.md) | on full disks peers tell backed epochs that are on no disk | fixed |
@@ -42,13 +42,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | --- | --- | --- |
 | [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | **narrowed** |
 | [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
-| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | **narrowed** |
+| [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | a limit |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |
 | [WRONG 5](wrong-05-backed-epoch-discarded.md) | a backed epoch is discarded after a plain cut | fixed |
-| [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | **narrowed** |
+| [WRONG 6](wrong-06-answers-before-catching-up.md) | an old or empty disk answers before it has caught up | a limit |
 | [WRONG 7](wrong-07-absurd-sample-count.md) | `step(gradient, 10**6)` takes all of an epoch's weight | fixed |
 | [WRONG 8](wrong-08-export-calls-older-the-newest.md) | `export` calls an older checkpoint the newest | fixed |
-| [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | **narrowed** |
+| [WRONG 9](wrong-09-stale-after-a-pause.md) | after a pause, a stale epoch is told as backed | a limit |
 | [WRONG 10](wrong-10-audit-passes-a-ruined-log.md) | `audit` passes a log of random bytes | fixed |
 | [WRONG 11](wrong-11-flushed-denormals.md) | `torch.set_flush_denormal(True)` gives a peer other bits | fixed |
 | [WRONG 12](wrong-12-model-is-not-the-state.md) | the model or the gradient is not the one that is named | fixed |
@@ -175,7 +175,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LATE 49](late-49-silent-wait-after-a-seat.md) | a peer that had a seat in an anchored round could wait a minute without saying why | fixed |
 | [LATE 50](late-50-guests-wait-out-the-backoff.md) | after many restarts of one epoch, a round without a quorum kept its guests waiting | fixed |
 | [LATE 52](late-52-round-with-an-owner-that-refuses.md) | a round can stall for minutes on an owner that refuses every part | **open** |
-| [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | **open** |
+| [LATE 53](late-53-labs-rollback-to-a-deleted-checkpoint.md) | the lab's organiser can order a state that nobody has, and the swarm waits for good | fixed |
 | [LATE 54](late-54-three-untraced-waits.md) | three fuzz seeds wait for over a minute, and are not traced | **open** |
 
 ## The checks themselves
@@ -190,5 +190,5 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [CHECK 6](check-06-false-alarms-with-disk-faults.md) | three false alarms in storms with disk faults | fixed |
 | [CHECK 7](check-07-votes-of-a-quitting-peer.md) | the checker missed the restart of voters that had voted as they quit | fixed |
 | [CHECK 8](check-08-old-lock-finished-after-a-restart.md) | the checker took an anchor that was finished after a restart for a new one | fixed |
-| [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md) | the checker passed backed updates that restarted voters lost in no blackout | **narrowed** |
+| [CHECK 9](check-09-backed-updates-lost-in-no-blackout.md) | the checker passed backed updates that restarted voters lost in no blackout | fixed |
 | [CHECK 10](check-10-silent-client-called-unbacked.md) | the check from outside called a peer unbacked whose client had not looked for 3 s | fixed |

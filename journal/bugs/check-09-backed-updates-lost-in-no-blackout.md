@@ -1,6 +1,6 @@
 # CHECK 9: the checker passed backed updates that restarted voters lost in no blackout
 
-**Narrowed.** Such a run is now reported as excused by this bug. It still does not fail.
+**Fixed.** Such a run fails, unless the voters have waited their minute or none of their disks had the updates.
 
 ## How it showed
 
@@ -14,17 +14,13 @@ So neither judged a loss after peers were killed in their sleep, or after the vo
 
 ## Fix
 
-Each backed update that is lost so is counted under the excuse `voters_restarted`.
+Such a loss is a violation if a voter's sound disk had the update and the voters left it within a minute of their stop, or if they fell back by over 100 updates.
+Otherwise it is what the documents allow, and is counted under the excuse `voters_restarted`.
 
 ## Tests
 
-`backed_updates_that_restarted_voters_give_up_in_no_blackout_are_not_lost_in_silence`, in `crates/lab/src/check/tests/history.rs`, failed before.
+`a_record_fails_if_restarted_voters_give_up_backed_updates_that_a_sound_disk_had` was the expected failure, and passes. The two tests before it in `crates/lab/src/check/tests/history.rs` try the minute and the 100 updates.
 
 ## Cost
 
 One more excuse. The peers and the simulator are unchanged.
-
-## What is left
-
-The checker does not work out whether a sound disk had those updates, so it cannot tell a new loss from what is left of LOST 19. The expected failure is `a_record_fails_if_restarted_voters_give_up_backed_updates_that_a_sound_disk_had`.
-Trace any run that is excused by `voters_restarted`.

@@ -1,6 +1,6 @@
 # LATE 53: the lab's organiser can order a state that nobody has, and the swarm waits for good
 
-**Open.** The fault seems to be in the lab's organiser. We did not try the case with the real commands.
+**Fixed.** The fault was in the lab's organiser.
 
 ## How it showed
 
@@ -21,13 +21,10 @@ Both orders come from `draw_up` in `crates/lab/src/sim/organiser.rs`, which diff
 
 ## Fix
 
-None was tried. The lab's organiser should pass over files that are being deleted, and name only a state that somebody has.
+The lab's organiser passes over files that are being deleted. If no state in reach is of the last rollback, it takes a past floor, and failing that an undone state, as the command does.
+The checker no longer holds a swarm to a rollback that a forced recovery has overruled in that way.
 
 ## Tests
 
-`a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
-It only plays the seed, so a change to the protocol may make it pass by chance.
-
-## What is left
-
-All of it. A real swarm whose rollback's checkpoint is gone also waits, until it is [rolled back to another](../../docs/organiser.md).
+`a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery`, in `crates/lab/tests/known_issues.rs`, only plays the seed. Changes to the protocol
+had already moved that seed's timing, so it is weak evidence. The fix rests on reading the two commands.

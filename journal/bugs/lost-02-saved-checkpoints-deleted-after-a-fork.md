@@ -1,6 +1,6 @@
 # LOST 2: sound disks deleted saved checkpoints after a recovery or a fork
 
-**Narrowed.** A holder now sets aside whatever may have been saved and warns of it, and two logs are told apart; a holder that had no way to suspect a save can still delete its own copy.
+**A limit.** A peer that has signed for a checkpoint keeps it. A holder that had no way to suspect a save can delete its spare copy.
 
 ## How it showed
 
@@ -82,10 +82,10 @@ failed too. The file then needed no writing, so it stayed marked as failing, and
 A holder that never signed for a checkpoint and never heard it named can delete its own copy of one that is saved. In each case the three
 who signed keep theirs, so the checkpoint is lost only if their disks are lost too.
 
-| the holder deletes a checkpoint | expected failure |
+| the holder deletes a checkpoint | the test that a signer keeps it |
 | --- | --- |
-| that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_stored_with_no_quorum…` in the model |
-| that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_is_saved_under_an_order…` in the model |
+| that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_has_signed_for_though…` in the model |
+| that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_it_has_signed_for_whatever…` in the model |
 | that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `checkpoints/tests.rs` |
 
 In the first two, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every

@@ -1,6 +1,6 @@
 # LOST 4: the saved checkpoint was not copied as its holders left
 
-**Narrowed.** It is now copied with or without epochs or a quorum, and is lost only if every holder goes before a copy is made.
+**A limit.** It is copied with or without epochs or a quorum, and lasts while one disk that has it does.
 
 ## How it showed
 
@@ -43,4 +43,4 @@ puts off only the offer at a round's start, and not the one that comes every 5 s
 
 If all five holders go within the time that it takes to notice (up to 15 s, or an epoch) and to send a state, no peer online has the
 checkpoint. No rule can copy what is gone. It comes back with any of their disks, and the status counts 0 holders meanwhile. At the end of
-a run, `swarmstep export` it. The expected failure is `it_outlasts_the_loss_of_all_its_holders_at_once`.
+a run, `swarmstep export` it. The tests are `a_saved_checkpoint_whose_holders_all_went_offline_at_once…` and two in `crates/lab/tests/limits.rs`.

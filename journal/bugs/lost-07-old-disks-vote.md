@@ -1,6 +1,6 @@
 # LOST 7: old disks vote before they have caught up
 
-**Narrowed.** A copied or restored folder has no vote, and a quorum waits a minute for absent voters, but a snapshot of a whole disk cannot be noticed.
+**A limit.** A copied or restored folder has no vote, and a quorum waits a minute for absent voters, but a snapshot of a whole disk cannot be noticed.
 
 ## How it showed
 
@@ -54,24 +54,28 @@ rsync, btrfs, XFS, FAT, macOS and Windows were not tried, and the code for Windo
 
 ## What is left
 
-**A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. The lab's
-`snapshots_lose_nothing_saved_if_the_only_sound_voter_is_away_for_longer` is the expected failure.
+**A quorum comes back on snapshots, while every voter that knows better stays away for over a minute.** It then saves a second history. In `old_disks.rs`, one snapshot
+among four voters loses nothing, and after two both sides warn and keep their checkpoints.
 
 No rule can prevent that and still bear a dead machine. Take two runs that are alike until a time T. In one, the power fails at T and one voter
 never returns. In the other the run goes on and saves more; then a quorum's disks go back to T, and that voter is away. The peers in reach have the
 same bytes and get the same messages in both, so they do the same. Waiting for ever would stop the first run, and going on forks the second. Waiting for
 every voter would not even do, since all of them may be snapshots, and the only voter knows of no others.
 
-After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover` makes it one again.
+After going back to a snapshot, delete the folder's `votes` file before starting the peer. If the log has forked, `swarmstep recover --force` makes it one again.
 
-These leave no more trace than a snapshot does. The first four have expected failures in `crates/node/src/disk/tests/votes.rs`.
+These leave no more trace than a snapshot does. The first three have tests in `crates/node/src/disk/tests/votes.rs`.
 
 - A false claim.
 - The only voter's original, left behind by a move that recorded no read: by reflink, by `cp` within one overlayfs, from a read-only
   mount, by a tool that opens files with `O_NOATIME`, or (once the peer has been claimed or started there) on Windows or a disk mounted `noatime`. The copy is noticed. Delete the original, as `claim` says.
 - Among several voters, the original of a folder that was moved and claimed is one old disk, of which the voters bear some.
-- A vote file that was moved aside and is moved back. One that is put back by a hard link, if it is then touched, if its peer died just as it replaced it, or on Windows. One that is put back in place, on a file system that keeps no time of birth.
+- An old vote file that is put back, where files have no time of birth, as on Windows, or together with its old `votes.place`.
 - Any copy, if the file system gives a file neither a lasting number nor a time of birth, or another number when it is renamed.
 
 The same argument holds for each. An original whose copying left no trace has the bytes and times that it would have with no copy, and must then vote, or no peer could restart.
 A backup that is claimed falsely is byte for byte a folder that was moved. Only another voter could tell, and a claim is needed just when too few of them can seat the peer.
+
+This page once made the same argument for a vote file that is moved aside and back, or put back by a hard link and touched. It was wrong, since the rest of that folder is newer
+and can say so. The peer now notes the place of each vote file in `votes.place`, after the file is synced, and a file that was born before that one has no vote. The note is never synced:
+one that is old or torn accuses nothing, so it adds no wait to a vote. Both expected failures now pass unchanged.

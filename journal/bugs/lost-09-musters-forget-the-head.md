@@ -1,6 +1,6 @@
 # LOST 9: after sixteen musters with no quorum, an old state beat all the work since
 
-**Narrowed.** A branch now remembers the anchored head through any number of musters; only an anchor that none of its peers has heard of can still be forgotten.
+**A limit.** A branch remembers the anchored head through any number of musters. Only an anchor that none of its peers has heard of can be forgotten, which costs unbacked epochs.
 
 ## How it showed
 
@@ -42,4 +42,4 @@ over sixty more musters follow before that anchor is heard of, the swarm goes ba
 are. Nobody can rule that out with a seal of bounded size. The branch's peers may include no voter that had the anchor's lock, so they cannot know which muster
 to remember. Nor may a forgotten muster count as had: a branch that lacks the head could then draw a voter that has just voted to make that head [backed](wrong-05-backed-epoch-discarded.md#fix).
  `export --newest` keeps the work of a swarm that has long had no quorum, and `recover` gives it one.
-The expected failure is `a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_musters_on_either_side`.
+The test is `a_head_that_a_branch_has_not_heard_of_is_forgotten_only_after_a_hundred_musters_and_the_floor_never`. The bound of 100 updates does not hold here: these epochs were never backed.

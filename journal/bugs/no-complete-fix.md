@@ -2,14 +2,15 @@
 
 **Open.** Each of these breaks a promise as it is worded. For 1 to 7 the argument is that no design could keep it; 8 to 11 follow from this design.
 
-The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named.
+The expected failures are in `crates/lab/tests/known_issues.rs`, marked "known issue LIMIT" with the number, unless another is named. LIMIT 1, 2, 6 and 8
+are stated exactly in [the limits](../../docs/limits.md#limits-of-any-system), and have passing tests.
 
 ## LIMIT 1: every disk that held a checkpoint is destroyed before it can be copied
 
 A copy takes time, and there are only so many. If all are destroyed within that time, and no running peer has a later state in memory, the bytes exist nowhere.
 More holders only raise the number: it is five, and three at the moment of saving. In 105 of 2,926 storms at b89677d, which wipe disks freely, a saved checkpoint was on no disk, and nor was a later one.
 
-Test: `a_saved_checkpoint_outlasts_the_loss_of_all_its_holders_disks_in_a_blackout`.
+Passing tests: the first two in `crates/lab/tests/limits.rs`.
 
 ## LIMIT 2: a quorum comes back on snapshots
 
@@ -51,7 +52,7 @@ See [HOLE 11](hole-11-lies-within-the-limits.md).
 The smaller side of a cut goes on training, and numbers its epochs as the larger does. So one number can name two states. Stopping the smaller side would end most of that, and with it
 all training in a run that lacks its quorum.
 
-Test: `no_epoch_is_sealed_twice_though_the_swarm_is_cut`.
+Passing test: `a_cut_gives_one_number_to_two_states…`, in `crates/lab/tests/limits.rs`.
 
 ## LIMIT 9: samples from a thin link never count
 

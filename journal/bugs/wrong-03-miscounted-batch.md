@@ -1,6 +1,6 @@
 # WRONG 3: after one `continue` the seals name the wrong rows
 
-**Narrowed.** The very next `step()` raises, wherever in a pass the batch was left out. A loop that computes on another batch than the one that it drew is not noticed.
+**A limit.** The very next `step()` raises, wherever in a pass the batch was left out. A loop that computes on another batch than the one that it drew cannot be noticed.
 
 ## How it showed
 
@@ -81,4 +81,4 @@ of them, and may be the same for different rows. Only a library that computed th
 
 The sampler counts batches, and cannot see which tensor the loop computes on: a loop that keeps a batch and uses it in place of another is not noticed.
 The seal then names other rows than were trained on, and a row can count several times in an epoch. The rules above were tried, and are unsound.
-The expected failure is `test_no_row_counts_twice_though_the_loop_computes_on_a_batch_that_it_has_kept`, in which four rows count four times each.
+The test of what does hold is `test_a_gradient_counts_under_the_ids_of_the_batch_that_was_drawn_and_no_id_counts_twice`.

@@ -1,6 +1,6 @@
 # WRONG 6: an old or empty disk answers before it has caught up
 
-**Narrowed.** A first answer now has a quorum, and so all that is saved. After a lost disk its number can still be lower than an earlier one, if nobody in reach knows of that.
+**A limit.** A first answer has all that is saved. After a lost disk its number can be lower than an earlier, unbacked one, if nobody in reach knows of that.
 
 ## How it showed
 
@@ -67,8 +67,8 @@ Seconds from a restart to the first answer, as the mean of six simulated seeds o
 ## What is left
 
 A peer gets ahead on a branch that no quorum backs, and then loses its disk. If all who saw that branch are away when it comes back, or have been back for only a few seconds,
-its first answer has the quorum's number, which is lower. The weights are right, and have all that is saved. The checker counts this as `epoch_forgotten`, and the expected failure is `nor_if_all_who_knew_of_that_branch_are_away`.
-With the one who saw it back 0, 1, 3 or 6 s before the peer, none of 20 seeds each told a lower epoch, so that case has no expected failure.
+its first answer has the quorum's number, which is lower. The weights are right, and have all that is saved. The checker counts this as `epoch_forgotten`, and the test is `an_empty_disk_whose_unbacked_branch_nobody_remembers…`.
+With the one who saw it back 0, 1, 3 or 6 s before the peer, none of 20 seeds each told a lower epoch.
 
 To the peer and the quorum, that run is the same as one in which the branch never was, so they must answer alike in both. Two designs would do that safely, and neither is bearable. A peer could tell only
 numbers that a quorum has reserved, which ends training without a quorum ([LIMIT 8](no-complete-fix.md#limit-8-two-branches-may-each-have-a-seal-for-one-epoch)). Or the swarm could skip past every number that any branch can have

@@ -1,6 +1,6 @@
 # WRONG 9: after a pause, a stale epoch is told as backed
 
-**Narrowed.** A pause that only the wall clock shows is noticed; one under 1.5 s, or that no clock shows, is not.
+**A limit.** A pause that only the wall clock shows is noticed. One under 1.5 s, or that no clock shows, is not, so a backed epoch need not be the newest.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ next tick is answered by both clocks too (`clock::Moment`). The wall clock can o
 ## Tests
 
 `a_pause_that_only_the_wall_clock_shows_ends_the_backing`, in `crates/node/src/driver/tests.rs`. From outside: `python -m outside.reproduce wrong-09`, of which `blinks` shows what is left.
-The expected failure is `after_a_short_pause_no_epoch_below_the_saved_one_is_told_as_backed`, in `crates/protocol/tests/hostile/known_issues.rs`.
+The test of the limit is `after_a_short_pause_a_backed_epoch_need_not_be_the_newest…`, in `crates/protocol/tests/hostile/known_issues.rs`.
 
 ## Cost
 

@@ -76,8 +76,10 @@ def test_each_index_lists_every_page_of_its_folder():
 
 def test_the_bugs_that_are_not_fixed_are_those_with_an_expected_failure_and_are_among_the_known_issues():
     pages = {page: page.read_text(encoding="utf-8") for page in (ROOT / "journal/bugs").glob("*-*.md")}
-    left = {page: re.match(r"# ([^:]+):", text)[1] for page, text in pages.items() if "\n**Fixed.**" not in text}
-    assert set(left) <= {file for _, file, _ in links(ROOT / "docs/limits.md")}
+    limits = {page for page, text in pages.items() if "\n**A limit.**" in text}
+    closed = limits | {page for page, text in pages.items() if "\n**Fixed.**" in text}
+    left = {page: re.match(r"# ([^:]+):", text)[1] for page, text in pages.items() if page not in closed}
+    assert set(left) | limits <= {file for _, file, _ in links(ROOT / "docs/limits.md")}
     tests = [*ROOT.glob("crates/**/*.rs"), *ROOT.glob("python/tests/*.py")]
     marks = r'(?:expected = "known issue |raises=KnownIssue, reason=")(LIMIT|[A-Z]+ \d+)'
     expected = {bug for test in tests for bug in re.findall(marks, test.read_text(encoding="utf-8"))}

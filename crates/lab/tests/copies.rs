@@ -82,10 +82,13 @@ fn it_is_copied_over_links_that_stall_again_and_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 4")]
-fn it_outlasts_the_loss_of_all_its_holders_at_once() {
-    let text = without_a_quorum(0.1, "{ at_s = 190, do = 'kill', class = 'holder', share = 1.0 }");
-    assert!(!keepers(1, &text).is_empty(), "known issue LOST 4: no peer online has the saved checkpoint");
+fn a_saved_checkpoint_whose_holders_all_went_offline_at_once_is_copied_again_when_one_is_back() {
+    let events =
+        "{ at_s = 190, do = 'kill', class = 'holder', share = 1.0 }, { at_s = 600, do = 'join', class = 'holder' }";
+    // The holders that would quit later are dead by then.
+    let text = without_a_quorum(0.1, events)
+        .replace("{ at_s = 200, do = 'quit', class = 'holder', every_s = 90, until_s = 570 },", "");
+    (1..=3).for_each(|seed| assert_three_copies(seed, &text));
 }
 
 #[test]

@@ -1,20 +1,18 @@
 //! Bugs that are still open, in the simulator. Each test fails in its last assertion, and its file in `journal/bugs` says why.
 
-use std::collections::BTreeSet;
-
-use swarmstep_lab::record::{Digest, Entry, History, Line};
+use swarmstep_lab::record::{Digest, Entry, Line};
 use swarmstep_lab::scenario::Scenario;
 use swarmstep_lab::sim::{self, Options, Played};
 
-const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
+pub const RUN: &str = "target_samples = 120, padding_mb = 0.1, checkpoint_every = 2";
 
 /// Trainers on good links, some online at the launch and some not.
-fn class(name: &str, count: usize, spare: usize) -> String {
+pub fn class(name: &str, count: usize, spare: usize) -> String {
     format!("{{ name = '{name}', count = {count}, spare = {spare}, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}")
 }
 
 /// One play for each seed, of which a test takes only as many as show no bug. The first class has the founder.
-fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> impl Iterator<Item = Played> + use<> {
+pub fn plays(run: &str, classes: &[String], events: &str, duration_s: u32) -> impl Iterator<Item = Played> + use<> {
     plays_with(run, classes, events, duration_s, Options::default())
 }
 
@@ -39,7 +37,7 @@ fn is_of(line: &Line, class: &str) -> bool {
 }
 
 /// What peers of a class have told their users: when, the epoch, and its seal.
-fn told<'a>(played: &'a Played, class: &'a str) -> impl Iterator<Item = (f64, u64, Digest)> {
+pub fn told<'a>(played: &'a Played, class: &'a str) -> impl Iterator<Item = (f64, u64, Digest)> {
     played.lines.iter().filter(move |line| is_of(line, class)).filter_map(|line| match line.entry {
         Entry::Applied { epoch, seal, .. } | Entry::CaughtUp { epoch, seal, .. } => Some((line.t, epoch, seal)),
         _ => None,
@@ -47,7 +45,7 @@ fn told<'a>(played: &'a Played, class: &'a str) -> impl Iterator<Item = (f64, u6
 }
 
 /// The newest checkpoint that had been called saved by then: its epoch and its state.
-fn saved(played: &Played, by_s: f64) -> (u64, Digest) {
+pub fn saved(played: &Played, by_s: f64) -> (u64, Digest) {
     let saved = played.lines.iter().filter(|line| line.t <= by_s).filter_map(|line| match line.entry {
         Entry::Saved { epoch, state, .. } => Some((epoch, state)),
         _ => None,
@@ -225,19 +223,6 @@ fn a_trainer_on_a_thin_link_that_leaves_as_it_applies_an_epoch_leaves_that_epoch
 }
 
 #[test]
-#[should_panic(expected = "known issue LIMIT 1")]
-fn a_saved_checkpoint_outlasts_the_loss_of_all_its_holders_disks_in_a_blackout() {
-    let events = "{ at_s = 40, do = 'join', class = 'other', count = 10 },
-                  { at_s = 100, do = 'wipe', class = 'holder', share = 1.0, for_s = 5 },
-                  { at_s = 100, do = 'kill', class = 'other', share = 1.0, for_s = 5 }";
-    let is_back = plays(RUN, &[class("holder", 5, 0), class("other", 0, 10)], events, 260).all(|played| {
-        let (epoch, _) = saved(&played, 100.0);
-        told(&played, "").any(|told| told.0 > 105.0 && told.1 >= epoch)
-    });
-    assert!(is_back, "known issue LIMIT 1: all fifteen peers are back, and none has the saved state");
-}
-
-#[test]
 #[should_panic(expected = "known issue LIMIT 3")]
 fn saving_goes_on_when_half_of_the_voters_vanish_without_a_word() {
     assert!(saves_without_half("kill"), "known issue LIMIT 3: twelve peers save nothing");
@@ -278,17 +263,6 @@ fn peers_find_each_other_after_all_their_addresses_have_changed_at_once() {
         saves_after(&played, 120.0)
     });
     assert!(meet, "known issue LIMIT 5: five peers are online, and save nothing");
-}
-
-#[test]
-#[should_panic(expected = "known issue LIMIT 8")]
-fn no_epoch_is_sealed_twice_though_the_swarm_is_cut() {
-    let events = "{ at_s = 60, do = 'partition', class = 'few', share = 1.0, for_s = 90 }";
-    let is_once = plays(RUN, &[class("most", 7, 0), class("few", 3, 0)], events, 180).all(|played| {
-        let mut epochs = BTreeSet::new();
-        History::of(&played.lines).seals().filter(|seal| seal.is_step()).all(|seal| epochs.insert(seal.epoch))
-    });
-    assert!(is_once, "known issue LIMIT 8: two updates have one epoch's number");
 }
 
 #[test]
@@ -336,10 +310,8 @@ fn a_round_whose_proposer_quit_during_the_vote_ends_within_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "known issue LATE 53")]
 fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery() {
-    let failure = failure_of(140_001_062);
-    assert!(!failure.contains("waits for state without cause"), "known issue LATE 53: {failure}");
+    assert_eq!(failure_of(140_001_062), "");
 }
 
 #[test]

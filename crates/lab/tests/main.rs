@@ -11,6 +11,7 @@ mod idle;
 mod idle_quorum;
 mod known_issues;
 mod last_update;
+mod limits;
 mod long_absences;
 mod mangled;
 mod meeting_again;

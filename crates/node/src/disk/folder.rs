@@ -14,6 +14,7 @@ use super::file::{self, CHARTER_FILE};
 use super::first_weights;
 use super::last_epoch;
 use super::mark::Mark;
+use super::place::NEWEST_FILE;
 use super::seal_log::SealLog;
 use super::states::States;
 use super::unreadable::Unreadable;
@@ -30,8 +31,17 @@ const LOCK_FILE: &str = "lock";
 /// What else a peer replaces or cuts short in its folder. An intact one of these shows that a peer has been there.
 const CHECKSUMMED_FILES: [&str; 9] =
     ["mark.0", "mark.1", "votes", "revocations", "passes", "last-epoch", "history", "traffic", "traffic.1"];
-const OTHER_FILES: [&str; 8] =
-    ["seals.log", "older-seals.log", "handovers.log", "addresses", "port", "status.port", "caps.json", "witness"];
+const OTHER_FILES: [&str; 9] = [
+    NEWEST_FILE,
+    "seals.log",
+    "older-seals.log",
+    "handovers.log",
+    "addresses",
+    "port",
+    "status.port",
+    "caps.json",
+    "witness",
+];
 
 /// The public key of the peer that lives in `folder`. The folder and the key are made if they are missing.
 pub fn identity(folder: &Path) -> Result<PeerKey, FolderError> {

@@ -18,6 +18,7 @@
 //! | `states/<epoch>-<seal>.safetensors` | checkpoints, and the state at which the peer left off |
 //! | `updates/<epoch>-<seal>.update` | while the peer is a holder, the updates since its newest state |
 //! | `votes`, `handovers.log` | the newest anchor with the peer's votes on the next, and each anchor that changed the voters |
+//! | `votes.place` | where the newest vote file was written, which shows an older one that is moved back |
 //! | `witness` | while the peer is the only voter, a file whose time of access shows whether the folder has been copied |
 
 mod addresses;

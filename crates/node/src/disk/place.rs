@@ -10,6 +10,10 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use super::file;
+
+/// The place of the vote file that was written last.
+pub(super) const NEWEST_FILE: &str = "votes.place";
 /// A file that no peer reads. If something has, the folder has probably been copied.
 const WITNESS_FILE: &str = "witness";
 const WITNESS_TEXT: &str = "The time at which this file was last read shows whether its folder has been copied.\n";
@@ -30,6 +34,22 @@ impl Place {
         let (born, folder_born) = (metadata.created().ok(), fs::metadata(folder)?.created().ok());
         // Windows gives a file the time of birth of the one that it replaces.
         Ok(Self { number: number(file, &metadata)?, born: born.filter(|_| cfg!(unix)), folder_born })
+    }
+
+    /// Notes that the folder's newest vote file is here, once that is synced. The note needs no sync and may fail, since
+    /// an old or damaged one accuses no file.
+    pub(super) fn note_as_newest(&self, folder: &Path) {
+        let note = File::options().write(true).create(true).truncate(false).open(folder.join(NEWEST_FILE));
+        let bytes = file::checksummed(self);
+        let _ = note.and_then(|mut note| note.write_all(&bytes).and_then(|()| note.set_len(bytes.len() as u64)));
+    }
+
+    /// Whether this very folder has had a later vote file. One that was moved aside and back is still in its place.
+    pub(super) fn is_superseded(&self, folder: &Path) -> bool {
+        let newest = fs::read(folder.join(NEWEST_FILE)).ok().and_then(|bytes| file::verified::<Self>(&bytes));
+        newest.is_some_and(|newest| {
+            newest != *self && newest.folder_born == self.folder_born && self.born.is_some() && newest.born >= self.born
+        })
     }
 
     /// Whether the file system keeps anything by which a copy could differ.

@@ -74,7 +74,9 @@ fn write_file(folder: &Path, votes: &VoteFile, home: impl FnOnce(Place) -> Home)
     if let Some(before) = before.filter(|_| place.is_ok()) {
         retire(&before).map_err(FolderError::at(&path))?;
     }
-    Ok(Some(place.map_err(FolderError::at(&path))?) == written)
+    let place = place.map_err(FolderError::at(&path))?;
+    place.note_as_newest(folder);
+    Ok(Some(place) == written)
 }
 
 /// A file that has been replaced lives on if a backup has a hard link to it, and could be put back in its very place. So it
@@ -102,7 +104,9 @@ fn read_file(folder: &Path) -> io::Result<Option<VoteFile>> {
     let is_home = match home {
         Home::Nowhere => false,
         Home::At(place, witness) => {
-            place == Place::of(&file, folder)? && (witness.is_none() || witness == Witness::of(folder))
+            place == Place::of(&file, folder)?
+                && !place.is_superseded(folder)
+                && (witness.is_none() || witness == Witness::of(folder))
         }
         Home::Anywhere => true,
     };

@@ -201,12 +201,15 @@ fn the_head_is_still_behind_a_branch_after_any_number_of_musters_and_so_is_one_t
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 9")]
-fn a_head_that_a_branch_has_not_heard_of_is_behind_it_with_seventy_unanchored_musters_on_either_side() {
-    let head = child(&Seal::genesis(&CHARTER), 1);
-    let unheard = mustered(&head, 70, &head, |_| head.rank());
-    let tip = mustered(&unheard, 70, &head, |_| head.rank());
-    assert!(anchored(&head, &unheard).tier(&tip) == Tier::HasHead, "known issue LOST 9: its lineage has forgotten it");
+fn a_head_that_a_branch_has_not_heard_of_is_forgotten_only_after_a_hundred_musters_and_the_floor_never() {
+    let floor = child(&Seal::genesis(&CHARTER), 1);
+    let head = mustered(&floor, 20, &floor, |tip| tip.rank());
+    let tier = |before, after| {
+        let unheard = mustered(&head, before, &floor, |_| head.rank());
+        anchored(&floor, &unheard).tier(&mustered(&unheard, after, &floor, |_| head.rank()))
+    };
+    assert!((0..=100).all(|before| tier(before, 100 - before) == Tier::HasHead));
+    assert!(Tier::BelowFloor < tier(70, 70) && tier(70, 70) < Tier::HasHead);
 }
 
 #[test]

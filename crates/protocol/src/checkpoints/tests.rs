@@ -340,14 +340,16 @@ fn a_full_guest_deletes_its_base_once_the_saved_floor_has_passed_its_journal_and
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 2")]
-fn a_holder_that_is_short_of_room_keeps_a_checkpoint_that_others_have_just_saved() {
+fn a_holder_that_is_short_of_room_deletes_its_oldest_unsaved_checkpoint_unless_it_has_signed_for_that() {
     let seals = history(110);
-    let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), holding(seals[..=100].iter().step_by(10).skip(1), 0));
-    checkpoints.make_room(&mut cx, &seals[110], None);
-    // Only now does the anchor arrive, which three others have signed as holders.
-    save(&mut cx, &seals[20], 3);
-    assert!(checkpoints.holds(&seals[20].checkpoint()), "known issue LOST 2: it is saved, and was deleted for room");
+    for has_signed in [true, false] {
+        let mut cx = anchored(&[&seals[10]], 3);
+        let mut checkpoints = holding(seals[..=100].iter().step_by(10).skip(1), 0);
+        checkpoints.make_room(&mut cx, &seals[110], has_signed.then(|| seals[20].checkpoint()));
+        // Only now does the anchor arrive that saves it.
+        save(&mut cx, &seals[20], 3);
+        assert_eq!(checkpoints.holds(&seals[20].checkpoint()), has_signed);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! A sound disk deletes a saved checkpoint only once a newer saved one descends from it, or a rollback has undone it.
 //!
-//! One holder runs the real [`Checkpoints`] and the real log, and restarts after every step. It signs no receipt and
-//! hears of anchors when it pleases, so it need not know what is saved. The others save, are overruled and go on saving,
+//! One holder runs the real [`Checkpoints`] and the real log, and restarts after every step. Mostly it signs no receipt,
+//! and it hears of anchors when it pleases, so it need not know what is saved. The others save, are overruled and go on saving,
 //! or come back with old disks and fork the log.
 
 use std::collections::BTreeMap;
@@ -68,6 +68,8 @@ struct State {
     disk: BTreeMap<Name, Record>,
     /// In which era each was first saved.
     saved: [Option<u64>; 7],
+    /// The checkpoints that the holder has signed for.
+    signed: [bool; 7],
     is_rolled_back: bool,
     /// How many anchors and orders may still be made, and whether the log may still fork.
     left: usize,
@@ -78,6 +80,8 @@ struct State {
 #[derive(Clone, Debug, PartialEq)]
 enum Step {
     Store(Name),
+    /// The holder precommits an anchor that names this floor, and hears no more of it.
+    Sign(Name),
     Save(Name),
     /// Voters who have not heard of the order save a checkpoint.
     SaveOverruled(Name),
@@ -99,6 +103,8 @@ enum Rules {
     OrdersChangeNoRecord,
     /// The real rules, held to the promise also while an order that takes up a lost branch has yet to reach the holder.
     BeforeAnOrderArrives,
+    /// The real rules, for a holder that signs receipts. It must keep what it has signed for, saved or not, and nothing else.
+    Signer,
     SealsNameNoEra,
     ReceiptsGoByNoEra,
 }
@@ -113,7 +119,7 @@ struct Holder {
 
 impl Holder {
     /// Starts the holder, lets it take in `news` and act, and stops it.
-    fn live(&self, state: &mut State, news: Vec<Anchor>, backed: bool) {
+    fn live(&self, state: &mut State, news: Vec<Anchor>, backed: bool, locked: Option<Name>) {
         let mut cx = context(peer(0));
         cx.anchors = log_of(&state.heard);
         let checkpoint = self.rules != Rules::FullGuest { has_checkpoints: false };
@@ -121,7 +127,8 @@ impl Holder {
         let mut checkpoints = Checkpoints::new(&mut cx, state.disk.keys().map(stored).collect(), Vec::new(), 0);
         let records = state.disk.iter().map(|(&name, &record)| (SEALS[name].hash(), record)).collect();
         let genesis = Seal::genesis(&CHARTER);
-        checkpoints.recall(&mut cx, records, &genesis, None);
+        let pinned = locked.map(|name| SEALS[name].checkpoint());
+        checkpoints.recall(&mut cx, records, &genesis, pinned);
         state.heard.extend(news.into_iter().filter(|it| cx.anchors.accept(it.clone(), VERIFIER) == Ok(true)));
         let floor = SEALS.iter().find(|seal| seal.checkpoint() == cx.anchors.newest().floor);
         let tip = floor.filter(|_| backed).unwrap_or(&genesis);
@@ -132,7 +139,7 @@ impl Holder {
             }
             _ => replica.assurance.has_quorum = backed && floor.is_some(),
         }
-        checkpoints.advance(&mut cx, &replica, tip.plan(), None, &mut Exchange::default());
+        checkpoints.advance(&mut cx, &replica, tip.plan(), pinned, &mut Exchange::default());
         for (name, old) in std::mem::take(&mut state.disk) {
             let hash = SEALS[name].hash();
             if cx.actions.iter().any(|it| matches!(it, Action::Delete(deleted) if *deleted == hash)) {
@@ -141,7 +148,8 @@ impl Holder {
                 // No holder can know that an order which has yet to reach it takes up a branch that had lost.
                 let can_know = |era| era <= cx.anchors.id().era || self.rules == Rules::BeforeAnOrderArrives;
                 let is_saved = state.saved[name].is_some_and(can_know);
-                state.has_lost |= is_saved && !is_superseded && !is_undone;
+                let must_keep = if self.rules == Rules::Signer { state.signed[name] } else { is_saved };
+                state.has_lost |= must_keep && !is_superseded && !is_undone;
             } else if let (Rules::OrdersChangeNoRecord, Record::Unnamed { had_quorum, .. }) = (self.rules, old) {
                 state.disk.insert(name, Record::Unnamed { era: cx.anchors.id().era, had_quorum });
             } else {
@@ -163,6 +171,7 @@ impl Model for Holder {
             anchors,
             disk,
             saved,
+            signed: [false; 7],
             is_rolled_back: false,
             left,
             may_fork,
@@ -177,6 +186,8 @@ impl Model for Holder {
             let has_room = state.disk.len() < 2 && !state.disk.contains_key(&name);
             let gets_receipts_in = |era| seal.eras.order <= era || self.rules == Rules::ReceiptsGoByNoEra;
             steps.extend((has_room && is_next(&ours)).then_some(Step::Store(name)));
+            let may_sign = state.disk.contains_key(&name) && is_next(&ours) && gets_receipts_in(ours.id().era);
+            steps.extend((self.rules == Rules::Signer && may_sign).then_some(Step::Sign(name)));
             if state.left > 0 {
                 let is_new = is_next(&theirs) && theirs.saved() != Some(seal.checkpoint());
                 steps.extend((is_new && gets_receipts_in(theirs.id().era)).then_some(Step::Save(name)));
@@ -215,8 +226,12 @@ impl Model for Holder {
                 state.is_rolled_back = true;
             }
             Step::Fork => (_, state.may_fork) = (state.anchors.pop(), false),
-            Step::Hear => self.live(&mut state, theirs.news_for(log_of(&before.heard).id()), false),
-            Step::Tidy => self.live(&mut state, Vec::new(), true),
+            Step::Hear => self.live(&mut state, theirs.news_for(log_of(&before.heard).id()), false, None),
+            Step::Tidy => self.live(&mut state, Vec::new(), true, None),
+            Step::Sign(name) => {
+                state.signed[name] = true;
+                self.live(&mut state, Vec::new(), false, Some(name));
+            }
         }
         state.left -= usize::from(state.anchors.len() > before.anchors.len());
         Some(state)
@@ -263,21 +278,15 @@ fn a_copy_that_is_made_after_an_order_is_safe_only_if_seals_and_receipts_go_by_t
     }
 }
 
-fn explore_known_issue(model: Holder) {
-    use stateright::{Checker, HasDiscoveries};
-    let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let path = checker.discovery(KEPT).map(|path| path.into_actions());
-    assert!(path.is_none(), "known issue LOST 2: {path:?}");
+#[test]
+fn a_holder_keeps_what_it_has_signed_for_though_it_had_no_quorum_and_the_log_forks() {
+    explore(Holder { rules: Rules::Signer, anchors: 2, may_fork: true, has_quorum: false });
+    // Its spare copy of one that it has not signed for can go.
+    refute(Holder { rules: Rules::Real, anchors: 2, may_fork: true, has_quorum: false }, KEPT);
 }
 
 #[test]
-#[should_panic(expected = "known issue LOST 2")]
-fn a_holder_keeps_what_it_stored_with_no_quorum_though_that_is_saved_behind_its_back_and_the_log_forks() {
-    explore_known_issue(Holder { rules: Rules::Real, anchors: 2, may_fork: true, has_quorum: false });
-}
-
-#[test]
-#[should_panic(expected = "known issue LOST 2")]
-fn a_holder_keeps_what_is_saved_under_an_order_that_has_yet_to_reach_it() {
-    explore_known_issue(Holder { rules: Rules::BeforeAnOrderArrives, anchors: 3, may_fork: false, has_quorum: false });
+fn a_holder_keeps_what_it_has_signed_for_whatever_orders_have_yet_to_reach_it() {
+    explore(Holder { rules: Rules::Signer, anchors: 3, may_fork: false, has_quorum: false });
+    refute(Holder { rules: Rules::BeforeAnOrderArrives, anchors: 3, may_fork: false, has_quorum: false }, KEPT);
 }
