@@ -44,8 +44,8 @@ def skipped_columns(module: nn.Module) -> int | None:
     has_decoder = any("DecoderWrapper" in type(it).__name__ for it in model.children())
     if has_decoder or getattr(getattr(model, "config", None), "is_encoder_decoder", False):
         return 0
-    is_causal = re.search("CausalLM|LMHeadModel|ForConditionalGeneration|ForCausalImageModeling", names)
-    return int(bool(is_causal) and not re.search("XLNet|WithLMHead", names))
+    is_causal = re.search("CausalLM|LMHeadModel|ForConditionalGeneration|CausalImage|GenerationDecoder", names)
+    return int(bool(is_causal) and not re.search("XLNet|WithLMHead|CpmAnt", names))
 
 
 def _class_names(module: nn.Module) -> str:
@@ -67,15 +67,17 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor) -> torch.Tensor | N
 
     `None` if autograd does not show that, as with a compiled model or a fused loss.
     """
-    fewest = labels.numel() - (labels.numel() // max(labels.shape[-1], 1) if labels.ndim > 1 else 0)
+    # A cross-entropy of another size is over a chunk of the labels, or over others.
+    most = labels.numel()
+    fewest = most - (most // max(labels.shape[-1], 1) if labels.ndim > 1 else 0)
     for node in _nodes_near(loss):
         # To unpack a tensor that activation checkpointing has saved would compute the model again.
         is_plain = getattr(getattr(node, "_raw_saved_target", None), "unpack_hook", True) is None
-        if node.name().startswith("NllLoss") and is_plain and (target := node._saved_target).numel() >= fewest:
+        if node.name().startswith("NllLoss") and is_plain and fewest <= (target := node._saved_target).numel() <= most:
             is_mean = node._saved_reduction == _MEAN
-            # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
             if is_mean and node._saved_weight is not None:
                 return torch.Tensor.detach(node._saved_total_weight)
+            # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
             return torch.ne(target, (node._saved_ignore_index + 2**63) % 2**64 - 2**63).sum()
     return None
 
