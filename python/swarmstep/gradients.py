@@ -7,8 +7,8 @@ from collections.abc import Iterable
 
 import torch
 
-# Set on the gradient tensors that may be zeroed: true once autograd has written to one, false once it is cleared.
-_IS_FRESH = "_swarmstep_is_fresh"
+# Set on the gradient tensors that may be zeroed: the version at which autograd left one, or `None` once it is cleared.
+_WRITTEN_AT = "_swarmstep_written_at"
 
 
 class Gradients:
@@ -21,30 +21,32 @@ class Gradients:
     def __init__(self, parameters: Iterable[torch.Tensor]) -> None:
         self._parameters = list(parameters)
         self._hooks = [
-            it.register_post_accumulate_grad_hook(_mark_fresh)  # type: ignore[no-untyped-call]
+            it.register_post_accumulate_grad_hook(_mark_written)  # type: ignore[no-untyped-call]
             for it in self._parameters
         ]
         # Each with its parameter, the zeros that stand in for it, and its version then.
         self._set_aside: list[tuple[torch.Tensor, torch.Tensor, torch.Tensor, int]] = []
         for parameter in self._parameters:
-            _mark_fresh(parameter)
+            _mark_written(parameter)
 
     def close(self) -> None:
         for hook in self._hooks:
             hook.remove()
 
-    def are_unset(self) -> bool:
-        """Whether every `.grad` is `None`, as after `model.zero_grad()`."""
-        return all(parameter.grad is None for parameter in self._parameters)
+    def were_discarded(self) -> bool:
+        """Whether the loop has cleared what autograd wrote without telling the optimizer, as by `model.zero_grad()`."""
+        gradients = (parameter.grad for parameter in self._parameters if parameter.grad is not None)
+        written = (it for it in gradients if not _is_cleared(it))
+        return not any(getattr(it, _WRITTEN_AT, None) == it._version or _has_values(it) for it in written)
 
     def collect(self) -> bool:
         """Puts back the tensors that the loop has refilled, and says whether there is a gradient to hand in."""
         for tensor, parameter, zeros, version in self._set_aside:
-            if parameter.grad is zeros and not getattr(zeros, _IS_FRESH) and tensor._version != version:
+            if parameter.grad is zeros and _is_cleared(zeros) and tensor._version != version:
                 parameter.grad = tensor
         gradients = [parameter.grad for parameter in self._parameters if parameter.grad is not None]
         # A replayed graph leaves no trace but the values. Only such a loop waits for the device here.
-        return any(getattr(it, _IS_FRESH, True) for it in gradients) or any(map(_has_values, gradients))
+        return not all(map(_is_cleared, gradients)) or any(map(_has_values, gradients))
 
     def clear(self) -> None:
         """Makes every gradient zero."""
@@ -52,12 +54,12 @@ class Gradients:
         for parameter in self._parameters:
             if (tensor := parameter.grad) is None:
                 continue
-            if hasattr(tensor, _IS_FRESH) and not tensor.requires_grad:
+            if hasattr(tensor, _WRITTEN_AT) and not tensor.requires_grad:
                 tensor.zero_()
             elif tensor.requires_grad or _has_values(tensor):
                 parameter.grad = torch.zeros_like(tensor)
                 self._set_aside.append((tensor.detach(), parameter, parameter.grad, tensor._version))
-            setattr(parameter.grad, _IS_FRESH, False)
+            setattr(parameter.grad, _WRITTEN_AT, None)
 
     def release(self) -> None:
         """Sets every `.grad` to `None`."""
@@ -66,9 +68,13 @@ class Gradients:
             parameter.grad = None
 
 
-def _mark_fresh(parameter: torch.Tensor) -> None:
+def _mark_written(parameter: torch.Tensor) -> None:
     if parameter.grad is not None:
-        setattr(parameter.grad, _IS_FRESH, True)
+        setattr(parameter.grad, _WRITTEN_AT, parameter.grad._version)
+
+
+def _is_cleared(tensor: torch.Tensor) -> bool:
+    return getattr(tensor, _WRITTEN_AT, 0) is None
 
 
 def _has_values(tensor: torch.Tensor) -> bool:

@@ -122,7 +122,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self.defaults = {"momentum": None}
         self._shown_groups: list[dict[str, object]] = []
         self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
-        self._tokens = Tokens(self._model, self._gradients.are_unset)
+        self._tokens = Tokens(self._model, self._gradients.were_discarded)
         exemption = clipping.Exemption(self._model.parameters(), getattr(run, "clip_norm", None))
         self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption)
 

@@ -67,8 +67,8 @@ class Tokens:
     only its step shows which kind a loop is. So a wrong guess costs one batch, and is then corrected.
     """
 
-    def __init__(self, model: nn.Module, has_no_gradients: Callable[[], bool]) -> None:
-        self._has_no_gradients = has_no_gradients
+    def __init__(self, model: nn.Module, were_discarded: Callable[[], bool]) -> None:
+        self._were_discarded = were_discarded
         self._accumulates = True
         self._backward_id = -1
         self.clear()
@@ -77,6 +77,9 @@ class Tokens:
             for name, module in model.named_modules()
             if not isinstance(module, torch.jit.ScriptModule) and labels.takes_labels(module, is_root=not name)
         ]
+        # Code that was compiled before would go on without the hooks.
+        if self._hooks and torch._dynamo.utils.counters["stats"]["unique_graphs"]:
+            torch.compiler.reset()
 
     def close(self) -> None:
         for hook in self._hooks:
@@ -85,18 +88,23 @@ class Tokens:
     def clear(self) -> None:
         """The gradients have been cleared."""
         self._passes: list[_Pass] = []
+        # Those of `torch.autograd.grad`. They are only a look at the gradient, unless the loop has no others.
+        self._looks: list[_Pass] = []
         self._per_token: Tensor | None = None
 
     def note(self, one: _Pass, coefficient: Tensor | None) -> Tensor | None:
         """A backward pass has reached `one`'s loss. Gives the coefficient to go on with, if that is another."""
         backward_id, self._backward_id = self._backward_id, torch._C._current_graph_task_id()
-        if backward_id != self._backward_id and self._has_no_gradients():
+        if backward_id != self._backward_id and self._passes and self._were_discarded():
             self.clear()
+        # This is false in a backward pass that was given its inputs.
+        is_look = not torch.autograd._is_checkpoint_valid()  # type: ignore[no-untyped-call]
+        noted = self._looks if is_look else self._passes
         # A wrapper's loss is reached before that of the model inside it, and a loss before its logits.
-        if any(other is one or _is_inside(one.module, other.module) for other in self._passes):
+        if any(other is one or _is_inside(one.module, other.module) for other in noted):
             return None
-        self._passes.append(one)
-        if coefficient is None or one.loss is None:
+        noted.append(one)
+        if is_look or coefficient is None or one.loss is None:
             return None
         one.coefficient = coefficient.detach().reshape(())
         per_token = torch.where(one.divisor > 0, one.coefficient.float() / one.divisor, 0.0)
@@ -111,11 +119,11 @@ class Tokens:
 
     def weigh(self, batches: int, samples: int) -> Weighing | None:
         """`None` if no pass with labels went into the gradient. Waits for the device."""
-        if not self._passes:
+        if not (passes := self._passes or self._looks):
             return None
-        if len(self._passes) == 1:
-            return Weighing(self._passes[0].tokens.item())
-        shares = [_share(one) for one in self._passes]
+        if len(passes) == 1:
+            return Weighing(passes[0].tokens.item())
+        shares = [_share(one) for one in passes]
         tokens = sum(share.tokens for share in shares)
         # Without labels, each pass knows only the total of them all.
         if all(share.rows == 0 for share in shares):
@@ -180,7 +188,7 @@ class _Hook:
         return functools.partial, (logging.getLogger("swarmstep").log, logging.NOTSET, "")
 
     def __call__(self, _module: nn.Module, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
-        if not torch.is_grad_enabled():
+        if not torch.is_grad_enabled() or _is_exporting():
             return
         if torch.compiler.is_compiling():
             self._trace(arguments, keywords, output)
@@ -201,6 +209,8 @@ class _Hook:
     def _watch(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
         (given, skipped), items = self._labels(arguments, keywords), keywords.get("num_items_in_batch")
         loss, logits = _loss_of(output), _logits_of(output)
+        if _is_under_vmap():
+            return
         if labels.are_classes(given):
             tokens = None if loss is None else labels.count_in_graph(loss, given)
             tokens = labels.count(given, skipped) if tokens is None else tokens
@@ -228,6 +238,15 @@ class _Hook:
 
 # Around a compiled `forward` the hook then runs as plain Python. It is traced only as part of a larger function.
 skip_code(_Hook.__call__.__code__)
+
+
+_is_exporting: Callable[[], bool] = getattr(torch.compiler, "is_exporting", lambda: False)
+
+
+def _is_under_vmap() -> bool:
+    """A count could not be read outside it, and the loop takes a mean over rows anyway."""
+    functorch = torch._C._functorch
+    return any(level.key() == functorch.TransformType.Vmap for level in functorch.get_interpreter_stack() or ())
 
 
 def _on_backward(tensor: Tensor, hook: Callable[[Tensor], Tensor | None]) -> None:

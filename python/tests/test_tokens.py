@@ -130,9 +130,14 @@ def test_it_does_if_autograd_hides_its_loss(office, kind):
 
 @pytest.mark.parametrize("compiles", ["model", "function"])
 def test_it_does_if_it_is_compiled_whole(office, compiles):
-    model, reference, optimizer = begin(office)
+    model = llama()
+    reference = copy.deepcopy(model)
+    office.init(model, SGD, rows=ROWS, codec="f32")
     whole = model if compiles == "model" else lambda **batch: (model(**batch).loss,)
     compiled = torch.compile(whole, backend="aot_eager", fullgraph=True)
+    # A warm-up, before there are any hooks.
+    loss_of(compiled, [0, 1]).backward()
+    optimizer = office.first(model)
     loader = batches(optimizer, 2)
     while optimizer.epoch < 2:
         for _ in range(2):
@@ -178,7 +183,12 @@ def after_evaluating(model, rows):
 
 def after_a_discarded_pass(model, rows):
     loss_of(model, [0, 1, 2]).backward()
-    model.zero_grad()
+    model.zero_grad(set_to_none=len(rows) == 1)
+    return loss_of(model, rows)
+
+
+def after_a_look_at_another_gradient(model, rows):
+    torch.autograd.grad(loss_of(model, [0, 1, 2]), list(model.parameters()))
     return loss_of(model, rows)
 
 
@@ -196,7 +206,14 @@ def checkpointed(use_reentrant):
     return loss
 
 
-WAYS = [with_shift_labels, from_logits, after_evaluating, after_a_discarded_pass, with_checkpointed_layers]
+WAYS = [
+    with_shift_labels,
+    from_logits,
+    after_evaluating,
+    after_a_discarded_pass,
+    after_a_look_at_another_gradient,
+    with_checkpointed_layers,
+]
 
 
 @pytest.mark.parametrize("way", [*WAYS, checkpointed(True), checkpointed(False)])
@@ -237,6 +254,24 @@ def test_a_loop_that_adds_up_objectives_keeps_its_own_coefficients(office):
 
     model, reference, optimizer = begin(office)
     train(optimizer, lambda rows: loss(model, rows))
+    assert_matches(model, reference, optimizer, loss)
+
+
+@pytest.mark.parametrize("smoothing", [0, 0.1])
+def test_trainer_weighs_by_tokens_also_if_it_keeps_the_labels_for_itself(office, smoothing):
+    def loss(model, rows):
+        logits = model(INPUTS[rows]).logits[:, :-1].flatten(0, 1)
+        return nn.functional.cross_entropy(logits, LABELS[rows, 1:].flatten(), label_smoothing=smoothing)
+
+    class SwarmTrainer(transformers.Trainer):
+        def get_train_dataloader(self):
+            return DataLoader(data, batch_sampler=optimizer.sampler(data, 2))
+
+    model, reference, optimizer = begin(office)
+    data = [{"input_ids": inputs, "labels": labels} for inputs, labels in zip(INPUTS, LABELS, strict=True)]
+    quiet = {"use_cpu": True, "report_to": [], "save_strategy": "no", "disable_tqdm": True}
+    arguments = transformers.TrainingArguments(office.folder, max_steps=20, label_smoothing_factor=smoothing, **quiet)
+    SwarmTrainer(model, arguments, train_dataset=data, optimizers=(optimizer, None)).train()
     assert_matches(model, reference, optimizer, loss)
 
 
