@@ -1,6 +1,7 @@
 """How many labels a model's loss is the mean of, for a model that is called with `labels` as in `transformers`."""
 
 import inspect
+import math
 import re
 from collections.abc import Iterator, Mapping
 from typing import Any
@@ -67,6 +68,8 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor) -> torch.Tensor | N
 
     `None` if autograd does not show that, as with a compiled model or a fused loss.
     """
+    if (terms := _terms_of_mean(loss)) is not None:
+        return torch.tensor(terms, device="cpu")
     # A cross-entropy of another size is over a chunk of the labels, or over others.
     most = labels.numel()
     fewest = most - (most // max(labels.shape[-1], 1) if labels.ndim > 1 else 0)
@@ -79,6 +82,20 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor) -> torch.Tensor | N
                 return torch.Tensor.detach(node._saved_total_weight)
             # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
             return torch.ne(target, (node._saved_ignore_index + 2**63) % 2**64 - 2**63).sum()
+    return None
+
+
+def _terms_of_mean(loss: torch.Tensor) -> int | None:
+    """How many values the model took the `mean()` of, if that is its loss. They may be one for each row."""
+    node: Any = loss.grad_fn
+    while node is not None and node.name().startswith(("Neg", "Mul", "Div", "ToCopy", "Mean")):
+        inputs = [after for after, _ in node.next_functions if after is not None]
+        if len(inputs) != 1:
+            break
+        # A mean of stacked losses is over objectives or heads.
+        if node.name() == "MeanBackward0" and node._saved_self_sym_sizes and "Stack" not in inputs[0].name():
+            return int(math.prod(node._saved_self_sym_sizes))
+        node = inputs[0]
     return None
 
 

@@ -38,6 +38,14 @@ class OwnCausal(nn.Module):
         return (nn.functional.cross_entropy(self.table(input_ids)[:, :-1].flatten(0, 1), labels[:, 1:].flatten()),)
 
 
+class RowMean(OwnCausal):
+    """Each row weighs the same in its loss, however long it is."""
+
+    def forward(self, input_ids, labels):
+        losses = nn.functional.cross_entropy(self.table(input_ids).transpose(1, 2), labels, reduction="none")
+        return ((losses.sum(1) / (labels != -100).sum(1)).mean(),)
+
+
 class Wrapper(nn.Module):
     def __init__(self, inner):
         super().__init__()
@@ -61,6 +69,7 @@ MODELS = {
     "seq2seq": lambda: transformers.BartForConditionalGeneration(transformers.BartConfig(**BART)),
     "decoder": lambda: transformers.BartForCausalLM(transformers.BartConfig(**BART)),
     "own": OwnCausal,
+    "mean over rows": RowMean,
     "wrapped": lambda: Wrapper(llama()),
 }
 
