@@ -471,3 +471,5 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The checker takes an anchor from fewer than a quorum under a warrant or with the steward. It lets a forced recovery overrule a rollback (the same commit) | Neither was possible in the lab | `check/tests/warrants.rs` refuses a warrant that is late, not blocking or not met, and any loss of what is saved under one |
 | `after_a_recovery_a_swarm_in_which_nobody_trains_is_backed` counts a warrant, where it counted an order. LATE 53's expected failure is a test (the same commit) | Four of eight voters now need no order | The same story. LATE 53's seed must now pass altogether |
 | `every_planted_bug_and_ablation_still_applies` checks only the planted bugs ("Delete the ablations") | The ablations are gone. 5a969e5 has them | The same for what is left |
+| Four assertions in `test_inputs.py` and `test_optimizer.py` demand that a cleared `.grad` is all zeros, where they demanded `None` ("Train ordinary loops as one process would") | Setting it to `None` was the fault: a loop that kept those tensors lost every batch | They still fail if any of the old gradient is left. `test_gradients.py` adds that a step with only cleared gradients does not count |
+| The two stubs of `_hand_in` in `test_inputs.py` take further arguments (the same commit) | The method also takes the batch's weight now | No assertion changed |
