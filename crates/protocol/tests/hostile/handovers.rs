@@ -106,9 +106,9 @@ impl Attack {
             voters: Some(Voters::new(next.copied())),
             ..newest.clone()
         };
-        let call = json!({ "newest": newest.id, "is_slow": false, "proposal": { "ballot": BALLOT, "body": body, "consents": [] } });
+        let call = json!({ "newest": newest.id, "is_slow": false, "willing": [], "proposal": { "ballot": BALLOT, "body": body, "consents": [] } });
         let prevotes = self.gather(call, body.hash(), Phase::Prevote, "prevote");
-        let call = json!({ "newest": newest.id, "is_slow": false, "lock": { "body": body, "certificate": prevotes } });
+        let call = json!({ "newest": newest.id, "is_slow": false, "willing": [], "lock": { "body": body, "certificate": prevotes } });
         let precommits = self.gather(call, body.hash(), Phase::Precommit, "precommit");
         self.tell(&json!(Message::order(Anchor { body: Arc::new(body), proof: Proof::Votes(precommits) })));
     }
