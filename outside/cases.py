@@ -344,6 +344,18 @@ def nan_batches(swarm: Swarm) -> None:
 
 
 @case
+def weights_and_clipping(swarm: Swarm) -> None:
+    """Batches have weights, about half of the updates are clipped, and two peers catch up after a kill."""
+    swarm.workloads = {it: Workload(batch=2, batch_s=0.04, has_weights=True) for it in range(6)}
+    swarm.start(swarm.create(6, target=160, clip_norm=0.7))
+    swarm.train_to(12)
+    swarm.kill([4, 5])
+    swarm.train_to(16)
+    swarm.start([4, 5])
+    swarm.calm()
+
+
+@case
 def fixed_seed(swarm: Swarm) -> None:
     """Four peers go through the same batches, as a script with a fixed seed and `step(samples=N)` does."""
     swarm.workloads = {it: Workload(batch=32, batch_s=0.4, fixed_seed=True) for it in range(4)}

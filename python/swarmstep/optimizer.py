@@ -123,7 +123,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups: list[dict[str, object]] = []
         self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
         self._tokens = Tokens(self._model, self._gradients.were_discarded)
-        exemption = clipping.Exemption(self._model.parameters(), getattr(run, "clip_norm", None))
+        exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
         self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption)
 
     def close(self) -> None:

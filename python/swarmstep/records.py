@@ -56,6 +56,8 @@ class Run:
     """The layout of the buffers that are averaged over each epoch's batches. They follow the parameters."""
     is_published: bool = False
     """Whether the first weights were a published file, and not one from `save_weights`."""
+    clip_norm: float | None = None
+    """The global norm to which each epoch's mean gradient is clipped, if it is."""
 
     @property
     def size(self) -> int:

@@ -294,6 +294,8 @@ PLANTED = {
         lambda it: it.last("batch").update(tag=11),
         lambda it: it.last("batch").update(state_hash="another"),
         lambda it: it.last("batch").update(seed=1),
+        lambda it: it.last("batch").update(weight=1000),
+        lambda it: it.last("run").update(clip_norm=0.01),
         lambda it: it.last("batch").update(nan=True),
         lambda it: it.edit_state(lambda updates, last: updates - {min(updates)}),
         lambda it: it.edit_state(lambda updates, last: updates | {(99, last[1])}),

@@ -77,6 +77,10 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
         0 => writeln!(out, "  staleness 0: every gradient is of the newest weights, as on one machine")?,
         epochs => writeln!(out, "  staleness {epochs}: gradients may be a step old, so that machines do not idle")?,
     }
+    match charter.clauses.clip_norm {
+        Some(norm) => writeln!(out, "  clipping  each epoch's mean gradient is clipped to a norm of {norm}")?,
+        None => writeln!(out, "  clipping  none (`clip_norm = 1.0` clips each epoch's mean gradient)")?,
+    }
     match charter.codec {
         Codec::F32 => writeln!(out, "  codec     f32: gradients travel exactly")?,
         codec => {

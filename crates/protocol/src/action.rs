@@ -107,7 +107,7 @@ pub enum Work {
         /// What the sums are to be encoded as.
         stage: Stage,
     },
-    /// Gives the state after one optimizer step.
+    /// Gives the state after one optimizer step, for which the update is clipped if the charter says so.
     Step {
         /// The state before.
         state: Arc<[Payload]>,

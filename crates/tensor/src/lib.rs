@@ -8,6 +8,7 @@ mod band;
 pub mod buffers;
 pub mod checkpoint;
 mod chunk;
+mod clip;
 mod codec;
 mod dtype;
 mod hash;
@@ -26,6 +27,7 @@ pub mod weights;
 
 pub use band::Band;
 pub use chunk::{Chunk, peak};
+pub use clip::Clip;
 pub use codec::{Bits, Codec, Coded, CodedBuffer, Format, Stage, UnknownCodec, WrongLength};
 pub use dtype::Dtype;
 pub use hash::Hash;

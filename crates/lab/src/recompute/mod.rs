@@ -96,7 +96,7 @@ fn redo(
         let update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
         if let Some(update) = &update {
             closed += 1;
-            let update: Vec<Chunk> = update.iter().map(Coded::decode).collect();
+            let update = stand_in.model().clipped(update.iter().map(Coded::decode).collect(), stand_in.clip_norm);
             *state =
                 stand_in.model().step(state, &update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;
         }

@@ -50,6 +50,7 @@ impl Scenario {
         top.within("run.target_samples", self.run.target_samples as f64, COUNT)?;
         top.within("run.padding_mb", self.run.padding_mb, 0.0..=100_000.0)?;
         top.within("run.checkpoint_every", self.run.checkpoint_every as f64, COUNT)?;
+        top.within("run.clip_norm", self.run.clip_norm, 1e-9..=1e9)?;
         top.require(self.run.staleness <= 1, "run.staleness", "must be 0 or 1")?;
         top.require(!self.classes.is_empty(), "class", "must be given at least once")?;
 

@@ -51,6 +51,9 @@ pub(super) fn spawn(
                 sums => reports.finish_with(job, "sum a chunk's parts", sums),
             }
         }
-        Task::Step(job, step) => reports.finish_with(job, "take a step", step.take(&charter.model, &shelf, &counters)),
+        Task::Step(job, step) => {
+            let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
+            reports.finish_with(job, "take a step", next);
+        }
     })
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use swarmstep_protocol::Payload;
-use swarmstep_tensor::{Band, Chunk, Hash, Model, StepError};
+use swarmstep_tensor::{Band, Chunk, Clip, Hash, Model, StepError};
 
 use super::cores;
 use crate::Counters;
@@ -34,13 +34,20 @@ pub(super) enum Error {
 }
 
 impl Step {
-    pub(super) fn take(mut self, model: &Model, shelf: &Shelf, counters: &Counters) -> Result<Vec<Payload>, Error> {
+    pub(super) fn take(
+        mut self,
+        model: &Model,
+        clip_norm: Option<f64>,
+        shelf: &Shelf,
+        counters: &Counters,
+    ) -> Result<Vec<Payload>, Error> {
         if self.state.len() != model.state_chunks() as usize {
             return Err(StepError::StateLayout.into());
         }
         if self.update.len() != model.gradient_chunks() as usize {
             return Err(StepError::UpdateLayout.into());
         }
+        let clip = clip_norm.map_or(Ok(Clip::NONE), |max_norm| self.clip(model, max_norm, counters))?;
         let whole = |band: Band| {
             let pages: Vec<_> = band.state().map(|index| self.state[index as usize].take()).collect();
             let update: Option<Vec<_>> = band.gradient().map(|index| self.update[index as usize].take()).collect();
@@ -48,7 +55,8 @@ impl Step {
         };
         let bands = model.bands().into_iter().filter_map(whole).collect();
         let stepped = cores::map(model, bands, |_, (band, pages, update)| {
-            let decode = || update.iter().map(|page| Ok(page.read()?.decode())).collect::<io::Result<Vec<_>>>();
+            let clipped = |(index, page): (u32, &Page)| Ok(clip.apply(model, index, page.read()?.decode()));
+            let decode = || band.gradient().zip(&update).map(clipped).collect::<io::Result<Vec<_>>>();
             let update = counters.charge(Labour::Decode, decode)?;
             let after = counters.charge(Labour::Step, || self.take_band(model, shelf, &band, pages, &update))?;
             Ok(band.state().zip(after))
@@ -60,6 +68,15 @@ impl Step {
             next[index as usize] = chunk;
         }
         Ok(next)
+    }
+
+    /// Reads the whole update, whichever bands are to be stepped. It is decoded again for the step, to save the memory.
+    fn clip(&self, model: &Model, max_norm: f64, counters: &Counters) -> Result<Clip, Error> {
+        let pages = self.update.iter().map(Option::as_ref).collect::<Option<_>>().ok_or(StepError::UpdateLayout)?;
+        let squared_norms = cores::map(model, pages, |index, page: &Page| {
+            counters.charge(Labour::Decode, || Ok(model.squared_norm(index, &page.read()?.decode())))
+        });
+        Ok(Clip::to_norm(max_norm, squared_norms.into_iter().collect::<io::Result<Vec<_>>>()?))
     }
 
     fn take_band(
@@ -104,7 +121,7 @@ mod tests {
     fn take(manner: Manner, state: Vec<Option<Page>>) -> Vec<Payload> {
         let ((model, _, update), folder) = (example(), tempfile::tempdir().unwrap());
         let step = Step { manner, state, update: pages(update), number: 2 };
-        step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()
+        step.take(&model, None, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()
     }
 
     fn hashes(state: &[Payload]) -> Vec<Hash> {
@@ -149,7 +166,31 @@ mod tests {
         update[2] = None;
         [2, 5, 8].into_iter().for_each(|index| due[index] = Hash::default());
         let step = Step { manner: Manner::Carry, state: pages(state), update, number: 2 };
-        assert_eq!(hashes(&step.take(&model, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()), due);
+        assert_eq!(
+            hashes(&step.take(&model, None, &Shelf::new(folder.path().into()), &Counters::default()).unwrap()),
+            due
+        );
+    }
+
+    #[test]
+    fn every_manner_of_step_clips_by_the_norm_of_the_whole_update_even_for_some_bands() {
+        let ((model, state, update), folder) = (example(), tempfile::tempdir().unwrap());
+        let take = |manner, state, update| {
+            let step = Step { manner, state, update, number: 2 };
+            step.take(&model, Some(0.5), &Shelf::new(folder.path().into()), &Counters::default())
+        };
+        let clipped = model.step(&state, &model.clipped(update.clone(), Some(0.5)), 2).unwrap();
+        let mut clipped = Vec::from_iter(clipped.iter().map(Chunk::hash));
+        assert_ne!(clipped, due());
+        for manner in [Manner::Copy, Manner::Rehearse, Manner::Carry] {
+            assert_eq!(hashes(&take(manner, pages(state.clone()), pages(update.clone())).unwrap()), clipped);
+        }
+        let (mut state, mut update) = (pages(state), pages(update));
+        state[4] = None;
+        [1, 4, 7].into_iter().for_each(|index| clipped[index] = Hash::default());
+        assert_eq!(hashes(&take(Manner::Carry, state.clone(), update.clone()).unwrap()), clipped);
+        update[1] = None;
+        assert!(take(Manner::Carry, state, update).is_err());
     }
 
     #[test]

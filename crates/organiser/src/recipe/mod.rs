@@ -52,6 +52,7 @@ struct File {
     staleness: Option<Spanned<u8>>,
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
+    clip_norm: Option<Spanned<f64>>,
     codec: Option<Codec>,
     // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. The epochs that this
     // gains were not measured. Off because its first answer may then lack what is saved, and of the branches that peers
@@ -110,6 +111,8 @@ impl Recipe {
         };
         let every = checked(file.checkpoint_every.as_ref(), "checkpoint_every", "at least 1", |&epochs| epochs > 0)?;
         let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
+        let rule = "a finite number above 0, or left out for no clipping";
+        let clip_norm = checked(file.clip_norm.as_ref(), "clip_norm", rule, settings::is_positive)?;
         let (schedule, mut groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
@@ -150,7 +153,7 @@ impl Recipe {
             codec,
             founder,
             go_on_alone: file.go_on_alone,
-            clauses: Clauses { fingerprint, steward, published_weights: weights.is_published },
+            clauses: Clauses { fingerprint, steward, clip_norm, published_weights: weights.is_published },
         };
         if !charter.lets_newcomers_catch_up() {
             let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));

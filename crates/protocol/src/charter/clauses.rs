@@ -14,6 +14,8 @@ pub struct Clauses {
     pub steward: Option<PeerKey>,
     /// Whether the first weights were a published file, which may have old buffers and heads that the model has not.
     pub published_weights: bool,
+    /// Each update is [clipped](swarmstep_tensor::Clip) to this global norm before the optimizer sees it.
+    pub clip_norm: Option<f64>,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -22,6 +24,7 @@ enum Clause {
     Fingerprint(String),
     Steward(PeerKey),
     PublishedWeights,
+    ClipNorm(f64),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -51,11 +54,12 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward, published_weights } = clauses;
+        let Clauses { fingerprint, steward, published_weights, clip_norm } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
         list.extend(published_weights.then_some(Clause::PublishedWeights));
+        list.extend(clip_norm.map(Clause::ClipNorm));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -77,6 +81,7 @@ impl From<Stored> for Clauses {
                 Clause::Fingerprint(text) => clauses.fingerprint = Some(text),
                 Clause::Steward(peer) => clauses.steward = Some(peer),
                 Clause::PublishedWeights => clauses.published_weights = true,
+                Clause::ClipNorm(norm) => clauses.clip_norm = Some(norm),
             }
         }
         clauses

@@ -71,7 +71,7 @@ impl Replica {
     }
 
     /// Once a download has been overtaken by a seal, it begins no more bands. Of the updates since, it needs only the
-    /// chunks for those that it has begun.
+    /// chunks for those that it has begun, unless the run clips by the whole update's norm.
     pub(super) fn narrow_download(&self, cx: &Context, exchange: &mut Exchange) {
         let Some(target) = &self.target else { return };
         let since = self.chain.after(target.hash()).unwrap_or_default();
@@ -82,7 +82,9 @@ impl Replica {
         let mut bands = cx.charter.model.bands();
         bands.retain(|band| !band.state().any(|index| exchange.expects(state, index)));
         exchange.skip(cx, state, bands.iter().flat_map(Band::state));
-        updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
+        if cx.charter.clauses.clip_norm.is_none() {
+            updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
+        }
     }
 
     /// Takes what a step has given, if it has ended.
@@ -192,22 +194,35 @@ mod tests {
 
     #[test]
     fn a_download_that_a_seal_overtakes_needs_only_the_part_of_the_update_for_what_it_has() {
+        assert_eq!(overtaken(None), ([false, true, true], false));
+    }
+
+    #[test]
+    fn in_a_run_that_clips_it_needs_the_whole_update() {
+        assert_eq!(overtaken(Some(1.0)).0, [false, false, true]);
+    }
+
+    /// Whether a download that has only band 1 has begun its step with none of the update, with that band's chunk and
+    /// with both chunks, and whether it had the whole update before the other chunk came.
+    fn overtaken(clip_norm: Option<f64>) -> ([bool; 3], bool) {
         let (mut cx, mut exchange, genesis) = (context(peer(0)), Exchange::default(), Seal::genesis(&CHARTER));
         let (mut replica, seal) =
             (Replica::new(genesis.clone(), Mark::new(Epoch(0))), sealed(closing(&genesis, 1, &chunks(5.0))));
         cx.one_state = true;
+        Arc::make_mut(&mut cx.charter).clauses.clip_norm = clip_norm;
         replica.fetch(&mut cx, &mut exchange, &[], true, false);
         exchange.seed(&cx, genesis.state_root(), [(1, &chunks(0.0)[1])]);
         replica.chain.extend(vec![seal.clone()], CHARTER.staleness).unwrap();
         let update = chunks(1.0);
-        let steps_with = [None, Some((1, &update[1]))].map(|chunk| {
+        let mut was_whole = false;
+        let steps_with = [None, Some((1, &update[1])), Some((0, &update[0]))].map(|chunk| {
+            was_whole |= exchange.whole(seal.update_root().unwrap()).is_some();
             replica.fetch(&mut cx, &mut exchange, &[], true, false);
             exchange.seed(&cx, seal.update_root().unwrap(), chunk);
             replica.advance(&mut cx, &mut exchange, None);
             replica.carry.is_some()
         });
-        assert_eq!(steps_with, [false, true]);
-        assert!(exchange.whole(seal.update_root().unwrap()).is_none());
+        (steps_with, was_whole)
     }
 
     #[test]
