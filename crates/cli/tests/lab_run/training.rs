@@ -85,6 +85,11 @@ fn one_process_recomputes_a_churning_swarm_bit_for_bit_through_a_lossy_codec() {
 }
 
 #[test]
+fn one_process_recomputes_a_churning_swarm_bit_for_bit_with_clipping() {
+    assert_one_process_agrees("staleness = 1\ncodec = \"rot2-4\"\nclip_norm = 0.05");
+}
+
+#[test]
 fn a_rough_day_breaks_no_promise() {
     let report =
         Lab::new(include_str!("../../../../scenarios/rough-day.toml")).pass_with(&["--set", "run.staleness=0"]);
