@@ -48,6 +48,9 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | entry | about |
 | --- | --- |
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
+| [batch-weights](batch-weights.md) | weighing a batch by its tokens, in seals that keep their old bytes |
+| [clipping](clipping.md) | clipping the epoch's mean, which no owner sees whole |
+| [unused-rows](unused-rows.md) | keeping a codec's noise out of rows that no sample uses |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
 | [same-batches](same-batches.md) | peers that share a seed, and what one unsound batch should cost |

@@ -473,3 +473,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `every_planted_bug_and_ablation_still_applies` checks only the planted bugs ("Delete the ablations") | The ablations are gone. 5a969e5 has them | The same for what is left |
 | Four assertions in `test_inputs.py` and `test_optimizer.py` demand that a cleared `.grad` is all zeros, where they demanded `None` ("Train ordinary loops as one process would") | Setting it to `None` was the fault: a loop that kept those tensors lost every batch | They still fail if any of the old gradient is left. `test_gradients.py` adds that a step with only cleared gradients does not count |
 | The two stubs of `_hand_in` in `test_inputs.py` take further arguments (the same commit) | The method also takes the batch's weight now | No assertion changed |
+| `every_instruction_set_gives_the_recorded_bits` has new hashes, and small rows in its gradient ("Keep zeros zero…") | Its gradient has zeros, and it pinned bytes in which they took noise | It pins the gains too. A new test pins what stored bytes decode to, with hashes from before the change |
+| `sizes_are_known_beforehand` and `only_bytes_of_the_right_length_are_taken` allow for gains (the same commit) | A chunk may now be longer than its format's size | A dense contribution has exactly the old size, and a sum at most seven bytes more for each exact zero. Lengths outside the new range are refused |
+| `errors_cancel_over_seeds_whatever_the_values` takes its bound from the block with 1e-30 in place of its zeros (the same commit) | Its bound is a multiple of the noise, which for two spikes fell 250 times while the bias stayed as it was | The bound has the same value as before, and must hold with the zeros and without |
+| The outside checker's `_is_mean` and the hostile swarm's gradients use weights, and the checker `clip_norm` ("Clip each epoch's mean…") | They knew neither | The same where there are none. Two planted violations are new |
