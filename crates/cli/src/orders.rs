@@ -189,14 +189,16 @@ impl Recover {
             Err(obstacle) if !options.force => return Err(Problem::NeedsForce(obstacle).into()),
             Err(obstacle) => println!("It takes an order, since {obstacle}."),
             Ok(request) if options.warrant(&mut visit, &invited, &request, risk)? => return Ok(ExitCode::SUCCESS),
-            Ok(_) if options.force && (options.offline || visit.newest() == newest) => {
+            Ok(_) if options.force && (visit.newest() == newest || options.offline && quorum == Quorum::Working) => {
                 println!("The warrant has had no effect, so it takes an order.");
             }
             Ok(_) => return Err(Problem::WarrantPending.into()),
         }
         visit.verify(Wish::Best);
         let draft = visit.draft();
-        options.order(visit, draft, had_no_warrant)
+        // Voters may come back during the download or the prompt, or the warrant may take effect after all.
+        let is_still_stuck = |visit: &Visit| quorum == Quorum::Working || visit.newest() == newest;
+        options.order(visit, draft, |visit| is_still_stuck(visit) && !(had_no_warrant && visit.warrant().is_ok()))
     }
 }
 
@@ -204,7 +206,7 @@ impl Rollback {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let wish = self.seal.map_or(Wish::Epoch(Epoch(self.to.unwrap_or_default())), Wish::Seal);
         let (visit, draft) = self.options.visit(Some(wish), Visit::draft)?;
-        self.options.order(visit, draft, false)
+        self.options.order(visit, draft, |_| true)
     }
 }
 
@@ -327,9 +329,13 @@ impl Options {
         Ok(None)
     }
 
-    /// Takes a visit that has tried to draft an order through all the other steps. If the order is wanted only because the
-    /// swarm `had_no_warrant`, it is not given once a warrant will do.
-    fn order(&self, mut visit: Visit, draft: Answer<Option<Draft>>, had_no_warrant: bool) -> Result<ExitCode, Failure> {
+    /// Takes a visit that has tried to draft an order through all the other steps, if that `is_needed` to the end.
+    fn order(
+        &self,
+        mut visit: Visit,
+        draft: Answer<Option<Draft>>,
+        is_needed: impl Fn(&Visit) -> bool,
+    ) -> Result<ExitCode, Failure> {
         let repeat = visit.repeat();
         match repeat {
             Repeat::No => {}
@@ -350,7 +356,7 @@ impl Options {
             return Err(Problem::Loss.into());
         }
         let pasted = self.ask(&mut visit, &request)?.map(|line| text_or_file::<Approval>(&line)).transpose()?;
-        if !visit.still_holds(&draft)? || had_no_warrant && visit.warrant().is_ok() {
+        if !visit.still_holds(&draft)? || !is_needed(&visit) {
             return Err(Problem::Stale.into());
         }
         let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve(&request, risk), Ok)?;

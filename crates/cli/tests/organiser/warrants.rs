@@ -2,12 +2,11 @@
 
 use std::fs;
 
-use nix::sys::signal::Signal;
 use swarmstep_node::disk::read_votes;
 
 use crate::backups::shell;
 use crate::orders::{answering, name_in_office, save_beyond};
-use crate::program::{Program, eventually};
+use crate::program::eventually;
 use crate::run::{Helper, Run};
 use crate::trainer::Training;
 
@@ -148,12 +147,13 @@ fn a_warrant_whose_signer_has_gone_is_followed_by_an_order_if_that_was_forced() 
     let (run, helpers, trainer, steps) = friends();
     drop((helpers, trainer));
     let [ben, _ada] = wake(&run, ["ada", "ben"]);
-    let mut recovery = Program::start(run.command(&format!("{RECOVER} --force")));
-    recovery.says("The new voters");
-    ben.program.signal(Signal::SIGKILL);
-    recovery.says("The warrant has had no effect");
-    assert!(recovery.ends().success() && run.anchor("ada").id.era > 0);
-    assert_eq!(run.anchor("ada").floor.rank.closed, steps);
+    let mut ben = Some(ben);
+    let said = answering(&run, "recover --dir office --force", "The new voters", |_| {
+        drop(ben.take());
+        "yes".into()
+    });
+    assert!(said.succeeded && said.said.contains("The warrant has had no effect"), "{}", said.said);
+    assert!(run.anchor("ada").id.era > 0 && run.anchor("ada").floor.rank.closed == steps);
 }
 
 #[test]

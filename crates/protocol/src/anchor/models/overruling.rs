@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use stateright::{Model, Property};
 
 use super::{refute, voter};
-use crate::anchor::{Anchor, AnchorError, AnchorLog, Cast, Certificate, Order, Phase, Proof, Voters};
+use crate::anchor::{
+    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Order, Phase, Proof, Voters,
+};
 use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, explore};
 use crate::ids::{Epoch, RoundId};
 use crate::keys::{FakeSigner, Signer};
@@ -207,4 +209,14 @@ fn the_higher_era_must_not_win_by_itself_and_warrants_must_count() {
 #[test]
 fn an_order_must_list_what_the_orders_that_it_supersedes_have_listed() {
     refute(Rules::ListsAreNotPassedOn, TAKEN);
+}
+
+#[test]
+fn a_logs_own_warrant_in_an_anchor_of_an_earlier_era_is_no_conflict() {
+    let order = Rules::Real.sign(&State::default(), 0, &[], 0);
+    let mut log = Rules::Real.log(&State { signed: vec![order], ..State::default() }, Some(0));
+    let genuine = warranted(&log, 7);
+    assert_eq!(log.accept(genuine.clone(), VERIFIER), Ok(true));
+    let body = AnchorBody { id: AnchorId { era: 0, number: 1 }, ..AnchorBody::clone(&genuine.body) };
+    assert_eq!(log.accept(Anchor { body: body.into(), ..genuine }, VERIFIER), Ok(false));
 }
