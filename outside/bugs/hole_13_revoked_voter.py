@@ -20,4 +20,7 @@ with Run(5) as run:
     order = ["recover"] if sys.argv[1] == "recover" else ["rollback", "--to", saved]
     answer = run.command(*order, "--dir", "run", "--yes")
     say(f"{order[0]} says:\n{answer.stdout}{answer.stderr}")
-    verdict(not (run.home / "run/orders").exists(), "a revoked volunteer was made the voter")
+    verdict(
+        not any((run.home / "run" / name).exists() for name in ("orders", "warrants")),
+        "a revoked volunteer was made the voter",
+    )

@@ -64,7 +64,7 @@ if sys.argv[1:]:
     start("late", late_at, "--peer", old_at)
 time.sleep(10)
 recover = run.spawn(
-    "recover", *COMMAND, "recover", "--dir", run.dir, "--peer", old_at, stdin=subprocess.PIPE, text=True
+    "recover", *COMMAND, "recover", "--force", "--dir", run.dir, "--peer", old_at, stdin=subprocess.PIPE, text=True
 )
 said = (run.folder / "recover.log").read_text
 assert wait_until(lambda: "Type yes" in said(), 90), said()

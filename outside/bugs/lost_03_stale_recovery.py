@@ -26,7 +26,7 @@ with Run() as run:
 
     run.join("first")
     time.sleep(25)
-    answer = run.command("recover", "--yes", "--dir", "run")
+    answer = run.command("recover", "--yes", "--force", "--dir", "run")
     run.say(f"recover says:\n{answer.stderr}{answer.stdout}")
     if answer.returncode == 0:
         run.train("newcomer")

@@ -97,7 +97,7 @@ with tempfile.TemporaryDirectory() as top:
         # With no quorum it tells no epoch, but it must have got in.
         if not within(70, lambda: epoch("cleo") > LEAD or (status("cleo").get("peers_online") or 0) > 1):
             failures.append(f"after 70 s a newcomer is at epoch {epoch('cleo')} of {epoch(first)}")
-        before, said = epoch(first), run("recover --dir office --yes")
+        before, said = epoch(first), run("recover --dir office --yes --force")
         print(said.stdout, said.stderr)
         if said.returncode:
             failures.append("recover failed")

@@ -1,4 +1,4 @@
-"""The organiser's folder is restored from a backup, and `recover` is run among peers that have missed an order.
+"""The organiser's folder is restored from a backup, and `recover` is run among peers that have missed a recovery.
 
 usage: lost_16_restored_organiser.py
 """
@@ -14,7 +14,7 @@ with Run(6) as run:
     run.trainer(3)
     until(lambda: run.number(0, "saved") >= 30, 120, "a saved checkpoint")
     run.kill(2, 3)
-    run.command("recover", "--dir", "run", "--yes").check_returncode()
+    run.command("recover", "--dir", "run", "--yes", "--force").check_returncode()
     run.helper(4)
     run.trainer(5)
     recovered_at = run.number(0, "epoch")
@@ -24,9 +24,10 @@ with Run(6) as run:
     run.kill(0, 1, 4, 5)
     run.helper(2)
     run.trainer(3)
-    until(lambda: run.status(2) and run.status(3), 60, "the two who missed the order")
+    until(lambda: run.status(2) and run.status(3), 60, "the two who missed the recovery")
     shutil.rmtree(run.home / "run")
     shutil.copytree(run.home / "backup", run.home / "run")
     answer = run.command("recover", "--dir", "run", "--yes")
     say(f"epoch {saved} is saved; recover says:\n{answer.stdout}{answer.stderr}")
-    verdict("MAY BE UNDONE" in answer.stdout and not (run.home / "run/orders").exists(), "it gave up saved epochs")
+    has_signed = any((run.home / "run" / name).exists() for name in ("orders", "warrants"))
+    verdict("could give up saved work" in answer.stderr and not has_signed, "it signed what could lose saved epochs")

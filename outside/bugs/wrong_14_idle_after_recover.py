@@ -57,7 +57,7 @@ try:
         shutil.rmtree(f"p{i}")
     running = [join(i) for i in range(PEERS)]
     time.sleep(20)
-    print(run("recover", "--dir", "org", "--yes"))
+    print(run("recover", "--dir", "org", "--yes", "--force"))
     time.sleep(70)
     reports = [run("status", "--dir", f"p{i}") for i in range(PEERS)]
     print(reports[0])
