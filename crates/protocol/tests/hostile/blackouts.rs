@@ -658,7 +658,7 @@ fn a_peer_whose_disk_hangs_as_it_starts_does_not_offer_to_be_an_orders_voter() {
     const ASKER: usize = 2;
     let (mut swarm, _) = hosted_until_a_sound_peer_comes(0, 2);
     let offers = [0, 1].map(|to| {
-        let inquiry = json!({ "Visit": { "Inquire": { "anchor": swarm.peer(to).anchors().id(), "widely": false } } });
+        let inquiry = json!({ "Visit": { "Inquire": { "anchor": swarm.peer(to).anchors().id(), "widely": false, "orders": true } } });
         swarm.post_later(letter(ASKER, to, inquiry));
         let mut offers = None;
         swarm.run(
