@@ -128,9 +128,12 @@ class Optimizer(Member, torch.optim.Optimizer):
 
     def close(self) -> None:
         """Leaves as `Peer.close` does, and takes its hooks off the model."""
-        if hasattr(self, "_unhook"):
-            self._unhook()
-        super().close()
+        try:
+            super().close()
+        finally:
+            # Only now, as another thread may be in mid-batch.
+            if hasattr(self, "_unhook"):
+                self._unhook()
 
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         self._local.load(parameters, fixed)

@@ -1,5 +1,7 @@
 """Loops that keep, assign or clip their gradient tensors train as they would in one process."""
 
+import warnings
+
 import pytest
 import torch
 import transformers
@@ -93,6 +95,17 @@ def test_a_loops_clipping_leaves_the_runs_gradients_alone_and_clips_all_others(o
     (10 * model["a"].sum()).backward()
     CLIPS[clip](model.parameters())
     assert model["a"].grad.max() <= 1
+
+
+def test_a_loop_that_clips_as_the_run_does_gets_its_norm_and_no_warning(office):
+    model, optimizer = begin(office, clip_norm=1.0)
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        for factor in (10, -2):
+            (factor * model["a"][0]).backward()
+            assert clip_grad_norm_(model.parameters(), 1.0) == abs(factor)
+            optimizer.step(samples=8)
+    assert values(model) == [pytest.approx(-1), 0]
 
 
 class Unigram(nn.Module):

@@ -2,11 +2,15 @@
 
 import copy
 import io
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 import numpy as np
 import pytest
+import swarmstep
 import torch
 import transformers
+from runs import wait_until
 from torch import nn
 from torch.utils.checkpoint import checkpoint
 from torch.utils.data import DataLoader
@@ -316,3 +320,45 @@ def test_a_copy_of_the_model_is_not_watched_and_one_that_is_saved_needs_no_swarm
     assert b"swarmstep." not in file.getvalue()
     optimizer.close()
     assert not model._forward_hooks
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_three_peers_match_one_process_on_a_padded_causal_model_with_clipping(office):
+    clip_norm, epochs = 0.05, 6
+    model, reference, first = begin(office, target_samples=24, clip_norm=clip_norm)
+    models = [model, llama(), llama()]
+    peers = [
+        first,
+        *(office.join(name, first.address, it) for name, it in zip(["ann", "ben"], models[1:], strict=True)),
+    ]
+    seals = []
+
+    def loop(model, optimizer, size):
+        with suppress(swarmstep.StoppedError):
+            for rows in batches(optimizer, size):
+                loss = loss_of(model, rows)
+                loss.backward()
+                nn.utils.clip_grad_norm_(model.parameters(), clip_norm)
+                optimizer.step(loss=loss)
+
+    with ThreadPoolExecutor(3) as pool:
+        jobs = [pool.submit(loop, *one) for one in zip(models, peers, [1, 2, 5], strict=True)]
+
+        def have_all_counted():
+            assert not any(job.done() for job in jobs), [job.exception() for job in jobs if job.done()]
+            seals.extend(first.seals())
+            loaded = min(peer.epoch for peer in peers)
+            shared = [{one.peer for one in seal.contributions} for seal in seals if seal.epoch <= loaded]
+            return loaded >= epochs and len(set().union(*shared)) == 3 and max(map(len, shared)) > 1
+
+        try:
+            wait_until(have_all_counted)
+        finally:
+            # The first is the last to leave, so it has every seal that the others have.
+            for peer in reversed(peers):
+                peer.close()
+    seals.extend(first.seals())
+    for model, peer in zip(models, peers, strict=True):
+        alone = copy.deepcopy(reference)
+        replay(alone, first, [seal for seal in seals if seal.epoch <= peer.epoch], clip_norm=clip_norm)
+        torch.testing.assert_close(list(model.parameters()), list(alone.parameters()), atol=1e-5, rtol=0)
