@@ -9,6 +9,8 @@ import torch
 
 # Set on the gradient tensors that may be zeroed: the version at which autograd left one, or `None` once it is cleared.
 _WRITTEN_AT = "_swarmstep_written_at"
+# Set on zeros that stand in for a tensor of the loop's: that tensor, and its version then.
+_SET_ASIDE = "_swarmstep_set_aside"
 
 
 class Gradients:
@@ -24,8 +26,6 @@ class Gradients:
             it.register_post_accumulate_grad_hook(_mark_written)  # type: ignore[no-untyped-call]
             for it in self._parameters
         ]
-        # Each with its parameter, the zeros that stand in for it, and its version then.
-        self._set_aside: list[tuple[torch.Tensor, torch.Tensor, torch.Tensor, int]] = []
         for parameter in self._parameters:
             _mark_written(parameter)
 
@@ -41,8 +41,9 @@ class Gradients:
 
     def collect(self) -> bool:
         """Puts back the tensors that the loop has refilled, and says whether there is a gradient to hand in."""
-        for tensor, parameter, zeros, version in self._set_aside:
-            if parameter.grad is zeros and _is_cleared(zeros) and tensor._version != version:
+        for parameter in self._parameters:
+            tensor, version = getattr(parameter.grad, _SET_ASIDE, (None, 0))
+            if tensor is not None and tensor._version != version:
                 parameter.grad = tensor
         gradients = [parameter.grad for parameter in self._parameters if parameter.grad is not None]
         # A replayed graph leaves no trace but the values. Only such a loop waits for the device here.
@@ -50,27 +51,22 @@ class Gradients:
 
     def clear(self) -> None:
         """Makes every gradient zero."""
-        self._set_aside = [entry for entry in self._set_aside if entry[1].grad is entry[2]]
         for parameter in self._parameters:
             if (tensor := parameter.grad) is None:
                 continue
             if hasattr(tensor, _WRITTEN_AT) and not tensor.requires_grad:
                 tensor.zero_()
-            elif tensor.requires_grad or _has_values(tensor):
+            # An unused part of a flat buffer must stay, for autograd to write to later.
+            elif tensor.requires_grad or tensor._base is None or _has_values(tensor):
                 parameter.grad = torch.zeros_like(tensor)
-                self._set_aside.append((tensor.detach(), parameter, parameter.grad, tensor._version))
+                setattr(parameter.grad, _SET_ASIDE, (tensor.detach(), tensor._version))
             setattr(parameter.grad, _WRITTEN_AT, None)
-
-    def release(self) -> None:
-        """Sets every `.grad` to `None`."""
-        self._set_aside.clear()
-        for parameter in self._parameters:
-            parameter.grad = None
 
 
 def _mark_written(parameter: torch.Tensor) -> None:
     if parameter.grad is not None:
         setattr(parameter.grad, _WRITTEN_AT, parameter.grad._version)
+        vars(parameter.grad).pop(_SET_ASIDE, None)
 
 
 def _is_cleared(tensor: torch.Tensor) -> bool:

@@ -276,7 +276,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             vars(interrupt)["_heeded"] = True
         self._tokens.clear()
         if set_to_none:
-            self._gradients.release()
+            super().zero_grad()
         else:
             self._gradients.clear()
         self._local.clear_frozen_gradients()
