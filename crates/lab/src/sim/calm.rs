@@ -74,7 +74,11 @@ impl World<'_> {
         if progress.limit.is_none() && clock_s >= progress.look_at_s {
             progress.look_at_s += LOOK_EVERY_S;
             if let Some(limit) = check::limit_reached(&self.record_so_far()) {
-                self.intervene(Intervention::Recovery);
+                match limit {
+                    // Even if no peer has the other log any longer, the checker resumes its work only after an order.
+                    Limit::Forked => self.sign_order(Intervention::Recovery),
+                    _ => self.intervene(Intervention::Recovery),
+                }
                 self.director.prolong(Duration::from_secs_f64(clock_s - from_s));
                 let calm = Calm { from_s: clock_s, ..progress.calm };
                 progress = Progress { limit: Some(limit), ..Progress::new(calm, self.machines.len()) };

@@ -85,23 +85,23 @@ impl World<'_> {
     /// Signs a warrant or an order, unless no voter or no checkpoint for it is within reach.
     pub fn intervene(&mut self, intervention: Intervention) {
         let is_recovery = matches!(intervention, Intervention::Warrant | Intervention::Recovery);
-        let entry = match self.draw_up_warrant().filter(|_| is_recovery) {
-            Some((warrant, warranted)) => {
-                self.organiser.signed.insert(warrant.id);
-                self.organiser.warrants.push(warrant);
-                self.organiser.awaited = Some(intervention);
-                Entry::Warranted(Box::new(warranted))
-            }
-            None => {
-                let Some(body) = self.draw_up_order(intervention) else { return };
-                let voters = body.voters.as_ref().expect("an order names voters");
-                let entry = Entry::of_anchor(&body, &[], voters, |key| self.names[key].clone());
-                let order = Anchor::order(body, &self.organiser.signed, |digest| FakeSigner(ORGANISER).sign(digest));
-                self.organiser.signed.insert(order.body.id.era);
-                self.organiser.order = Some(order);
-                entry
-            }
+        let Some((warrant, warranted)) = self.draw_up_warrant().filter(|_| is_recovery) else {
+            return self.sign_order(intervention);
         };
+        self.organiser.signed.insert(warrant.id);
+        self.organiser.warrants.push(warrant);
+        self.organiser.awaited = Some(intervention);
+        self.write(Line { t: self.now.as_secs_f64(), entry: Entry::Warranted(Box::new(warranted)), peer: None });
+    }
+
+    /// Signs an order, without looking for a warrant.
+    pub fn sign_order(&mut self, intervention: Intervention) {
+        let Some(body) = self.draw_up_order(intervention) else { return };
+        let voters = body.voters.as_ref().expect("an order names voters");
+        let entry = Entry::of_anchor(&body, &[], voters, |key| self.names[key].clone());
+        let order = Anchor::order(body, &self.organiser.signed, |digest| FakeSigner(ORGANISER).sign(digest));
+        self.organiser.signed.insert(order.body.id.era);
+        self.organiser.order = Some(order);
         self.write(Line { t: self.now.as_secs_f64(), entry, peer: None });
     }
 
