@@ -282,7 +282,7 @@ def recover(swarm: Swarm) -> None:
         swarm.replace_disk(peer, old=False)
     swarm.start(three)
     swarm.leave_alone(three, updates=45)
-    swarm.command("recover", "--dir", "run", "--yes")
+    swarm.command("recover", "--dir", "run", "--yes", "--force")
     swarm.calm()
     swarm.start(swarm.others(three)[:3])
     swarm.calm()
