@@ -27,13 +27,13 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 16](lost-16-restored-organiser-undoes-an-order.md) | from a restored organiser's folder, `recover` says that nothing saved is lost, and loses it | fixed |
 | [LOST 17](lost-17-forgotten-holder.md) | voters with damaged states did not wait for a holder that has no vote | fixed |
 | [LOST 18](lost-18-recovery-puts-the-floor-back.md) | `recover --force` beside a working quorum loses what was saved during its prompt | fixed |
-| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | **narrowed** |
+| [LOST 19](lost-19-backed-epochs-given-up.md) | restarted voters gave up backed epochs after a minute, while their holders were cut off | a limit |
 | [LOST 20](lost-20-restarted-holder-deletes-its-journals-base.md) | a restarted holder deleted the state that its journal begins with | fixed |
 | [LOST 23](lost-23-failed-step-in-the-replay.md) | one failed read during the journal's replay gave up the backed epochs | fixed |
 | [LOST 24](lost-24-journal-replays-a-dead-branch.md) | a journal that forked was replayed along its dead branch | fixed |
 | [LOST 25](lost-25-file-not-found-in-the-replay.md) | a file that was not found for a moment during the replay gave up the backed epochs | fixed |
 | [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | fixed |
-| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | **narrowed** |
+| [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | a limit |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
 
 ## Wrong answers

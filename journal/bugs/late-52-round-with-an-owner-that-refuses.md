@@ -31,7 +31,7 @@ None was tried.
 
 ## Tests
 
-`a_round_whose_proposer_quit_during_the_vote_ends_within_a_minute`, in `crates/lab/tests/known_issues.rs`, is expected to fail.
+**No test reproduces it.** Seed 140000006 shows it at 5a969e5. Any change to the protocol moves a seed.
 It only plays the seed, so a change to the protocol may make it pass by chance. It then needs a scenario aimed at the cause.
 
 ## What is left

@@ -14,7 +14,7 @@ The fuzzer found them at 2d15504, among seeds 160000000..160004000. Each breaks 
 
 ## Tests
 
-Each seed is an expected failure in `crates/lab/tests/known_issues.rs`. Those only play the seeds, so a change to the protocol may make one pass by chance.
+**No test reproduces it.** The seeds show it at 5a969e5. Any change to the protocol moves a seed.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # LOST 19: restarted voters gave up backed epochs after a minute, while their holders were cut off
 
-**Narrowed.** With whole disks, cuts and restarts lose one backed epoch at most, however long they last. Harmed disks can still lose more. Nothing saved was lost.
+**A limit.** Backed epochs that are out of reach get a minute, and the run falls back by 100 updates at most. Nothing saved is lost. The endless wait that is described below has since been [bounded](../bounded-waits.md).
 
 ## How it showed
 
@@ -54,7 +54,7 @@ At 69f08a4 a tester ran six storms of slow syncs, full disks, failed reads, cuts
 ## What is left
 
 If every one of those peers is back and none has the epochs, their disks were damaged or put back. The run then goes on without an order, and its users are warned. A peer that is neither voter nor holder may
-still have had those epochs in memory, behind a cut. The expected failure is `backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_holders_disk`.
+still have had those epochs in memory, behind a cut. The test is `damage_to_every_holders_disk_costs_at_most_a_hundred_backed_epochs_and_more_are_waited_for`.
 
 Never to vote on such a branch would close that. But then a sole peer with a damaged journal, or any swarm that is all there, would wait for the organiser with nobody to wait for, which breaks promise 4.
 That rule was not run. In 10 of those 1,000 seeds a blackout still lost more than one told epoch, so it would call the organiser in up to one storm of a hundred.

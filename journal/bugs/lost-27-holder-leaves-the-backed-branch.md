@@ -1,6 +1,6 @@
 # LOST 27: a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs
 
-**Narrowed.** A holder keeps the journals of up to two branches that it has left, while it has room, and replays one if it hears that epochs were backed there.
+**A limit.** A holder keeps the journals of up to two branches that it has left, while it has room. If it has given up the backed one, the run falls back by 100 updates at most. Nothing saved is lost.
 
 ## How it showed
 
@@ -54,9 +54,9 @@ None in formats or messages. While it has no quorum, a holder may keep two more 
 ## What is left
 
 A holder that hears no new anchor while it leaves three branches keeps the first two, though epochs may have been backed on the third. They are lost if nobody else has them then.
-The expected failure is `a_holder_that_hears_no_anchor_keeps_the_third_branch_that_it_leaves`, in `crates/protocol/src/checkpoints/tests.rs`. It shows the deletion. No run has shown the loss.
+The test is `a_holder_that_hears_no_anchor_keeps_the_first_two_branches…`, in `crates/protocol/src/checkpoints/tests.rs`. It shows the deletion. No run has shown the loss.
 
 The holder cannot tell which branch was backed, so another choice or a higher bound would only move the gap. With no bound, a peer that has no quorum would fill its disk.
 
 **A holder whose disk is full** gives up its left branches, and with them the epochs that only it had. So does one whose mark fails or hangs for another reason. Keeping them was tried, and made the hang above.
-The expected failure is `a_holder_whose_disk_a_left_branch_has_filled_keeps_the_epochs_that_were_backed_on_its_word`, in `left_branches.rs`.
+The test is `a_full_holder_that_gives_up_the_only_journal_of_backed_epochs…`, in `left_branches.rs`.

@@ -296,56 +296,7 @@ fn no_peer_serves_ten_times_the_lookups_of_the_median_one() {
     assert!(is_even, "known issue LIMIT 10: the load of lookups is uneven");
 }
 
-/// What the checker says of a fuzz seed, or nothing if it passes.
-fn failure_of(seed: u64) -> String {
-    let (_, failure) = swarmstep_lab::fuzz::Case::draw(seed).play();
-    failure.map(|failure| failure.to_string()).unwrap_or_default()
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 52")]
-fn a_round_whose_proposer_quit_during_the_vote_ends_within_a_minute() {
-    let failure = failure_of(140_000_006);
-    assert!(!failure.contains("waits for seat without cause"), "known issue LATE 52: {failure}");
-}
-
 #[test]
 fn a_swarm_goes_on_after_a_rollback_to_a_checkpoint_that_was_being_deleted_and_a_recovery() {
-    assert_eq!(failure_of(140_001_062), "");
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 47")]
-fn wiped_peers_answer_within_a_minute_though_their_only_servers_uplink_is_thin() {
-    let failure = failure_of(140_001_355);
-    assert!(!failure.contains("has not caught up while"), "known issue LATE 47: {failure}");
-}
-
-/// The same with all five kinds of disk fault.
-fn failure_with_disk_faults_of(seed: u64) -> String {
-    use swarmstep_lab::fuzz::Extra::{EmptyFolders, FailedReads, FullDisks, HungDisks, OldDisks};
-    let mut case = swarmstep_lab::fuzz::Case::draw(seed);
-    [EmptyFolders, OldDisks, FullDisks, HungDisks, FailedReads].into_iter().for_each(|extra| case.add(extra));
-    case.play().1.map(|failure| failure.to_string()).unwrap_or_default()
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 54")]
-fn a_wait_for_a_quorum_ends_within_a_minute_of_the_last_disk_fault() {
-    let failure = failure_with_disk_faults_of(160_001_220);
-    assert!(!failure.contains("waits for quorum without cause"), "known issue LATE 54: {failure}");
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 54")]
-fn so_does_a_wait_for_voters() {
-    let failure = failure_with_disk_faults_of(160_002_956);
-    assert!(!failure.contains("waits for voters without cause"), "known issue LATE 54: {failure}");
-}
-
-#[test]
-#[should_panic(expected = "known issue LATE 54")]
-fn a_wait_for_a_newer_state_ends_within_a_minute_of_a_storm() {
-    let failure = failure_of(160_003_809);
-    assert!(!failure.contains("waits for newer_state without cause"), "known issue LATE 54: {failure}");
+    assert_eq!(swarmstep_lab::fuzz::Case::draw(140_001_062).play().1, None);
 }

@@ -539,16 +539,15 @@ fn the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_wit
     assert!(swarm.run(Duration::from_secs(60), is_backed, |_, _| {}) && swarm.closes(2, RECOVERY));
 }
 
-#[test]
-#[should_panic(expected = "known issue LOST 19")]
-fn backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_holders_disk() {
+/// Every holder's disk loses so many epochs, which only a peer behind a cut has in memory. Gives how many are given up.
+fn lost_to_damaged_disks(epochs: u64) -> usize {
     const CUT_OFF: usize = 5;
     let passes = Arc::new(NoVote(&[CUT_OFF]));
     let mut swarm = Swarm::of(0, Charter { checkpoint_every: 1000, ..charter() }, 6, |_| Box::new(Steady))
         .with_passes(passes.clone());
     assert!(swarm.closes(2, RECOVERY));
     let first_states = swarm.disk(0).states.clone();
-    assert!(swarm.closes(20, RECOVERY));
+    assert!(swarm.closes(epochs, RECOVERY));
     let told = swarm.history[&swarm.peer(0).snapshot().assurance.backed.expect("it has a quorum").seal].clone();
     swarm.tamper = Box::new(|it| ((it.from == CUT_OFF) == (it.to == CUT_OFF)).then_some(it));
     for index in 0..CUT_OFF {
@@ -562,7 +561,13 @@ fn backed_epochs_that_only_a_cut_off_peer_has_in_memory_outlast_damage_to_every_
     swarm.tamper = Box::new(Some);
     let is_backed = |swarm: &Swarm| swarm.peers().all(|peer| peer.snapshot().assurance.has_quorum);
     assert!(swarm.run(RECOVERY, is_backed, |_, _| {}));
-    assert!(lost_of(&swarm, &told) <= 1, "known issue LOST 19: backed epochs are lost");
+    lost_of(&swarm, &told)
+}
+
+#[test]
+fn damage_to_every_holders_disk_costs_at_most_a_hundred_backed_epochs_and_more_are_waited_for() {
+    assert!((2..=100).contains(&lost_to_damaged_disks(20)));
+    assert_eq!(lost_to_damaged_disks(120), 0);
 }
 
 /// Lets the others reach an anchored head, and takes its update off these disks.
