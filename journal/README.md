@@ -16,6 +16,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [bounded-waits](bounded-waits.md) | why the voters wait a minute for up to 100 backed updates, and for ever beyond that |
 | [warrants](warrants.md) | why a recovery goes through the log, and the forks that the model found |
 | [steward](steward.md) | the peer that signs warrants for a small swarm, and the slack that this costs |
+| [nights](nights.md) | how peers start with no quorum, and how the voters follow a small group down at bedtime |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 ## Speed, and the three failures

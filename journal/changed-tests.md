@@ -480,3 +480,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The expected failures of LOST 19 and 27 (four) become three passing tests ("State what backed epochs can lose, and test it") | They demanded that a few epochs which can be computed again be kept | The same stories and seeds, with at most 100 lost. LOST 19's is also played with 120 epochs, of which none may be lost |
 | Five expected failures that only played a fuzz seed are removed: LATE 52, one of LATE 47, and three of LATE 54. `test_documents.py` lets an open bug's page say that no test reproduces it (the same commit) | They had stopped failing, by a shift of timing and with no fix. A seed shows a bug only at one commit | **No.** The bugs stay open, and their pages name the seeds and 5a969e5. The fuzzer still fails any seed that shows them |
 | Outside, `recover`, `recovered-too-soon` and `most-disks-old` give `--force`. The strict check of backed epochs lets up to 100 go after a minute ("Hold real clients' records to the new promises") | Three voters of twelve are too few for a warrant. The endless wait for backed epochs is gone | `recovered-too-soon` now first demands a refusal without `--force`. The loss is allowed only if a peer that had answered was away for that minute |
+| `a_swarm_that_has_lost_its_quorum_says_so_and_saves_again_after_a_recovery` demands the wait for a quorum of four voters of ten, and only the minute's wait of five ("Let a peer start on the word of voters who meet every quorum") | Five of ten know all that was saved, so they need not wait | Both stories must need a recovery, save after it and keep their epochs, as the one did |
+| The newcomer in `unanchored.rs` must tell the last epoch as unbacked and say that the run is at its limit, where it had to tell none (the same commit) | The running voter of three knows all that was saved | It demands the exact seal. All assertions on the limit and on going on are unchanged |
+| The checker excuses an unbacked first answer below the saved checkpoint as `confirmed_unaware`, if two of its confirmers were on old disks or none is named by the organiser's last warrant or order (the same commit) | Seven of twelve on snapshots cannot be told from seven that return in the morning, who must train | **Looser.** `those_who_resigned_anchor_nothing_…` needs it. With one old disk it is still a violation, which `voters_who_meet_every_quorum_only_with_one_old_disk_tell_no_epoch` plays |
+| The checker blames voters for quitting without a handover only if three others have run since the last anchor (the same commit) | It took voters who had quit too, and come back, for ones who had stayed. Such peers did not train before, so it never showed | Unchanged for every swarm that it judged before, unless one of the three has restarted |

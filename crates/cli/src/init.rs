@@ -89,6 +89,10 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     }
     if charter.clauses.steward.is_some() {
         writeln!(out, "  steward   the first peer lets a few voters go on while others are off, so leave it running")?;
+        writeln!(
+            out,
+            "            in a small group. After it restarts, `swarmstep recover --yes` from a timer does that"
+        )?;
     }
     if charter.go_on_alone {
         writeln!(

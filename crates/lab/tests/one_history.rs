@@ -260,9 +260,14 @@ fn voters_that_hand_over_while_cut_off_from_a_recovery_yield_to_it() {
 fn a_swarm_that_has_lost_its_quorum_says_so_and_saves_again_after_a_recovery() {
     let events =
         "{ at_s = 30, do = 'kill', class = 'b', share = 1.0 }, { at_s = 30.1, do = 'kill', share = 1.0, for_s = 5 }";
-    let story = Story { classes: &[("a", 5, 10.0), ("b", 5, 10.0)], events, interventions: &[], calm_s: 36.0 };
+    let story = Story { classes: &[("a", 4, 10.0), ("b", 6, 10.0)], events, interventions: &[], calm_s: 36.0 };
     for played in story.play(Some(Limit::NoQuorum)) {
         assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Quorum) }));
+        assert!(keeps(&played, "a", 25.0));
+    }
+    // Five of ten meet every quorum with one to spare, so they wait only their minute for the others.
+    for played in (Story { classes: &[("a", 5, 10.0), ("b", 5, 10.0)], ..story }).play(Some(Limit::NoQuorum)) {
+        assert!(played.lines.iter().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Voters) }));
         assert!(keeps(&played, "a", 25.0));
     }
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::admission::Admission;
 use crate::driver::Driver;
-use crate::status::{Board, Wait};
+use crate::status::Board;
 use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
 
 const THREAD: &str = "network";
@@ -119,9 +119,9 @@ impl Handle {
         self.board.saved_before(seal)
     }
 
-    /// Why it announces no new epoch, if that has lasted a few seconds.
-    pub fn waits_for(&self) -> Option<Wait> {
-        self.board.waits_for()
+    /// Why it announces no new epoch, if that has lasted a few seconds. See [`Status::waiting`](crate::status::Status::waiting).
+    pub fn waiting(&self) -> Option<String> {
+        self.board.waiting()
     }
 
     /// Whose peer this is.

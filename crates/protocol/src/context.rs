@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use swarmstep_tensor::Stage;
 
 use crate::action::{Action, JobId, Work};
-use crate::anchor::{AnchorLog, InvitationId, Resignations, Witnesses};
+use crate::anchor::{AnchorLog, Confirmations, InvitationId, Resignations, Witnesses};
 use crate::charter::Charter;
 use crate::detour::Detours;
 use crate::hold_up::HoldUp;
@@ -85,6 +85,7 @@ pub(crate) struct Context {
     /// Which of the voters have given up their places.
     pub resignations: Resignations,
     pub witnesses: Witnesses,
+    pub confirmations: Confirmations,
     pub detours: Detours,
     /// How often this process has noticed that it was frozen, or cut off from the quorum. Checkpoints may have been saved meanwhile.
     pub wakes: u32,
@@ -117,6 +118,7 @@ impl Context {
             anchors: AnchorLog::new(&start.charter, start.organiser),
             resignations: Resignations::default(),
             witnesses: Witnesses::default(),
+            confirmations: Confirmations::default(),
             detours: Detours::default(),
             wakes: 0,
             stutter: Stutter::default(),

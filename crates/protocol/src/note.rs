@@ -217,6 +217,11 @@ pub enum Note {
     VoteFile(FileId),
     /// A peer has anchors that conflict with this one's. Only the organiser can join the two logs again.
     Conflict(PeerId),
+    /// These voters have confirmed that its first answer has all that was saved, though no quorum is in reach.
+    Confirmed {
+        /// They meet every quorum.
+        signers: Vec<PeerKey>,
+    },
     /// This peer could now get back to a seal's state from its own disk.
     Journaled {
         /// The seal's epoch.

@@ -131,7 +131,7 @@ impl PyNode {
     }
 
     fn waiting(&self) -> PyResult<Option<String>> {
-        Ok(self.life()?.handle.waits_for().map(|wait| wait.to_string()))
+        Ok(self.life()?.handle.waiting())
     }
 
     /// The ports that it listens on, and the addresses that it has dialled. Nothing once it has left.

@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 
 use super::Promise::FreshAnswers;
-use super::{CALM_S, Findings, Gaps, Saves};
+use super::confirmations::Confirmations;
+use super::{CALM_S, Excuse, Findings, Gaps, Saves};
 use crate::record::{Digest, Entry, Exit, History, Line, Name};
 
 /// The checkpoints that were saved by a time, in an era or before. Voters who are cut off from an order of the
@@ -38,7 +39,9 @@ struct Answers<'a> {
 
 pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Saves, findings: &mut Findings) {
     let mut answers = Answers { history, saves, gaps, peers: HashMap::new(), best: None };
+    let mut confirmations = Confirmations::default();
     for line in lines {
+        confirmations.follow(line);
         if let Entry::Anchored(anchor) = &line.entry {
             answers.best = Some(anchor.head);
         }
@@ -56,7 +59,10 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
             }
         };
         let epoch = history.seal(seal).map_or(0, |known| known.sealed.epoch);
-        if let Some(evidence) = answers.judge(name, line.t, seal, is_backed) {
+        let Some(evidence) = answers.judge(name, line.t, seal, is_backed) else { continue };
+        if !is_backed && confirmations.could_not_know(name) {
+            findings.let_off(Excuse::ConfirmedUnaware, line, epoch, || evidence);
+        } else {
             findings.blame(FreshAnswers, line, epoch, evidence);
         }
     }

@@ -28,6 +28,8 @@ pub(super) struct Holding {
     pub is_full: bool,
     writes: Writes,
     is_undialable: bool,
+    /// When its process began.
+    started_at_s: f64,
     /// How many partitions it is in.
     cuts: usize,
     /// The time whose anchors its disk has lost, by being put back.
@@ -128,7 +130,7 @@ impl<'a> Holdings<'a> {
         match line.entry {
             Entry::Online if peer.exit == Some(Exit::Sleep) => peer.exit = None,
             // No line says that a journal is deleted, so it counts again only once the peer has read it back.
-            Entry::Online => (peer.exit, peer.at, peer.journaled) = (None, None, None),
+            Entry::Online => (peer.exit, peer.at, peer.journaled, peer.started_at_s) = (None, None, None, line.t),
             Entry::Offline { how } => {
                 (peer.exit, peer.at) = (Some(how), peer.at.filter(|_| how == Exit::Sleep));
                 if how.harms_disk() {
@@ -254,6 +256,7 @@ impl<'a> Holdings<'a> {
     pub fn was_owed_a_handover(&self, peers: &[&Name]) -> bool {
         let Some(newest) = self.newest().filter(|newest| newest.number > 0) else { return false };
         let stayed = newest.voters.iter().filter(|voter| peers.contains(&&voter.0) && self.keys.is_alive(voter));
+        let stayed = stayed.filter(|(name, _)| self.peers[name].started_at_s <= self.newest_at_s);
         let is_sound = |peer: &Holding| peer.cuts == 0 && !peer.is_full;
         stayed.count() >= 3
             && !self.unreplaced_voters(peers).is_empty()

@@ -8,6 +8,7 @@ mod backing;
 mod blackouts;
 mod checkpoints;
 mod circles;
+mod confirmations;
 mod convergence;
 mod descent;
 mod excuses;

@@ -107,7 +107,7 @@ impl Driver {
         }
         let bootstrap = places::resolve(&join::places_of(&invitation, &bootstrap)).await;
         let id = PeerId { incarnation: rand::random(), key: identity.key() };
-        let watcher = Watcher::new(watching, &folder, &charter, id.key, board)?;
+        let watcher = Watcher::new(watching, &folder, &charter, id.key, board, admission.clone())?;
         let clock = Clock::start();
         let settings = net::Settings {
             identity: identity.clone(),

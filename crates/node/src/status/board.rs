@@ -9,7 +9,7 @@ use swarmstep_protocol::Seal;
 use super::backing::Backing;
 use super::ledger::Ledger;
 use super::report::{CatchUp, Phase, Progress, Status, Traffic, Warning};
-use super::waits::Wait;
+use super::waits::{Awaited, Wait};
 use crate::caps::{Account, Usage};
 use crate::clock::Moment;
 use crate::disk::last_epoch;
@@ -38,6 +38,7 @@ pub(super) struct Present {
 pub(crate) struct Board {
     posted: Mutex<Option<(Present, Arc<Ledger>)>>,
     backing: Mutex<Backing>,
+    awaited: Mutex<Awaited>,
 }
 
 impl Board {
@@ -57,8 +58,13 @@ impl Board {
         self.backing().saved_before(seal).map(|epoch| epoch.0)
     }
 
-    pub(crate) fn waits_for(&self) -> Option<Wait> {
-        self.lock().as_ref()?.0.waits_for
+    pub(super) fn awaited(&self) -> MutexGuard<'_, Awaited> {
+        self.awaited.lock().expect("copying cannot panic")
+    }
+
+    pub(crate) fn waiting(&self) -> Option<String> {
+        let wait = self.lock().as_ref()?.0.waits_for?;
+        Some(self.awaited().explain(wait))
     }
 
     pub(super) fn post(&self, present: Present, ledger: Arc<Ledger>) {
@@ -76,7 +82,7 @@ impl Board {
             epoch,
             backed: epoch.is_some() && backed_epoch == epoch,
             backed_epoch,
-            waiting: present.waits_for.map(|wait| wait.to_string()),
+            waiting: present.waits_for.map(|wait| self.awaited().explain(wait)),
             waits_for: present.waits_for,
             swarm_epoch: present.swarm_epoch.max(past.swarm_epoch),
             epochs_discarded: present.epochs_discarded,

@@ -1,5 +1,6 @@
 //! What a peer waits for, in words that say what can be done, and only once that has lasted.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::mem::discriminant;
 use std::time::Duration;
@@ -125,6 +126,31 @@ impl Wait {
     }
 }
 
+/// The volunteers whose peers a wait is for.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Awaited {
+    /// In order, and each once.
+    pub names: Vec<String>,
+    /// How many more peers there are, whose volunteers nobody in reach can name.
+    pub unnamed: usize,
+}
+
+impl Awaited {
+    pub(super) fn of(names: impl IntoIterator<Item = Option<String>>) -> Self {
+        let (named, unnamed): (Vec<_>, Vec<_>) = names.into_iter().partition(Option::is_some);
+        Self { names: BTreeSet::from_iter(named.into_iter().flatten()).into_iter().collect(), unnamed: unnamed.len() }
+    }
+
+    /// A wait's sentence, followed by who is away.
+    pub(super) fn explain(&self, wait: Wait) -> String {
+        match (self.names.join(", "), self.unnamed) {
+            (names, _) if names.is_empty() => wait.to_string(),
+            (names, 0) => format!("{wait}. Away: {names}"),
+            (names, unnamed) => format!("{wait}. Away: {names}, and {unnamed} more"),
+        }
+    }
+}
+
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
@@ -147,9 +173,9 @@ impl fmt::Display for Wait {
             ),
             Self::Quorum { present, needed, voters, .. } => write!(
                 f,
-                "waiting for a quorum, as only that can know what the run has saved: it takes {needed} of the {voters} \
-                 voters, and this peer reaches {present}. Start the peers that were online last. If they are gone for \
-                 good, {RECOVER}"
+                "waiting for a quorum, as the voters in reach cannot know what the run has saved: it takes {needed} of the \
+                 {voters} voters, and this peer reaches {present}. Start the peers that were online last. If they are \
+                 gone for good, {RECOVER}"
             ),
             Self::State { epoch: 0 } => write!(
                 f,
@@ -247,6 +273,13 @@ mod tests {
             filter.look(Time(Duration::from_secs(second)), wait, wait.is_some())
         };
         (0..).zip(waits).map(look).collect()
+    }
+
+    #[test]
+    fn a_wait_names_each_absent_volunteer_once_and_counts_the_unknown() {
+        let awaited = Awaited::of([Some("dev"), None, Some("cleo"), Some("dev")].map(|name| name.map(String::from)));
+        assert_eq!(awaited.explain(QUORUM), format!("{QUORUM}. Away: cleo, dev, and 1 more"));
+        assert_eq!(Awaited::of([None]).explain(QUORUM), QUORUM.to_string());
     }
 
     #[test]

@@ -18,7 +18,7 @@ use super::report::{CatchUp, Phase, Progress, Traffic, Warning};
 use super::rhythm::Rhythm;
 use super::slow_link::{Judge, Look};
 use super::stalls::{self, Stalls};
-use super::waits::{Wait, Waits};
+use super::waits::{Awaited, Wait, Waits};
 use crate::admission::Admission;
 use crate::caps::{Account, Meter, Usage};
 use crate::clock::Moment;
@@ -87,6 +87,8 @@ pub(crate) struct Watcher {
     /// On average over a state, whose last chunks are short.
     chunk_bytes: u64,
     board: Arc<Board>,
+    /// For the names of the volunteers.
+    admission: Arc<Admission>,
     present: Present,
     /// Copied once for each seal, since the board and the disk's thread share the last one.
     ledger: Arc<Ledger>,
@@ -121,6 +123,7 @@ impl Watcher {
         charter: &Arc<Charter>,
         me: PeerKey,
         board: Arc<Board>,
+        admission: Arc<Admission>,
     ) -> Result<Self, MonthlyCap> {
         let meter = Meter::new(settings.max_upload_bytes_per_s);
         let mut watcher = Self {
@@ -133,6 +136,7 @@ impl Watcher {
             chunk_bytes: charter.model.state_values() * size_of::<f32>() as u64
                 / u64::from(charter.model.state_chunks()),
             board,
+            admission,
             present: Present { trains: settings.trains, ..Present::default() },
             ledger: Arc::new(Ledger::open(folder, charter, me)),
             unwritten: true,
@@ -230,10 +234,15 @@ impl Watcher {
             self.unwritten = true;
         }
         let wait = self.waits.look(now, Wait::of(peer, snapshot, &self.charter), snapshot.is_held_back);
+        let name = |peer: &PeerKey| self.admission.volunteer_of(peer).map(|volunteer| volunteer.name.to_string());
+        // Between two waits the last one is still shown.
+        if snapshot.assurance.waits.is_some() || wait.is_none() {
+            *self.board.awaited() = Awaited::of(peer.awaited().iter().map(name));
+        }
         let before = std::mem::replace(&mut self.present.waits_for, wait);
         if let Some(wait) = wait.filter(|wait| before.is_none_or(|before| !before.is_like(wait))) {
             // Also for a user who shows no progress, and whose call would otherwise hang without a word.
-            warn!("{wait}");
+            warn!("{}", self.board.awaited().explain(wait));
         }
     }
 

@@ -165,6 +165,7 @@ fn one_of_two_voters_that_finds_nobody_says_so_and_answers_once_the_other_is_bac
     let waiting =
         status_when(&ben.node.handle(), |status| status.waiting.is_some() && status.waits_for != Some(Wait::Swarm));
     assert_eq!(waiting.waits_for, Some(Wait::Quorum { present: 1, needed: 2, voters: 2, goes_on: false }));
+    assert!(waiting.waiting.as_ref().is_some_and(|it| it.ends_with("Away: ada")), "{waiting:?}");
     assert_eq!((waiting.phase, waiting.epoch), (Phase::Waiting, None));
     let config = invited(&first_folder, invitation("toy", "ada").with_peers([ben.node.listen_address().into()]));
     let first = Volunteer::start(Config { public_address: Some(config.listen), ..config });

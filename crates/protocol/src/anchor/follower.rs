@@ -291,8 +291,11 @@ fn is_valid(cx: &Context, position: &Position, rounds: &Rounds, proposal: &Ancho
         let stays = |voter: &Voter| is_there(voter) || next.get(&voter.peer).is_some();
         // Only a voter's own resignation sets that aside.
         let resigned = |voter: &Voter| cx.resignations.has(&voter.peer) && next.get(&voter.peer).is_none();
+        let unrevoked = old.unrevoked(cx);
+        let steward = cx.charter.clauses.steward.filter(|_| old.list().iter().any(resigned));
+        let at_bedtime = steward.and_then(|it| unrevoked.left_with(&it, |it| stays(it) && !resigned(it), &consenting));
         consenting.iter().all(|voter| old.get(&voter.peer).is_some() || nominees.contains(&voter.peer))
-            && old.unrevoked(cx).succeed_without(resigned, stays, &consenting).as_ref() == Some(next)
+            && [unrevoked.succeed_without(resigned, stays, &consenting), at_bedtime].contains(&Some(next.clone()))
     };
     let is_warranted = |next: &Voters| log.warrants().iter().any(|warrant| warrant.next == *next);
     let next = log.next(&round.head, body.round, body.floor, body.voters.clone());

@@ -229,14 +229,31 @@ impl Leader {
         self.short_since.is_none()
             || voters.unrevoked(cx).succeed_without(resigned, |voter| self.stays(voter, position), &[]).is_none()
                 && voters.nominees(position.plan, &cx.resignations).iter().all(is_lost)
+                && self.left_with_steward(cx, position, &[]).is_none()
+    }
+
+    /// The next voters if all leave but the steward and two others at most. A steward that is left alone keeps one leaver,
+    /// since a sole voter's old disk would be a quorum.
+    fn left_with_steward(&self, cx: &Context, position: &Position, consenting: &[Voter]) -> Option<Voters> {
+        let steward = cx.charter.clauses.steward.filter(|peer| self.is_staying(cx, peer))?;
+        let old = cx.anchors.voters().unrevoked(cx);
+        let keeping = |leaver: Option<&Voter>| {
+            let stays = |it: &Voter| Some(it) == leaver || self.stays(it, position) && !self.has_resigned(cx, &it.peer);
+            old.left_with(&steward, stays, consenting)
+        };
+        let leaver = old.list().iter().find(|voter| self.has_resigned(cx, &voter.peer));
+        keeping(None).or_else(|| keeping(leaver)).filter(|next| next != cx.anchors.voters())
+    }
+
+    /// Whether a peer has just reported, and has not resigned.
+    fn is_staying(&self, cx: &Context, peer: &PeerKey) -> bool {
+        self.reporters.get(peer).is_some_and(|it| cx.since(it.at) < SWITCH_OFF) && !self.has_resigned(cx, peer)
     }
 
     /// Whether a quorum of these voters has just reported, and has not resigned. Those who died without a word have not
     /// resigned either, and may still be in the roster, but to hand them the votes would end the run.
     fn can_go_on(&self, cx: &Context, next: &Voters) -> bool {
-        let has_reported = |peer| self.reporters.get(peer).is_some_and(|reporter| cx.since(reporter.at) < SWITCH_OFF);
-        let peers = next.list().iter().map(|voter| &voter.peer);
-        peers.filter(|peer| has_reported(*peer) && !self.has_resigned(cx, peer)).count() >= next.quorum()
+        next.list().iter().filter(|voter| self.is_staying(cx, &voter.peer)).count() >= next.quorum()
     }
 
     /// Whether a quorum of these voters is new, or able to vote now. It may not be when a fourth invitation takes the
@@ -280,7 +297,9 @@ impl Leader {
             Some(since) => cx.since(since) > SWITCH_OFF && next != *old && self.can_go_on(cx, &next),
             None => is_worth_it() && self.could_anchor(cx, &next),
         };
-        (is_due || old.has_revoked(cx)).then_some(next)
+        let is_bedtime = self.short_since.is_some_and(|since| cx.since(since) > SWITCH_OFF);
+        let at_bedtime = || self.left_with_steward(cx, position, consenting).filter(|_| is_bedtime);
+        (is_due || old.has_revoked(cx)).then_some(next).or_else(at_bedtime)
     }
 
     fn lock_ballot(&self) -> Option<Ballot> {

@@ -8,9 +8,11 @@
 //! In each round the voters report to a [`leader`], as its [`follower`]s, and keep their votes in a [`file`].
 //! Those who cannot go on voting hand in [`resignations`]. Guests have their [`nonces`] named.
 //! Where too few are left, the organiser or the [`steward`] signs a [`Warrant`].
+//! With no quorum in reach, peers that start go by a [`confirmation`] from fewer voters.
 
 mod absent;
 mod body;
+mod confirmation;
 mod file;
 mod follower;
 mod leader;
@@ -32,6 +34,8 @@ use std::sync::Arc;
 
 pub(crate) use self::absent::{MAX_SETBACK, SHORT_GRACE, is_away, is_far_behind, may_have_more};
 pub use self::body::{Anchor, AnchorBody, AnchorId, Order, PastFloor, Proof, Tier};
+pub use self::confirmation::Confirmation;
+pub(crate) use self::confirmation::{Confirmations, Knowledge, could_confirm};
 use self::file::FileWriter;
 pub use self::file::VoteFile;
 use self::follower::Follower;
@@ -125,6 +129,11 @@ impl Anchoring {
         self.file.saved(cx)
     }
 
+    /// What it may confirm of a round on `head`. See [`Knowledge::of`].
+    pub fn knowledge(&self, cx: &Context, head: &Seal, is_current: bool) -> Option<Knowledge> {
+        Knowledge::of(&cx.anchors, self.file.votes().lock(), head, is_current)
+    }
+
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.
     pub fn pinned(&self) -> Option<Checkpoint> {
         self.file.votes().lock().map(|lock| lock.body.floor)
@@ -147,6 +156,7 @@ impl Anchoring {
     /// Begins on the anchor after the log's newest, which has just changed.
     pub fn on_new_anchor(&mut self, cx: &mut Context) {
         cx.resignations.keep_since(cx.anchors.handover());
+        cx.confirmations.on_new_anchor();
         self.file.on_new_anchor(cx);
         self.follower.on_new_anchor(cx);
         self.leader.on_new_anchor();

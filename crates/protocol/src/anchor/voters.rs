@@ -218,6 +218,20 @@ impl Voters {
         (self.are_few() && rest.0.len() >= MIN_REMAINING).then_some(rest)
     }
 
+    /// The next voters, if the steward is one of two or three who stay. It is blocking among so few, so whoever comes next
+    /// can train. Nobody who is absent keeps a place.
+    pub(super) fn left_with(
+        &self,
+        steward: &PeerKey,
+        stays: impl Fn(&Voter) -> bool,
+        consenting: &[Voter],
+    ) -> Option<Self> {
+        let next = self.succeed(&stays, consenting);
+        let rest = Self::new(next.0.iter().copied().filter(|voter| self.get(&voter.peer).is_none_or(&stays)));
+        let has_steward = self.get(steward).is_some() && rest.get(steward).is_some();
+        (has_steward && rest.are_few() && rest.0.len() >= MIN_REMAINING).then_some(rest)
+    }
+
     /// Whether `next` differs by enough for a handover.
     pub(super) fn should_hand_over_to(&self, next: &Self) -> bool {
         let strangers = |a: &Self, b: &Self| a.0.iter().filter(|voter| b.get(&voter.peer).is_none()).count();

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 use crate::anchor::{
-    Anchor, AnchorBody, AnchorId, Cast, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT, MAX_VOTERS, Nonce,
-    Resignation, Voter, Warrant,
+    Anchor, AnchorBody, AnchorId, Cast, Confirmation, Consent, Guard, Lock, MAX_ANCHORS_SENT, MAX_EARLIER_SENT,
+    MAX_VOTERS, Nonce, Resignation, Voter, Warrant,
 };
 use crate::bounded;
 use crate::branch::{Checkpoint, Rank};
@@ -41,6 +41,8 @@ pub enum AnchorMessage {
     Earlier(#[serde(deserialize_with = "bounded::list::<MAX_EARLIER_SENT, _, _, _>")] Vec<Anchor>),
     /// A guest that has just started, to those who may lead: it would like the next anchor to name this.
     Nonce(Nonce),
+    /// A voter's, passed up and down the keys of a round that lacks a quorum.
+    Confirmation(Confirmation),
     /// A warrant that the receiver may lack.
     Warrant(Warrant),
 }

@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::hails::ASK_GAP;
+use super::waiting::has_forgotten;
 use super::{Life, Peer};
-use crate::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, MAX_ANCHORS_SENT, Position, Warrant, Witnesses};
+use crate::anchor::{
+    ANCHOR_DELAY, Anchor, AnchorError, AnchorId, Confirmation, Confirmations, MAX_ANCHORS_SENT, Position, Warrant,
+    Witnesses,
+};
 use crate::ids::{Contact, PeerId, PeerKey};
 use crate::message::{AnchorMessage, News, Testimony};
 use crate::note::Note;
@@ -24,6 +28,9 @@ impl Peer {
         let is_guest = |round: &&Round| is_unlisted(round) && works && round.has_worked();
         if let Some(round) = self.round.as_ref().filter(is_guest).filter(|_| !self.replica.has_announced()) {
             self.anchoring.challenge.advance(&mut self.cx, &round.plan, &round.parent);
+        }
+        if may_vote && works {
+            self.confirm_round();
         }
         let position = self.round.as_ref().filter(|_| works).map(|round| Position {
             plan: &round.plan,
@@ -45,6 +52,29 @@ impl Peer {
         let (me, is_fresh) = (self.cx.me.id, self.cx.anchors.age(self.cx.now).is_some());
         if works && is_fresh && self.cx.anchors.sign_shortcut(me.key, &*self.cx.signer) {
             self.pass_on_shortcut(me);
+        }
+    }
+
+    /// As a voter, confirms its round if that lacks a quorum and lists peers that have just started.
+    fn confirm_round(&mut self) {
+        let (Some(round), log) = (&self.round, &self.cx.anchors) else { return };
+        let is_wanted = self.is_voter()
+            && !log.suffice(|voter| has_forgotten(&round.plan, voter))
+            && log.is_blocking(|peer| round.plan.card_of(peer).is_some())
+            && round.plan.elders().any(|card| card.started.is_some());
+        if is_wanted
+            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, self.has_had_quorum)
+            && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
+        {
+            self.on_confirmation(self.cx.me.id, &confirmation);
+        }
+    }
+
+    fn on_confirmation(&mut self, from: PeerId, confirmation: &Confirmation) {
+        if Confirmations::receive(&mut self.cx, &self.anchoring.rounds, confirmation) {
+            for receiver in self.next_to_hear(from) {
+                self.cx.send_anchoring(receiver.into(), AnchorMessage::Confirmation(confirmation.clone()));
+            }
         }
     }
 
@@ -78,6 +108,7 @@ impl Peer {
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
+            AnchorMessage::Confirmation(confirmation) => self.on_confirmation(from, &confirmation),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);
                 self.anchoring.on_call(&mut self.cx, from, call);

@@ -1,16 +1,18 @@
 //! What a peer tells its user besides the epoch: whether a quorum backs it, and what it waits for after a start.
 //!
-//! A peer that has just started cannot know how far the run has got, nor whether its disk is the one that it had. Only a
-//! quorum is sure to know of the last saved checkpoint. So it tells no epoch until an anchor names a round that lists it,
-//! or a nonce that it has drawn. Meanwhile it follows any round that is running, and votes. If everybody in reach has just
-//! started, only an anchor can begin one.
+//! A peer that has just started cannot know how far the run has got, nor whether its disk is the one that it had. So it tells
+//! no epoch until an anchor names a round that lists it or a nonce that it has drawn, or until voters who meet every quorum
+//! confirm such a round. Meanwhile it follows any round that is running, and votes. If everybody in reach has just started,
+//! only an anchor or a confirmation can begin one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::Peer;
-use crate::anchor::{AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, is_away, may_have_more};
+use crate::anchor::{
+    ANCHOR_EVERY, AnchorBody, AnchorId, AnchorLog, SHORT_GRACE, Tier, Voter, could_confirm, is_away, may_have_more,
+};
 use crate::branch::{Checkpoint, Rank};
 use crate::ids::{Epoch, PeerKey, RoundId};
 use crate::note::{Note, Wait};
@@ -56,8 +58,6 @@ pub(super) struct Clearance {
     met_in: Option<(AnchorId, Arc<Plan>)>,
     /// What the voters who had no seat there wait for, if their votes are needed.
     others_lack: Option<Wait>,
-    /// Whether that is the wait that it names. It does not withhold its own vote for it.
-    names_others_wait: bool,
     /// The anchored head when a quorum came to be on its tip's branch. No epoch is backed until its user's has got there.
     backed_from: Option<Rank>,
     /// Since when its rosters have had a quorum of the voters, if the last one had.
@@ -149,13 +149,13 @@ impl Peer {
             let has_all = |it: &Seal| it.has_behind_it(head) && it.has_behind_it(anchor.floor.rank);
             is_quorate && is_in_touch && self.is_ready() && told.is_some_and(has_all)
         });
-        let waits = self.hold_first_answer(has_quorum || had_quorum || is_named, waits);
+        self.has_had_quorum |= has_quorum;
+        let is_cleared = has_quorum || had_quorum || is_named || self.is_confirmed();
+        let waits = self.hold_first_answer(is_cleared, waits);
         let unreadable = self.checkpoints.awaits_file().filter(|_| self.replica.is_held_back);
         let waits = unreadable.map(|epoch| Wait::Disk { epoch }).or(waits);
         let is_at_rest = self.replica.is_held_back && !self.clearance.has_joined;
-        let others_lack = self.clearance.others_lack.filter(|_| is_at_rest && waits.is_none());
-        self.clearance.names_others_wait = others_lack.is_some();
-        let waits = waits.or(others_lack);
+        let waits = waits.or(self.clearance.others_lack.filter(|_| is_at_rest));
         let saved = self.anchoring.saved(&self.cx);
         let before = std::mem::replace(&mut self.replica.assurance, Assurance { saved, has_quorum, backed, waits });
         if let Some(saved) = saved.filter(|_| before.saved != saved) {
@@ -172,9 +172,24 @@ impl Peer {
         }
     }
 
-    /// Until its first answer, holds the peer back whenever that answer would lack a quorum or might be lower than an
+    /// Whether voters who meet every quorum have confirmed the state with which it would first answer.
+    fn is_confirmed(&mut self) -> bool {
+        let state = self.replica.position().filter(|_| !self.replica.has_announced() && self.is_ready());
+        let Some((reached, signers)) = state.and_then(|seal| self.cx.confirmations.of_seal(&self.cx.anchors, seal))
+        else {
+            return false;
+        };
+        // A lock may name a later epoch than any that this peer has heard of.
+        self.hearsay.hear(self.cx.anchors.newest(), reached);
+        if !self.hearsay.is_closed && self.clearance.has_joined {
+            self.cx.note(Note::Confirmed { signers });
+        }
+        true
+    }
+
+    /// Until its first answer, holds the peer back unless the voters have `cleared` that answer and it is no lower than an
     /// earlier one. `waits` is what it would wait for otherwise.
-    fn hold_first_answer(&mut self, has_quorum: bool, waits: Option<Wait>) -> Option<Wait> {
+    fn hold_first_answer(&mut self, cleared: bool, waits: Option<Wait>) -> Option<Wait> {
         if self.replica.has_announced() {
             return waits;
         }
@@ -183,20 +198,20 @@ impl Peer {
         for epoch in [anchor.reached, self.replica.tip().epoch, round_mark] {
             self.hearsay.hear(anchor, epoch);
         }
-        let may_tell = has_quorum && has_joined || self.cx.charter.go_on_alone && !self.replica.is_held_back;
+        let may_tell = cleared && has_joined || self.cx.charter.go_on_alone && !self.replica.is_held_back;
         self.hearsay.is_closed |= may_tell;
         // Without a quorum a swarm skips only so far, and `go_on_alone` must not wait for one.
-        let lowest = if has_quorum { self.hearsay.epoch(anchor) } else { Epoch(0) };
+        let lowest = if cleared { self.hearsay.epoch(anchor) } else { Epoch(0) };
         self.replica.is_held_back |= !may_tell || self.replica.position().is_none_or(|seal| seal.epoch < lowest);
         let is_too_far = matches!(waits, Some(Wait::Mark { .. } | Wait::Unanchored { .. }));
         if !(self.replica.is_held_back && has_joined && self.is_ready()) || is_too_far {
             return waits;
         }
         // A skip takes a moment, as it does for a mark of its own.
-        if has_quorum {
+        if cleared {
             return None;
         }
-        // Between two rounds it still lacks what it did.
+        // Between rounds, keep reporting the last reason for waiting.
         let Some(round) = &self.round else { return self.replica.assurance.waits };
         let voters = self.cx.anchors.voters();
         let present = voters.list().iter().filter(|voter| voter.is_in(&round.plan)).count() as u32;
@@ -238,7 +253,7 @@ impl Peer {
             return lack(&cx.anchors, &round.plan, &round.parent, false);
         }
         let Some(round) = self.round.as_ref().filter(|_| self.is_ready()) else {
-            // Between two rounds it still lacks what it did.
+            // Between rounds, keep reporting the last reason for waiting.
             return self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| self.replica.is_held_back);
         };
         let able_since = *self.clearance.able_since.get_or_insert(cx.now);
@@ -254,7 +269,7 @@ impl Peer {
             let is_out_of_reach = mark > anchor.skip_limit(&round.parent).max(round.parent.epoch);
             return (is_out_of_reach && cx.anchors.age(cx.now).is_none()).then_some(unanchored);
         }
-        // The quorum that made this anchor had done its waiting. But for a skip or a new roster, it would be running now.
+        // A quorum has already waited for absent voters since this peer started. Do not wait again.
         if let Some(met) = self.anchoring.rounds.get(anchor.round).filter(|it| it.plan.seat_of(cx.me.id).is_some()) {
             self.clearance.met_in = Some((anchor.id, met.plan.clone()));
         }
@@ -270,10 +285,11 @@ impl Peer {
             (of, lack(&cx.anchors, &round.plan, &round.parent, met.is_some()))
         };
         let (_, lack) = self.clearance.lack.get_or_insert_with(work_out);
-        if let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack {
-            self.clearance.quorate_since.get_or_insert(cx.now);
-        }
-        *lack
+        let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack else { return *lack };
+        let waited = cx.since(*self.clearance.quorate_since.get_or_insert(cx.now));
+        // The voters have not confirmed the round, for a lock perhaps. So it takes a quorum after all.
+        let is_unconfirmed = waited > GRACE + ANCHOR_EVERY && !matches!(lack, Some(Wait::Backed { .. }));
+        lacks_quorum(&cx.anchors, &round.plan).filter(|_| is_unconfirmed).or(*lack)
     }
 
     /// Whether it is too soon to vote. Once its own minute is over it votes, and waits for the others to.
@@ -281,7 +297,8 @@ impl Peer {
         if self.awaits_backed() {
             return true;
         }
-        match self.replica.assurance.waits.filter(|_| !self.clearance.has_joined && !self.clearance.names_others_wait) {
+        let is_at_rest = self.replica.is_held_back && !self.clearance.has_joined;
+        match self.clearance.lack.and_then(|(_, lack)| lack).filter(|_| is_at_rest) {
             // Voters of several small rounds can add up to a quorum, and none of those rounds knows whom to wait for.
             Some(Wait::Quorum { .. }) => true,
             Some(Wait::NewerState { .. } | Wait::Voters { .. }) => {
@@ -326,6 +343,20 @@ impl Peer {
             && !all.any(|peer| may_have_more(plan, peer))
     }
 
+    /// The absent peers whose return could end its wait.
+    pub fn awaited(&self) -> Vec<PeerKey> {
+        let (log, tip) = (&self.cx.anchors, self.replica.tip());
+        let candidates = match self.replica.assurance.waits {
+            Some(Wait::Quorum { .. } | Wait::Voters { .. } | Wait::Unanchored { .. }) => {
+                BTreeSet::from_iter(log.voters().list().iter().map(|voter| &voter.peer))
+            }
+            Some(Wait::State { .. } | Wait::Backed { .. } | Wait::NewerState { .. }) => log.keepers(tip).collect(),
+            _ => BTreeSet::new(),
+        };
+        let is_absent = |peer: &PeerKey| self.round.as_ref().is_none_or(|round| is_away(&round.plan, peer));
+        candidates.into_iter().copied().filter(|peer| *peer != self.cx.me.id.key && is_absent(peer)).collect()
+    }
+
     pub(super) fn is_voter(&self) -> bool {
         let listed = self.cx.anchors.voters().get(&self.cx.me.id.key);
         listed.zip(self.voter()).is_some_and(|(listed, own)| listed.file == own.file)
@@ -338,16 +369,34 @@ fn share_a_quorum(log: &AnchorLog, earlier: &Plan, later: &Plan) -> bool {
     cards.filter(|card| earlier.seat_of(card.contact.id).is_some()).count() >= log.voters().quorum()
 }
 
+/// Whether a voter has lost its vote file, as far as a roster shows. `None` if it is absent or cannot vote.
+pub(super) fn has_forgotten(plan: &Plan, voter: &Voter) -> Option<bool> {
+    let card = plan.card_of(&voter.peer).filter(|card| voter.is_in(plan) && !card.has_unread_disk())?;
+    card.started.map_or(Some(false), |started| Some(started.file? != voter.file))
+}
+
+/// The same, but `None` for a voter that is running.
+fn has_forgotten_since_start(plan: &Plan, voter: &Voter) -> Option<bool> {
+    plan.card_of(&voter.peer)?.started.and(has_forgotten(plan, voter))
+}
+
+/// The wait for a quorum, unless the voters in a roster who have just started can make an anchor.
+fn lacks_quorum(log: &AnchorLog, plan: &Plan) -> Option<Wait> {
+    let (voters, forgot) = (log.voters(), |voter: &Voter| has_forgotten_since_start(plan, voter));
+    let present = voters.list().iter().filter(|voter| forgot(voter) == Some(false)).count() as u32;
+    let wait = Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 };
+    (!log.suffice(forgot)).then_some(wait)
+}
+
 /// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
 /// are away if a quorum `has_met` on that branch since this peer started.
 fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait> {
     let (voters, anchor) = (log.voters(), log.newest());
-    let forgot = |voter: &Voter| Some(plan.card_of(&voter.peer)?.started?.file? != voter.file);
-    let present =
-        voters.list().iter().filter(|voter| voter.is_in(plan) && !is_away(plan, &voter.peer)).filter_map(forgot);
-    if !log.suffice(|voter| forgot(voter).filter(|_| voter.is_in(plan) && !is_away(plan, &voter.peer))) {
-        let present = present.filter(|forgot| !forgot).count() as u32;
-        return Some(Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 });
+    let remembers = |voter: &&Voter| has_forgotten_since_start(plan, voter) == Some(false);
+    if let Some(wait) = lacks_quorum(log, plan)
+        && !could_confirm(log, voters.list().iter().filter(remembers).map(|voter| voter.peer))
+    {
+        return Some(wait);
     }
     if log.awaits_backed(plan, head) {
         return Some(Wait::Backed { epoch: anchor.lasting.epoch });

@@ -185,9 +185,12 @@ impl Round {
         (cx.since(self.alive_at()) < patience).then_some(Turnout { heads, id: self.plan.id, lively })
     }
 
-    /// Whether it may close epochs. One whose members have all just started may only once an anchor names it.
+    /// Whether it may close epochs. One whose members have all just started may only once an anchor names it, or enough
+    /// voters have confirmed it.
     pub fn is_running(&self, cx: &Context) -> bool {
-        self.plan.is_running || cx.anchors.newest().round == self.plan.id
+        self.plan.is_running
+            || cx.anchors.newest().round == self.plan.id
+            || cx.confirmations.round == Some(self.plan.id)
     }
 
     /// Whether this peer has itself seen it work, and has not just been told of it.

@@ -9,6 +9,7 @@ mod handovers;
 mod keeping;
 mod lasting;
 mod overruling;
+mod reading;
 mod receipts;
 mod succession;
 mod warrants;

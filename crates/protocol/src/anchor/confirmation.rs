@@ -1,0 +1,140 @@
+//! Confirmations: how a peer that has just started learns, with no quorum in reach, that it has all that was saved.
+//!
+//! To read the log takes fewer voters than to write it. A *blocking* set has a member of every set that could make an
+//! anchor. So if each of them signs that its newest anchor is this one, and that a round's head descends from the floor
+//! of that anchor and of its lock, then nothing else has been saved. A peer that the round lists knows that they signed
+//! after it started. It may then answer and train. Its epochs are not backed, and saving waits for a quorum.
+//!
+//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them that has had
+//! no quorum since its own start.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
+
+use super::{AnchorId, AnchorLog, Lock, Rounds, Tier, Voters};
+use crate::branch::Rank;
+use crate::context::{Context, HEARTBEAT, SILENCE};
+use crate::ids::{Epoch, PeerKey, RoundId};
+use crate::keys::Signature;
+use crate::seal::Seal;
+use crate::time::Time;
+
+/// A voter repeats its confirmation this often, for members that came late.
+const REPEAT_EVERY: Duration = SILENCE;
+
+/// What one voter knows of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Knowledge {
+    /// Its newest anchor.
+    pub newest: AnchorId,
+    /// The highest epoch in that anchor, or in its lock on the next.
+    pub reached: Epoch,
+    /// The next voters, if its lock is on a handover. They may be making anchors already.
+    pub next: Option<Voters>,
+    /// Whether it has had a quorum since it started, and so is not on an old disk.
+    pub is_current: bool,
+}
+
+impl Knowledge {
+    /// What a voter with this `lock` may say of a round on `head`. `None` if that lacks a floor which may be saved.
+    pub fn of(log: &AnchorLog, lock: Option<&Lock>, head: &Seal, is_current: bool) -> Option<Self> {
+        let last = lock.map_or(log.newest(), |lock| &lock.body);
+        let next = lock.and_then(|lock| lock.body.voters.clone());
+        let has_floors = log.newest().tier(head) > Tier::BelowFloor && last.tier(head) > Tier::BelowFloor;
+        has_floors.then_some(Self { newest: log.id(), reached: last.reached, next, is_current })
+    }
+}
+
+/// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk.
+pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>) -> bool {
+    let are_blocking_without = |doubted: Option<&PeerKey>| {
+        let counts = |peer: &PeerKey| Some(peer) != doubted && known.get(peer).is_some_and(|it| it.newest == log.id());
+        let mut successors = known.values().flat_map(|it| &it.next);
+        log.is_blocking(counts) && successors.all(|next| log.is_blocking_among(next, counts))
+    };
+    let mut restarted = known.iter().filter(|(_, it)| !it.is_current);
+    are_blocking_without(None) && restarted.all(|(peer, _)| are_blocking_without(Some(peer)))
+}
+
+/// Whether these voters could confirm a round, if all of them have just started.
+pub(crate) fn could_confirm(log: &AnchorLog, voters: impl Iterator<Item = PeerKey>) -> bool {
+    let knowledge = Knowledge { newest: log.id(), reached: Epoch(0), next: None, is_current: false };
+    would_know(log, &voters.map(|peer| (peer, &knowledge)).collect())
+}
+
+/// A voter's signed word that a round's head has every floor that it knows of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    voter: PeerKey,
+    round: RoundId,
+    knowledge: Knowledge,
+    signature: Signature,
+}
+
+fn digest(log: &AnchorLog, round: RoundId, knowledge: &Knowledge) -> Hash {
+    Hash::of_value("confirmation", &(log.handover(), round, knowledge))
+}
+
+struct Received {
+    confirmation: Confirmation,
+    /// Its round's head, if that round lists this life of this peer.
+    head: Option<Rank>,
+    at: Time,
+}
+
+/// The last confirmation that a peer has of each voter.
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    received: BTreeMap<PeerKey, Received>,
+    /// The last round that enough voters have confirmed. It may close epochs though all its members have just started.
+    pub round: Option<RoundId>,
+}
+
+impl Confirmations {
+    /// Signs this voter's confirmation of a round, unless it has just done so.
+    pub fn sign(cx: &Context, round: RoundId, knowledge: Knowledge) -> Option<Confirmation> {
+        let voter = cx.me.id.key;
+        cx.confirmations.received.get(&voter).is_none_or(|last| cx.now - last.at >= REPEAT_EVERY).then(|| {
+            let signature = cx.signer.sign(&digest(&cx.anchors, round, &knowledge));
+            Confirmation { voter, round, knowledge, signature }
+        })
+    }
+
+    /// Takes in a genuine confirmation of one of this peer's `rounds`. True if that should be passed on.
+    pub fn receive(cx: &mut Context, rounds: &Rounds, confirmation: &Confirmation) -> bool {
+        let Confirmation { voter, round, knowledge, signature } = confirmation;
+        let is_voter = cx.anchors.voters().get(voter).is_some_and(|it| !cx.passes.knows_revoked(it.invitation));
+        let is_echo = cx.confirmations.received.get(voter).is_some_and(|last| cx.now - last.at < HEARTBEAT);
+        let Some(entered) = rounds.get(*round).filter(|_| is_voter && !is_echo) else { return false };
+        if !cx.signer.verify(voter, &digest(&cx.anchors, *round, knowledge), signature) {
+            return false;
+        }
+        let head = entered.plan.seat_of(cx.me.id).map(|_| entered.head.rank());
+        cx.confirmations.received.insert(*voter, Received { confirmation: confirmation.clone(), head, at: cx.now });
+        if would_know(&cx.anchors, &cx.confirmations.known(|it| it.confirmation.round == *round)) {
+            cx.confirmations.round = Some(*round);
+        }
+        cx.wake_soon();
+        true
+    }
+
+    pub fn on_new_anchor(&mut self) {
+        self.received.clear();
+    }
+
+    /// If `seal` is known to have all that was saved before this peer started: the highest epoch that was anchored by then,
+    /// and who says so.
+    pub fn of_seal(&self, log: &AnchorLog, seal: &Seal) -> Option<(Epoch, Vec<PeerKey>)> {
+        let known = self.known(|it| it.head.is_some_and(|head| seal.has_behind_it(head)));
+        let reached = known.values().map(|it| it.reached).max()?;
+        would_know(log, &known).then(|| (reached, known.into_keys().collect()))
+    }
+
+    fn known(&self, counts: impl Fn(&Received) -> bool) -> BTreeMap<PeerKey, &Knowledge> {
+        let counted = self.received.iter().filter(|(_, it)| counts(it));
+        counted.map(|(voter, it)| (*voter, &it.confirmation.knowledge)).collect()
+    }
+}
