@@ -45,4 +45,5 @@ update does not show. And what clipping promises is a bound on the vector that t
 ## What was checked
 
 Three real peers with padded rows match SGD with momentum and `clip_grad_norm_` in one process to 1e-4, with every epoch clipped and with none
-(`python/tests/test_updates.py`). The same file has a replay from the disk, and BatchNorm.
+(`python/tests/test_updates.py`). The same file has a replay from the disk, and BatchNorm. In one `lab run` with a state of 540 MB,
+`rot2-4` and `clip_norm`, a real newcomer caught up in 26 s while three epochs closed.

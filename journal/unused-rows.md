@@ -36,7 +36,8 @@ A chunk without gains has the bytes and the hash that it had at 5a969e5. So stor
 | 1% of the values zero, at random | 2.47 | 3.98, 5.83 | 1.87, 2.70 | 1.56, 3.76 | 0.131 |
 | half of them | 3.16 | 4.07, 6.84 | 1.75, 2.90 | 1.65, 3.14 | 0.066 |
 
-A real gradient of distilgpt2, whose rows are whole blocks, grew by under 0.001%. **Scattered zeros are the dear case,** as from dead ReLUs or underflow in fp16: up to a bit a value more, and an owner
+A real gradient of distilgpt2, whose rows are whole blocks, grew by under 0.001%, and by 1.3% when we shifted its rows by 100 values. One of all-MiniLM-L6-v2, of width 384, grew by 0.2%.
+**Scattered zeros are the dear case,** as from dead ReLUs or underflow in fp16: up to a bit a value more, and an owner
 must rotate each such block back by itself. `init`'s estimate and the forecasts leave that out.
 
 With an embedding of width 576, of whose rows seven in eight are never used, AdamW moved the used rows by 1.4e-4 in 20 epochs, and the others by exactly zero. A row that is
