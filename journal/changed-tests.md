@@ -476,6 +476,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `every_instruction_set_gives_the_recorded_bits` has new hashes, and small rows in its gradient ("Keep zeros zero…") | Its gradient has zeros, and it pinned bytes in which they took noise | It pins the gains too. A new test pins what stored bytes decode to, with hashes from before the change |
 | `sizes_are_known_beforehand` and `only_bytes_of_the_right_length_are_taken` allow for gains (the same commit) | A chunk may now be longer than its format's size | A dense contribution has exactly the old size, and a sum at most seven bytes more for each exact zero. Lengths outside the new range are refused |
 | `errors_cancel_over_seeds_whatever_the_values` takes its bound from the block with 1e-30 in place of its zeros (the same commit) | Its bound is a multiple of the noise, which for two spikes fell 250 times while the bias stayed as it was | The bound has the same value as before, and must hold with the zeros and without |
+| `lamb_goes_on_when_an_idle_tensor_gets_its_neighbours_noise_from_the_codec` has 1e-30 in place of zeros ("Give LAMB's idle tensor its noise again") | It asserted that zeros take noise | The tensor gets the same noise, for the same steps, under the same bound |
 | The outside checker's `_is_mean` and the hostile swarm's gradients use weights, and the checker `clip_norm` ("Clip each epoch's mean…") | They knew neither | The same where there are none. Two planted violations are new |
 | The expected failures of LOST 19 and 27 (four) become three passing tests ("State what backed epochs can lose, and test it") | They demanded that a few epochs which can be computed again be kept | The same stories and seeds, with at most 100 lost. LOST 19's is also played with 120 epochs, of which none may be lost |
 | Five expected failures that only played a fuzz seed are removed: LATE 52, one of LATE 47, and three of LATE 54. `test_documents.py` lets an open bug's page say that no test reproduces it (the same commit) | They had stopped failing, by a shift of timing and with no fix. A seed shows a bug only at one commit | **No.** The bugs stay open, and their pages name the seeds and 5a969e5. The fuzzer still fails any seed that shows them |

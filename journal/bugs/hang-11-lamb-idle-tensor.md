@@ -32,4 +32,4 @@ An idle tensor took 20,000 steps in 120 settings: epsilon from 1e-30 to 1e-6, `b
 Only those with `beta1` 0.99, a rate of 0.01 and no decay failed, before the ratio was bounded.
 
 A rotating codec broke the second fix. It spreads its noise over a block of 256 values, so an idle tensor that shares one with a busy tensor never has a gradient of zero.
-It overflowed at step 14,324. Hence the bound on the weights: `lamb_goes_on_when_an_idle_tensor_gets_its_neighbours_noise_from_the_codec` failed before it.
+It overflowed at step 14,324. Hence the bound on the weights: `lamb_goes_on_when_an_idle_tensor_gets_its_neighbours_noise_from_the_codec` failed before it. [Exact zeros now stay zero](../unused-rows.md), and the bound remains.
