@@ -37,6 +37,13 @@ pub enum Event {
     Found(Vec<SocketAddr>),
     /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
     Computed(Computed),
+    /// Comes before the end of a [`Gather`](crate::Work::Gather). A contribution without it is never an outlier.
+    Measured {
+        /// Which.
+        job: JobId,
+        /// The Euclidean length of the summed gradient, before it is encoded.
+        length: f32,
+    },
     /// A job has ended.
     Finished {
         /// Which.

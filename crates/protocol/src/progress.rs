@@ -43,6 +43,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Samples a second. A batch that is overdue counts as a slow one.
+    pub(crate) fn rate(self) -> f64 {
+        f64::from(self.batch) / self.period.max(self.next_in).get().max(ms(1)).as_secs_f64()
+    }
+
     /// When each of its samples could be delivered, up to `horizon`, if the pace was published `age` ago.
     pub fn arrivals(self, age: Duration, horizon: Duration) -> impl Iterator<Item = (Duration, Samples)> {
         let period = self.period.get().max(ms(1));
@@ -99,8 +104,8 @@ pub enum Outlook {
     Due {
         /// The time from now.
         within: Millis,
-        /// Whether peers that have contributed already should contribute again.
-        top_up: bool,
+        /// How many samples the first contributions leave lacking, if peers should contribute again.
+        top_up: Option<Samples>,
     },
     /// Enough has arrived, and is being summed.
     Closing,
@@ -118,12 +123,13 @@ impl Outlook {
     ) -> Self {
         let goal = target + Samples((target.0 as f64 * MAX_OVERSHOOT.min(OVERSHOOT_SHARES / heads as f64)) as u64);
         let plain = due(&mut first, target, goal);
-        let topped_up = if extra.is_empty() { None } else { due(&mut [first, extra].concat(), target, goal) };
+        let topped_up = if extra.is_empty() { None } else { due(&mut [&first[..], &extra].concat(), target, goal) };
         match (plain, topped_up) {
             (plain, Some(sooner)) if plain.is_none_or(|plain| plain > sooner + sooner / 4 + TOP_UP_PENALTY) => {
-                Self::Due { within: sooner.into(), top_up: true }
+                let in_time: Samples = first.iter().filter(|(at, _)| *at <= sooner).map(|(_, samples)| *samples).sum();
+                Self::Due { within: sooner.into(), top_up: Some(Samples(goal.0.saturating_sub(in_time.0))) }
             }
-            (Some(plain), _) => Self::Due { within: plain.into(), top_up: false },
+            (Some(plain), _) => Self::Due { within: plain.into(), top_up: None },
             (None, _) => Self::Unknown,
         }
     }
@@ -149,7 +155,10 @@ impl Outlook {
     pub fn is_news(self, told: Self) -> bool {
         match (self, told) {
             (Self::Due { within: a, top_up }, Self::Due { within: b, top_up: before }) => {
-                top_up != before || a.get().abs_diff(b.get()) > a.min(b).get() / 10 + ms(150)
+                let lacks_more = top_up.zip(before).is_some_and(|(now, before)| now > before + before);
+                top_up.is_some() != before.is_some()
+                    || lacks_more
+                    || a.get().abs_diff(b.get()) > a.min(b).get() / 10 + ms(150)
             }
             _ => self != told,
         }

@@ -13,13 +13,15 @@ use swarmstep_tensor::{Hash, Stage};
 
 use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
-use crate::context::{Context, work_patience};
+use crate::context::{Context, SILENCE, work_patience};
 use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
 use crate::fingerprints::{Fingerprints, Ids};
 use crate::ids::{Epoch, Samples};
+use crate::norms::{Norm, NormReport, RecentNorms};
 use crate::note::{Note, Refusal};
 use crate::payload::Payload;
 use crate::progress::{Outlook, Pace};
+use crate::quota::{Shares, limit, quota};
 use crate::seal::Seal;
 use crate::time::{Time, ms};
 
@@ -36,6 +38,13 @@ const UNSOUND_BATCHES: u32 = 3;
 const FRUITLESS_TIME: Duration = ms(60_000);
 const FRUITLESS_PERIODS: u32 = 32;
 
+/// A trainer is no longer taken to be at work once a batch has taken this long, and so many of its periods.
+const OVERDUE_TIME: Duration = ms(10_000);
+const OVERDUE_PERIODS: u32 = 4;
+
+/// With no forecast for this long, which is time to go past three silent hosts, a trainer no longer stops at its quota.
+const FORECAST_PATIENCE: Duration = SILENCE.saturating_mul(4);
+
 /// A further contribution is cut no earlier than this before the last has left.
 const CUT_AHEAD: Duration = ms(500);
 
@@ -46,6 +55,10 @@ pub(crate) struct Task<'a> {
     /// Whether its mark allows it to offer under this epoch's tag.
     pub may_offer: bool,
     pub outlook: Outlook,
+    /// See [`Notice::share`](crate::message::Notice::share).
+    pub share: Option<Samples>,
+    /// How many peers its roster has.
+    pub seats: usize,
     /// How long a contribution cut now would take to reach its owners.
     pub upload: Duration,
     /// How much of that it would spend waiting behind this peer's earlier ones.
@@ -57,6 +70,7 @@ pub(crate) struct Offer {
     pub digest: Hash,
     pub contribution: Contribution,
     pub chunks: Vec<Payload>,
+    norm: Option<Norm>,
 }
 
 struct Batch {
@@ -95,9 +109,15 @@ pub(crate) struct Training {
     fruitless: Duration,
     /// How many spans its last batch had, of those that had any.
     batch_spans: usize,
+    shares: Shares,
+    /// When it last had a forecast, or turned to a new epoch.
+    forecast_at: Time,
     piles: Vec<(PileId, Contribution)>,
     pile_count: u64,
     gathering: Option<(JobId, Contribution)>,
+    /// The norm of what is being gathered, once that is known.
+    measured: Option<Norm>,
+    recent_norms: RecentNorms,
     cut_at: Time,
     offers: Vec<Offer>,
     /// Batches that the trainer itself found unsound, and contributions that had one which it did not.
@@ -121,9 +141,13 @@ impl Training {
             rhythm: None,
             fruitless: Duration::ZERO,
             batch_spans: 0,
+            shares: Shares::default(),
+            forecast_at: cx.now,
             piles: Vec::new(),
             pile_count: 0,
             gathering: None,
+            measured: None,
+            recent_norms: RecentNorms::default(),
             cut_at: cx.now,
             offers: Vec::new(),
             unsound_batches: None,
@@ -140,6 +164,10 @@ impl Training {
         let counted = tip.update.iter().flat_map(|update| update.contributions());
         self.shared_epochs +=
             u64::from(self.fingerprints.shares_a_batch(own.filter(|own| own.epoch == tip.epoch), counted));
+        if self.epoch != tip.epoch.next() {
+            self.shares.on_new_epoch();
+        }
+        self.forecast_at = cx.now;
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
         self.fingerprints.begin(self.epoch);
         self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
@@ -168,6 +196,28 @@ impl Training {
             pile.samples() >= cx.charter.target || pile.spans.len() + self.batch_spans > MAX_SPANS
         };
         self.piles.iter().any(|(_, pile)| pile.epoch == epoch && is_full(pile))
+    }
+
+    /// Whether an epoch's pile has reached this peer's [`quota`].
+    fn has_quota(&self, cx: &Context, task: &Task, epoch: Epoch) -> bool {
+        let (target, piled) = (cx.charter.target, self.piled(epoch));
+        if epoch != self.epoch {
+            return piled >= limit(target, self.shares.next_epoch);
+        }
+        // A peer stops only if a forecast could ask it to go on, and if it has a further contribution left for that.
+        let may_stop = cx.since(self.forecast_at) < FORECAST_PATIENCE && self.offers.len() + 1 < MAX_CONTRIBUTIONS;
+        let pace = self.pace(cx, task.upload).filter(|_| may_stop);
+        let quota = pace.and_then(|pace| quota(target, self.shares.this_epoch, self.has_cut(), task.outlook, pace));
+        quota.is_some_and(|quota| piled >= quota.max(self.least_samples(cx)))
+    }
+
+    fn cut_samples(&self) -> Samples {
+        let cut = self.offers.iter().map(|offer| &offer.contribution).chain(self.gathering.iter().map(|(_, cut)| cut));
+        cut.map(Contribution::samples).sum()
+    }
+
+    fn has_cut(&self) -> bool {
+        !self.offers.is_empty() || self.gathering.is_some()
     }
 
     pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
@@ -280,7 +330,14 @@ impl Training {
     }
 
     pub fn advance(&mut self, cx: &mut Context, task: &Task) {
-        let has_cut = !self.offers.is_empty() || self.gathering.is_some();
+        if self.epoch == Epoch(1) {
+            self.shares = Shares::equal(cx.charter.target, task.seats);
+        }
+        self.shares.dealt = task.share.unwrap_or(self.shares.dealt);
+        if task.outlook != Outlook::Unknown {
+            self.forecast_at = cx.now;
+        }
+        let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
@@ -288,14 +345,19 @@ impl Training {
                 let in_reach = task.upload <= within.get() + task.upload / 8 + ms(1200);
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
-                (!has_cut || top_up, in_reach, self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute))
+                let is_out_of_time = self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute);
+                (!has_cut || top_up.is_some(), in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
             }
             Outlook::Closing | Outlook::Drafted => (false, false, false),
         };
         let piled = self.piled(self.epoch);
         let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
-        let due =
-            invited && in_reach && last_call && piled >= self.least_samples(cx) || open && self.is_full(cx, self.epoch);
+        let cut = self.cut_samples();
+        // A top-up that nobody has asked for ends where this peer has the target by itself.
+        let completes_target = cut < cx.charter.target && cut + piled >= cx.charter.target && !self.holds_back();
+        let due = invited && in_reach && last_call && piled >= self.least_samples(cx)
+            || open && self.is_full(cx, self.epoch)
+            || task.outlook == Outlook::Unknown && completes_target;
         let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
         // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
         let cuts = due && able && task.backlog < CUT_AHEAD && piled > Samples(0);
@@ -306,8 +368,7 @@ impl Training {
         }
         // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
-        let cut = self.offers.iter().map(|offer| &offer.contribution).chain(self.gathering.iter().map(|(_, cut)| cut));
-        let short = cut.map(Contribution::samples).sum::<Samples>() < cx.charter.target;
+        let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
         self.hand_out(cx, task, wanted, in_reach);
     }
@@ -322,15 +383,35 @@ impl Training {
             false if may_lead => self.epoch.next(),
             _ => return,
         };
-        if !self.is_full(cx, epoch) {
+        if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
             self.running = Some(Batch { epoch, state: root, began: cx.now });
             cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });
+        }
+    }
+
+    /// What to tell the group's host. `has_pace` says whether this peer is in the forecast.
+    pub fn norms(&self, cx: &Context, has_pace: bool) -> NormReport {
+        let is_at_work = match self.rhythm.filter(|_| has_pace) {
+            Some((_, period)) => self.spent_on_next(cx) < OVERDUE_TIME.max(period * OVERDUE_PERIODS),
+            None => cx.since(self.cut_at) < OVERDUE_TIME,
+        };
+        NormReport {
+            offered: self.offers.iter().map(|offer| offer.norm).collect(),
+            last: self.recent_norms.last(),
+            usual: self.recent_norms.usual().filter(|_| is_at_work),
+        }
+    }
+
+    pub fn on_measured(&mut self, job: JobId, length: f32) {
+        if let Some((_, contribution)) = self.gathering.as_ref().filter(|(ours, _)| *ours == job) {
+            self.measured = Norm::of(length, contribution.weight().get() as f32);
         }
     }
 
     /// Takes a job's result if the job is a gathering. An unsound gradient ends here, and never leaves this peer.
     pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
         let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
+        let norm = self.measured.take();
         let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
         let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.amount()));
         let sound = |(index, chunk): (u32, &Payload)| {
@@ -348,6 +429,9 @@ impl Training {
         if let Some(before) = self.offers.last().filter(|_| cx.one_state) {
             cx.act(Action::Shelve(before.chunks.clone()));
         }
-        self.offers.push(Offer { digest: contribution.digest(), contribution, chunks: chunks.to_vec() });
+        if let Some(norm) = norm {
+            self.recent_norms.push(norm, contribution.samples());
+        }
+        self.offers.push(Offer { digest: contribution.digest(), contribution, chunks: chunks.to_vec(), norm });
     }
 }

@@ -7,6 +7,7 @@ use crate::contribution::Contribution;
 use crate::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::keys::Signature;
 use crate::layout::{Layout, SliceId};
+use crate::norms::{MedianNorm, NormReport};
 use crate::payload::Manifest;
 use crate::plan::Key;
 use crate::progress::{Curve, Outlook, Pace};
@@ -92,6 +93,8 @@ pub struct Entry {
     pub mark: Epoch,
     /// Its contributions to this epoch.
     pub offered: Vec<Contribution>,
+    /// How large its gradients are.
+    pub norms: NormReport,
     /// What it has as an owner.
     pub holding: Option<Holding>,
     /// The group's owners that take none of its parts.
@@ -163,12 +166,17 @@ pub struct Notice {
     pub swarm_layout: Option<Layout>,
     /// What the swarm expects.
     pub outlook: Outlook,
+    /// How many samples of an epoch fall to the receiver. It is dealt at the close, when all paces are known.
+    pub share: Option<Samples>,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
     pub working: Option<(Millis, u32)>,
     /// See [`Brief::mark`].
     pub mark: Epoch,
     /// See [`Brief::copies`].
     pub copies: Option<(Epoch, u32)>,
+    /// Some of the peers whose contributions were left out as outliers, once the epoch is closing. The receiver is
+    /// among them if it is one.
+    pub outliers: Vec<PeerKey>,
     /// Peers that are fetching a large state, and whom the receiver must dial if it is to serve them.
     pub newcomers: Vec<Contact>,
 }
@@ -176,6 +184,8 @@ pub struct Notice {
 impl Notice {
     /// The most newcomers that a notice names.
     pub const MAX_NEWCOMERS: usize = 3;
+    /// The most outliers that a notice, a tally or a brief names.
+    pub const MAX_OUTLIERS: usize = 4;
 }
 
 /// See [`RoundMessage::Tally`].
@@ -200,6 +210,8 @@ pub struct GroupTally {
     pub first: Curve,
     /// What top-ups could add.
     pub extra: Curve,
+    /// Of its members' usual norms.
+    pub median_norm: Option<MedianNorm>,
     /// Whether its owners have said for a while that the second round has taken all of the receipt's sum.
     pub is_delivered: bool,
     /// The members that are fit for the next roster, each with whether it is seated. Not in every tally.
@@ -211,7 +223,7 @@ pub struct GroupTally {
 /// See [`GroupTally::counts`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// Samples that have been offered.
+    /// Samples that have been offered, less those of outliers.
     pub offered: Samples,
     /// Those that every owner has.
     pub complete: Samples,
@@ -223,6 +235,8 @@ pub struct Counts {
     pub lagging: Lagging,
     /// The seated members who have checked in and are on no roll. Whether they lag is known.
     pub unfit: Vec<Seat>,
+    /// Some of the members that have offered an outlier.
+    pub outliers: Vec<PeerKey>,
     /// The highest mark among the members.
     pub mark: Epoch,
     /// The second round's owners that take nothing from this group.
@@ -242,6 +256,10 @@ pub struct Brief {
     pub ask: Ask,
     /// What the swarm expects.
     pub outlook: Outlook,
+    /// Of all the groups' members.
+    pub median_norm: Option<MedianNorm>,
+    /// See [`Counts::outliers`].
+    pub outliers: Vec<PeerKey>,
     /// How far ahead curves should reach.
     pub horizon: Millis,
     /// Who last dropped out of those who could own in the second round, and how long ago, if that is recent.

@@ -29,7 +29,7 @@ use crate::checkpoints::Checkpoints;
 use crate::context::{Context, HEARTBEAT};
 use crate::detour::Detours;
 use crate::event::Event;
-use crate::ids::{Contact, PeerId, RoundId};
+use crate::ids::{Contact, Epoch, PeerId, PeerKey, RoundId};
 use crate::lobby::Lobby;
 use crate::mark::Mark;
 use crate::message::{Label, RoundMessage};
@@ -82,6 +82,8 @@ pub struct Peer {
     /// Messages for a round that this peer is not in, kept a moment in case it is about to be.
     strays: VecDeque<(Time, PeerId, RoundId, RoundMessage)>,
     doing: [bool; Activity::ALL.len()],
+    /// See [`Snapshot::outliers`].
+    outliers: (Epoch, Vec<PeerKey>),
     life: Life,
 }
 
@@ -139,6 +141,7 @@ impl Peer {
             lender: Lender::default(),
             strays: VecDeque::new(),
             doing: Default::default(),
+            outliers: Default::default(),
             life: Life::Running,
             replica,
             cx,
@@ -175,6 +178,7 @@ impl Peer {
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
             }
+            Event::Measured { job, length } => self.training.on_measured(job, length),
             Event::Computed(computed) => {
                 self.training.on_computed(&mut self.cx, &computed);
                 self.train();
@@ -377,6 +381,8 @@ impl Peer {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
             may_offer: may_train && mark.allows(epoch),
             outlook: round.outlook(self.cx.now),
+            share: round.share(),
+            seats: round.plan.roster.0.len(),
             upload: self.upload_time(round),
             backlog: round.backlog(&self.cx, &self.uplink),
         };
@@ -410,6 +416,7 @@ impl Peer {
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,
+            norms: self.training.norms(&self.cx, pace.is_some()),
             offers: self.training.offers(),
             uplink: &self.uplink,
         };

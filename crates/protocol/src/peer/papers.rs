@@ -170,6 +170,7 @@ impl Peer {
             && next.update.is_some()
         {
             round.conclude(&mut self.cx, ready);
+            self.outliers = (next.epoch, round.outliers().to_vec());
         }
         Ok(true)
     }

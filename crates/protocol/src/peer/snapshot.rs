@@ -7,7 +7,7 @@ use super::{Assurance, Life, Peer};
 use crate::anchor::{AnchorLog, Voter};
 use crate::branch::Rank;
 use crate::contribution::Unsound;
-use crate::ids::{BytesPerSecond, Epoch};
+use crate::ids::{BytesPerSecond, Epoch, PeerKey};
 use crate::note::Activity;
 use crate::rows::Seating;
 use crate::seal::Seal;
@@ -45,6 +45,8 @@ pub struct Snapshot {
     pub batches_dropped: u64,
     /// How many seals have counted a batch of another peer's that it had computed too.
     pub shared_epochs: u64,
+    /// The last epoch whose close it followed, and some of the peers whose gradients that left out as too large.
+    pub outliers: (Epoch, Vec<PeerKey>),
     /// What it is in the middle of.
     pub doing: Vec<Activity>,
     /// Whether it has been asked to leave.
@@ -135,6 +137,7 @@ impl Peer {
             refusals: self.training.refusals(),
             batches_dropped: self.training.batches_dropped,
             shared_epochs: self.training.shared_epochs,
+            outliers: self.outliers.clone(),
             doing: Activity::ALL
                 .into_iter()
                 .zip(self.doing)

@@ -11,9 +11,10 @@ use super::member::Status;
 use super::owner::Owner;
 use super::swarm_host::Deadline;
 use crate::context::{Context, work_patience};
-use crate::ids::Seat;
+use crate::ids::{PeerKey, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, Brief, Counts, GroupTally, Holding, RoundMessage, Tally};
+use crate::norms::MedianNorm;
 use crate::plan::{Key, Plan};
 use crate::progress::{Dated, FIRST_HORIZON};
 use crate::pulse::Pulse;
@@ -28,6 +29,8 @@ pub(super) struct Delegate {
     /// From the last brief.
     pub ask: Ask,
     pub layout: Option<Layout>,
+    pub median_norm: Option<MedianNorm>,
+    pub outliers: Vec<PeerKey>,
     /// The hosts that it has left for not closing the round.
     pub passed_over: Vec<Seat>,
     /// The host that says the round works and is about to close, and since when it has.
@@ -61,6 +64,8 @@ impl Delegate {
             owner: Owner::default(),
             ask: Ask::default(),
             layout: None,
+            median_norm: None,
+            outliers: Vec::new(),
             passed_over: Vec::new(),
             closing: None,
             deadline: Deadline::default(),
@@ -89,6 +94,7 @@ impl Delegate {
         self.closing = (is_near && brief.heads.is_some()).then_some((host, since));
         self.deadline.on_brief(now, brief.offered);
         self.follower.outlook = Dated::new(now, brief.outlook);
+        (self.median_norm, self.outliers) = (brief.median_norm, brief.outliers);
         (self.ask, self.layout, self.horizon) = (brief.ask, Some(brief.orders.layout), brief.horizon.get());
     }
 

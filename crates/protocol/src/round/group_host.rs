@@ -7,17 +7,20 @@ use swarmstep_tensor::{Hash, Stage};
 
 use super::allowance::Allowance;
 use super::hosting::{MAX_ENTRIES, Tenure, Told};
+use super::outliers::Outliers;
 use super::reducer::{REPORT_PATIENCE, Reducer};
 use super::swarm_host::Dropouts;
 use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
-use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
+use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, Samples, Seat};
 use crate::layout::Layout;
 use crate::message::{Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
+use crate::norms::MedianNorm;
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
 use crate::plan::Plan;
-use crate::progress::{Curve, Outlook};
+use crate::progress::{Curve, Outlook, Pace};
+use crate::quota::{self, Size};
 use crate::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::roster::Card;
 use crate::time::{Time, ms};
@@ -53,6 +56,8 @@ pub(super) struct Word<'a> {
     pub dropouts: Dropouts,
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
+    pub median_norm: Option<MedianNorm>,
+    pub outliers: &'a [PeerKey],
     pub working: Option<(Time, u32)>,
     pub mark: Epoch,
     pub copies: Option<(Epoch, u32)>,
@@ -69,8 +74,9 @@ pub(super) struct GroupHost {
     /// For their spans. An invitation has as many as one machine can offer.
     allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
     reducer: Reducer,
-    /// The offers that every owner has, but for those that are `excluded` because another group has them, or
-    /// for which the sum has no room.
+    outliers: Outliers,
+    /// The offers that every owner has, but for those that are `excluded` because they are outliers or another group has
+    /// them, or for which the sum has no room.
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
     /// For the named set, with its stamp.
@@ -88,6 +94,7 @@ impl GroupHost {
             samples: SampleSet::default(),
             allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
+            outliers: Outliers::default(),
             complete: Vec::new(),
             excluded: Vec::new(),
             receipt: None,
@@ -119,13 +126,19 @@ impl GroupHost {
         if let Some(seat) = seat {
             self.tenure.on_report(seat);
             self.reducer.on_holding(cx, from, seat, holding);
+            let mut norms = entry.norms.offered.iter().copied();
             offered.retain(|contribution| {
-                let id = contribution.id();
-                self.admit(cx, terms, from, id, contribution) && ids.insert(id)
+                let (id, norm) = (contribution.id(), norms.next().flatten());
+                let is_admitted = self.admit(cx, terms, from, id, contribution);
+                if let Some(norm) = norm.filter(|_| is_admitted) {
+                    self.outliers.enter(id, norm);
+                }
+                is_admitted && ids.insert(id)
             });
             offered.shrink_to_fit();
             entry.offered = offered;
         }
+        entry.norms.offered = Vec::new();
         let (done, stuck) = (check_in.sending_for.get().is_zero(), !check_in.entry.stuck_in_swarm.is_empty());
         let before = self.entries.remove(&from);
         let since = |holds: bool, at: Option<Time>| holds.then(|| at.unwrap_or(cx.now));
@@ -180,13 +193,16 @@ impl GroupHost {
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
         }
+        let seated = self.entries.values().filter(|entry| entry.seat.is_some());
+        self.outliers.judge(seated.filter_map(|entry| entry.check_in.entry.norms.usual), word.median_norm);
         self.reduce(cx, word.ask, word.dropouts.churn);
         self.notify(cx, plan, view, word);
     }
 
-    /// Names all that is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
+    /// Names what is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
     fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
         self.excluded.clone_from(&ask.exclude);
+        self.excluded.extend(self.outliers.contributions());
         let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
         let (mut samples, mut spans) = (Samples(0), 0);
         self.complete.clear();
@@ -202,9 +218,10 @@ impl GroupHost {
         let named = self.samples_in(self.named());
         let gap = NAMING_GAP + self.reducer.time_to_send(cx.charter.bytes(Stage::GroupSum));
         let is_recent = churn != Churn::Low && named > Samples(0) && cx.now - self.named_at < gap;
-        if named < ask.samples && named < self.samples_in(&self.complete) && !is_recent {
+        let wanted = ask.samples.min(cx.charter.target);
+        if named < wanted && named < self.samples_in(&self.complete) && !is_recent {
             self.named_at = cx.now;
-            self.reducer.name(Some(Set { inputs: self.complete.clone(), divisor: None }));
+            self.reducer.name(Some(Set { inputs: self.without_surplus(wanted), divisor: None }));
         }
         let set = self.reducer.set().map(Set::id);
         self.receipt.take_if(|(_, receipt)| receipt.vouchers.first().map(|voucher| voucher.set) != set);
@@ -216,6 +233,21 @@ impl GroupHost {
             let receipt = Receipt { contributions, vouchers };
             self.receipt = Some((receipt.stamp(), receipt));
         }
+    }
+
+    /// The complete contributions, less those that are not needed. Top-ups go first, and others as their ids fall.
+    fn without_surplus(&self, wanted: Samples) -> Vec<Hash> {
+        let describe = |&id: &Hash| {
+            let (peer, contribution) = &self.offers[&id];
+            let check_in = self.entries.get(peer).map(|entry| &entry.check_in);
+            let place = check_in.and_then(|it| it.entry.offered.iter().position(|offer| offer == contribution));
+            let batch = check_in.and_then(|it| it.pace).filter(|_| place == Some(0)).map_or(0, |pace| pace.batch);
+            (place, id, contribution.samples(), Samples(batch.into()))
+        };
+        let mut inputs: Vec<_> = self.complete.iter().map(describe).collect();
+        inputs.sort_unstable();
+        quota::trim(&mut inputs, wanted, |&(_, _, samples, batch)| Size { samples, batch });
+        self.complete.iter().copied().filter(|id| inputs.iter().any(|(_, kept, ..)| kept == id)).collect()
     }
 
     /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
@@ -300,6 +332,12 @@ impl GroupHost {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
         let strong = plan.strong_uplink(self.group);
+        let total_rate: f64 = self.entries.values().filter_map(|entry| self.pace_of(entry)).map(Pace::rate).sum();
+        let is_closing = matches!(word.outlook, Outlook::Closing | Outlook::Drafted);
+        let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
+        outliers.sort_unstable();
+        outliers.dedup();
+        let dealt = Some(word.ask.samples.min(cx.charter.target)).filter(|&wanted| wanted > Samples(0));
         for (&peer, entry) in &mut self.entries {
             let card = &entry.check_in.entry.card;
             let is_spare = card.contact.address.is_none() && card.uplink.0 >= strong;
@@ -310,15 +348,21 @@ impl GroupHost {
             if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
                 let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
                 let newcomers = if is_spare { newcomers.clone() } else { Vec::new() };
+                let mut outliers = outliers.clone();
+                outliers.sort_by_key(|key| *key != peer.key);
+                outliers.truncate(Notice::MAX_OUTLIERS);
+                let pace = entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms));
                 let notice = Notice {
                     view,
                     orders,
                     dropout: word.dropouts.recent(cx.now),
                     swarm_layout,
                     outlook: word.outlook,
+                    share: dealt.zip(pace).map(|(all, pace)| quota::share(all, pace.rate(), total_rate)),
                     working,
                     mark: word.mark,
                     copies: word.copies,
+                    outliers,
                     newcomers,
                 };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
@@ -330,6 +374,16 @@ impl GroupHost {
                 cx.send_in(plan.id, peer.into(), RoundMessage::Draft(manifest.clone()));
             }
         }
+    }
+
+    /// The pace on which the swarm can count.
+    fn pace_of(&self, entry: &Entry) -> Option<Pace> {
+        entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms))
+    }
+
+    fn outlying_peers(&self) -> Vec<PeerKey> {
+        let peers: BTreeSet<PeerKey> = self.outliers.contributions().map(|id| self.offers[&id].0.key).collect();
+        peers.into_iter().collect()
     }
 
     fn named(&self) -> &[Hash] {
@@ -346,12 +400,15 @@ impl GroupHost {
         let lagging = lagging.map(|entry| Lagging { lag: entry.lag, is_seated: entry.seated || entry.ready });
         let stuck: BTreeSet<Seat> = entries.clone().flat_map(|entry| entry.stuck_in_swarm.iter().copied()).collect();
         Counts {
-            offered: self.samples.count(),
+            offered: Samples(
+                self.samples.count().0 - self.samples_in(&Vec::from_iter(self.outliers.contributions())).0,
+            ),
             complete: self.samples_in(&self.complete),
             named: self.samples_in(self.named()),
             receipt: self.receipt.as_ref().map(|(id, _)| *id),
             lagging: Lagging::of(lagging),
             unfit: self.entries.values().filter(|it| !it.check_in.entry.ready).filter_map(|it| it.seat).collect(),
+            outliers: self.outlying_peers().into_iter().take(Notice::MAX_OUTLIERS).collect(),
             mark: entries.map(|entry| entry.mark).max().unwrap_or_default(),
             stuck: stuck.into_iter().take(MAX_COMPLAINTS).collect(),
         }
@@ -365,7 +422,7 @@ impl GroupHost {
 
     /// How many members can be forecast.
     pub fn paces(&self) -> usize {
-        self.entries.values().filter(|entry| entry.check_in.pace.is_some()).count()
+        self.entries.values().filter_map(|entry| self.pace_of(entry)).count()
     }
 
     /// The group's totals, without its roll and its receipt.
@@ -384,12 +441,13 @@ impl GroupHost {
         }
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
             let curve = if entry.has_cut { &mut extra } else { &mut first };
-            curve.extend(entry.check_in.pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
+            curve.extend(self.pace_of(entry).iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
         }
         GroupTally {
             counts: self.counts(),
             first: Curve::of(first),
             extra: Curve::of(extra),
+            median_norm: self.outliers.own_median,
             is_delivered: self.is_delivered(),
             roll: None,
             receipt: None,

@@ -9,8 +9,9 @@ use super::feeder::Feeder;
 use super::follower::Follower;
 use super::owner::Owner;
 use crate::context::Context;
-use crate::ids::{Epoch, Seat};
+use crate::ids::{Epoch, PeerKey, Samples, Seat};
 use crate::message::{CheckIn, Entry, Lag, Level, Notice, RoundMessage};
+use crate::norms::NormReport;
 use crate::plan::{Key, Plan};
 use crate::progress::{Dated, Outlook, Pace};
 use crate::roster::Card;
@@ -36,6 +37,7 @@ pub(crate) struct Status<'a> {
     pub owes_sum: bool,
     pub mark: Epoch,
     pub pace: Option<Pace>,
+    pub norms: NormReport,
     pub offers: &'a [Offer],
     pub uplink: &'a Uplink,
 }
@@ -58,6 +60,10 @@ pub(super) struct Member {
     cadence: Cadence<Option<Hash>, (Entry, bool, bool)>,
     /// Whether any host has answered in this round.
     pub matched: bool,
+    /// See [`Notice::share`].
+    pub share: Option<Samples>,
+    /// See [`Notice::outliers`].
+    pub outliers: Vec<PeerKey>,
     /// Sends this peer's contributions to the group's owners.
     pub contributions: Feeder,
     pub owner: Owner,
@@ -71,6 +77,8 @@ impl Member {
             follower: Follower::new(Key::Group(plan.home_of(cx.me.id)), cx.now),
             cadence: Cadence::default(),
             matched: false,
+            share: None,
+            outliers: Vec::new(),
             contributions: Feeder::new(plan.id, Level::Group),
             owner: Owner::default(),
             sums: Feeder::new(plan.id, Level::Swarm),
@@ -84,6 +92,8 @@ impl Member {
 
     pub fn on_notice(&mut self, now: Time, seat: Option<Seat>, notice: &Notice) {
         self.matched = true;
+        self.share = notice.share.or(self.share);
+        self.outliers = notice.outliers.iter().copied().take(Notice::MAX_OUTLIERS).collect();
         self.follower.outlook = Dated::new(now, notice.outlook);
         self.owner.obey(seat, &notice.orders);
         self.contributions.set_layout(now, &notice.orders.layout);
@@ -113,6 +123,7 @@ impl Member {
             may_own: status.may_own() && !self.owner.is_relieved(),
             mark: status.mark,
             offered: offers.iter().map(|offer| offer.contribution.clone()).collect(),
+            norms: status.norms.clone(),
             holding: self.owner.holding(),
             stuck_in_group: stuck(&self.contributions),
             stuck_in_swarm: stuck(&self.sums),

@@ -21,6 +21,7 @@ mod hosting;
 mod member;
 #[cfg(test)]
 mod models;
+mod outliers;
 mod owner;
 mod paxos;
 mod reducer;
@@ -43,7 +44,7 @@ use self::member::Member;
 pub(crate) use self::member::Status;
 use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
 use crate::context::Context;
-use crate::ids::{Contact, Epoch, Samples, Seat};
+use crate::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::message::{Lag, Turnout};
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
@@ -168,6 +169,7 @@ impl Round {
         let is_same_epoch = left.parent.hash() == self.parent.hash();
         let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
         let had_uploads = left.member.contributions.has_started()
+            || left.member.owner.has_parts()
             || left.swarm_host.as_ref().is_some_and(|host| host.offered() > Samples(0));
         let was_restarted = had_uploads && cx.now - left.alive_at() < LIVELY_FOR;
         let restarts = if is_same_epoch { left.past.restarts + u32::from(was_restarted) } else { 0 };
@@ -205,6 +207,16 @@ impl Round {
 
     pub fn outlook(&self, now: Time) -> Outlook {
         self.member.follower.outlook.at(now)
+    }
+
+    /// See [`Notice::share`](crate::message::Notice::share).
+    pub fn share(&self) -> Option<Samples> {
+        self.member.share
+    }
+
+    /// See [`Notice::outliers`](crate::message::Notice::outliers).
+    pub fn outliers(&self) -> &[PeerKey] {
+        &self.member.outliers
     }
 
     /// How long this peer's own parts will keep its uplink busy.
@@ -254,6 +266,8 @@ impl Round {
             dropouts: self.past.dropouts,
             swarm_layout: delegate.layout.as_ref(),
             outlook,
+            median_norm: delegate.median_norm,
+            outliers: &delegate.outliers,
             working: self.working,
             mark: self.mark,
             copies: self.copies,

@@ -18,7 +18,8 @@ fn forecast(first: &[(u64, u64)], extra: &[(u64, u64)]) -> Outlook {
 }
 
 fn due(within_ms: u64, top_up: bool) -> Outlook {
-    Outlook::Due { within: ms(within_ms).into(), top_up }
+    // The forecasts here aim at 103 samples, of which first contributions bring 90.
+    Outlook::Due { within: ms(within_ms).into(), top_up: top_up.then_some(Samples(13)) }
 }
 
 fn pace(samples: u64, batch: u32, [period, next_in, upload]: [Duration; 3]) -> Pace {

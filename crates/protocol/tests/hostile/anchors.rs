@@ -244,7 +244,9 @@ impl Trainer for Stuck {
 fn an_anchor_that_arrives_a_minute_late_backs_nobody_though_its_round_is_still_open() {
     let mut swarm = settled(0);
     let run = |swarm: &mut Swarm, seconds| swarm.run(Duration::from_secs(seconds), |_| false, |_, _| {});
-    let is_anchoring = |letter: &Letter| kind(&letter.message).starts_with("Anchoring");
+    // Peers that hear nothing of each other's votes try a detour, which would carry the anchors too.
+    let is_anchoring =
+        |letter: &Letter| ["Anchoring", "Envelope"].iter().any(|it| kind(&letter.message).starts_with(it));
     (0..PEERS).for_each(|index| swarm.set_trainer(index, Stuck));
     run(&mut swarm, 10);
     assert!(swarm.peer(VICTIM).snapshot().assurance.has_quorum);

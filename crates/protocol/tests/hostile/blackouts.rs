@@ -283,11 +283,18 @@ fn so_they_are_if_the_quorum_needs_the_sleepers_vote() {
     assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
 }
 
-/// In this play a later head is anchored just before the blackout, and its update is lost too.
 #[test]
 #[should_panic(expected = "known issue LATE 15")]
 fn so_they_are_if_the_last_two_anchored_updates_are_lost() {
-    let waited = wait_beside_a_sleeper(200, |_| {});
+    let waited = wait_beside_a_sleeper(200, |swarm| {
+        let head = swarm.peer(0).anchors().newest().head;
+        let lost: Vec<_> =
+            swarm.history.values().filter(|it| it.closed + 1 >= head.closed).map(|it| it.hash()).collect();
+        for index in 0..SLEEPER {
+            swarm.disk(index).updates.retain(|seal, _| !lost.contains(seal));
+            swarm.disk(index).states.retain(|seal, _| !lost.contains(seal));
+        }
+    });
     assert!(waited < Duration::from_secs(60), "known issue LATE 15: nobody is away, and all waited {waited:?}");
 }
 

@@ -31,7 +31,7 @@ fn overruled(seed: u64) -> (Swarm, Seal) {
     assert!(swarm.run(RECOVERY, |swarm| closed(swarm, LONER) > closed(swarm, 0) + 20, |_, _| {}));
     let saved = swarm.history[&swarm.peer(0).anchors().saved().expect("it is settled").rank.seal].clone();
     assert!(!descends(&swarm, &swarm.peer(LONER).snapshot().tip, &saved));
-    for (from, to) in [(1, 0), (0, LONER)] {
+    for (from, to) in [(1, 0), (0, 1), (0, LONER)] {
         swarm.inject(Letter { from, to, message: Message::order(order.clone()), payload: None });
     }
     wait(&mut swarm, Duration::from_secs(1));

@@ -299,11 +299,10 @@ fn the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends() {
     assert!(seals(&mut swarm, 3, RECOVERY), "known issue HANG 2: only a dialable peer can decide");
 }
 
-#[test]
-#[should_panic(expected = "known issue HOLE 10")]
-fn a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
+/// Whether epochs close beside a host that tells the others that there is no forecast, and that all is well.
+fn closes_beside_a_host_with_no_forecast(seed: u64) -> bool {
     const LIAR: usize = 6;
-    let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
+    let mut swarm = crowd(seed, charter(), LIAR + 1, ms(200));
     let lie = |brief: &mut Value| {
         (brief["outlook"], brief["heads"], brief["ask"]["samples"]) = (json!("Unknown"), json!(LIAR + 1), json!(0));
     };
@@ -316,5 +315,11 @@ fn a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
         Some(kind) if kind != "Papers" => edited(&sent, "", |message| inflate(message, &json!(id(LIAR)))),
         _ => Some(sent),
     });
-    assert!(seals(&mut swarm, 30, 2 * RECOVERY), "known issue HOLE 10: only the host has the swarm's totals");
+    seals(&mut swarm, 30, 2 * RECOVERY)
+}
+
+#[test]
+#[should_panic(expected = "known issue HOLE 10")]
+fn a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
+    assert!((0..20).all(closes_beside_a_host_with_no_forecast), "known issue HOLE 10: only the host has the totals");
 }

@@ -98,8 +98,8 @@ impl Entries {
         }
     }
 
-    /// Tells the groups to sum what they have: at first all of them, and later as few as can make up the `target`,
-    /// since summing again costs a group time.
+    /// Tells the groups how much of the `target` to sum: at first all of them, by what they have, and later as few as can
+    /// make it up, since summing again costs a group time.
     pub fn ask_for_sums(&mut self, target: Samples) {
         let groups = self.0.values_mut().filter_map(|entry| Some((&entry.group.as_ref()?.counts, &mut entry.ask)));
         let mut groups: Vec<(&Counts, &mut Ask)> = groups.collect();
@@ -108,10 +108,15 @@ impl Entries {
         let gain = |counts: &Counts, ask: &Ask| Samples(counts.complete.0.saturating_sub(pledge(counts, ask).0));
         groups.sort_by_key(|(counts, ask)| std::cmp::Reverse(gain(counts, ask)));
         let first_time = pledged == Samples(0);
+        let complete: Samples = groups.iter().map(|(counts, _)| counts.complete).sum();
         for (counts, ask) in groups {
-            if first_time || pledged < target {
-                pledged += gain(counts, ask);
-                ask.samples = counts.complete;
+            if first_time {
+                let part = (u128::from(counts.complete.0) * u128::from(target.0)).div_ceil(complete.0.max(1).into());
+                ask.samples = counts.complete.min(Samples(part as u64));
+            } else if pledged < target {
+                let more = gain(counts, ask).min(Samples(target.0 - pledged.0));
+                pledged += more;
+                ask.samples = pledge(counts, ask) + more;
             }
         }
     }

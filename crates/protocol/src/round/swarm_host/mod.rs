@@ -42,7 +42,8 @@ use super::follower::HEARTBEAT;
 use super::hosting::{MAX_ENTRIES, Tenure};
 use crate::context::{Context, SILENCE};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
-use crate::message::{Brief, Churn, GroupTally, RoundMessage, Tally, View};
+use crate::message::{Brief, Churn, GroupTally, Notice, RoundMessage, Tally, View};
+use crate::norms::MedianNorm;
 use crate::note::{Hold, Note, Refusal, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -264,6 +265,9 @@ impl SwarmHost {
         let dropout = self.dropouts.recent(cx.now);
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
         let mark = self.mark(cx.anchors.newest().epoch_limit());
+        let median_norm = MedianNorm::of(self.entries.groups().filter_map(|group| group.median_norm));
+        let outliers = self.entries.counts().flat_map(|counts| &counts.outliers).take(Notice::MAX_OUTLIERS);
+        let outliers: Vec<_> = outliers.copied().collect();
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
@@ -271,8 +275,21 @@ impl SwarmHost {
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
                 let senders = self.sum.senders(entry.seat);
                 let ask = entry.ask.clone();
-                let brief =
-                    Brief { view, orders, senders, ask, outlook, horizon, dropout, offered, heads, mark, copies };
+                let brief = Brief {
+                    view,
+                    orders,
+                    senders,
+                    ask,
+                    outlook,
+                    median_norm,
+                    outliers: outliers.clone(),
+                    horizon,
+                    dropout,
+                    offered,
+                    heads,
+                    mark,
+                    copies,
+                };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
@@ -424,6 +441,7 @@ fn is_well_formed(group: &GroupTally) -> bool {
         && group.first.is_well_formed()
         && group.extra.is_well_formed()
         && group.counts.stuck.len() <= MAX_ENTRIES
+        && group.counts.outliers.len() <= Notice::MAX_OUTLIERS
         && group.counts.unfit.len() <= MAX_ENTRIES
 }
 

@@ -7,11 +7,12 @@ use swarmstep_tensor::Hash;
 
 use super::receipts::{Filed, Receipts};
 use crate::context::{Context, SILENCE};
-use crate::contribution::SampleSet;
-use crate::ids::Seat;
+use crate::contribution::{Contribution, SampleSet};
+use crate::ids::{Samples, Seat};
 use crate::layout::Layout;
 use crate::payload::Manifest;
 use crate::plan::Plan;
+use crate::quota::{self, Size};
 use crate::receipt::Set;
 use crate::round::reducer::{REPORT_PATIENCE, Reducer};
 use crate::seal::Update;
@@ -130,8 +131,12 @@ impl Sum {
             let contributions = &filed.receipt.contributions;
             samples.has_room_for(contributions, cx.charter.target) && samples.insert_all(contributions)
         };
-        let disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
+        let mut disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
         if samples.count() >= cx.charter.target {
+            quota::trim(&mut disjoint, cx.charter.target, |filed| Size {
+                samples: filed.receipt.contributions.iter().map(Contribution::samples).sum(),
+                batch: Samples(0),
+            });
             self.named = disjoint;
             self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|it| &it.receipt.contributions[..]))));
             self.reducer.fix();

@@ -34,7 +34,8 @@ fn host_after(passes: Arc<dyn Passes>, fill: impl Fn(u32, &mut Tally)) -> SwarmH
     let terms = Terms { epoch: Epoch(1), bases: &[Hash([1; 32])], chunks: CHUNKS, verifier: VERIFIER };
     for index in 0..MACHINES {
         let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
-        let group = GroupTally { counts, first, extra, is_delivered: false, roll: None, receipt: None };
+        let group =
+            GroupTally { counts, first, extra, median_norm: None, is_delivered: false, roll: None, receipt: None };
         let mut tally = Tally { card: card(index, true, 1000), may_own: true, holding: None, group: Some(group) };
         fill(index, &mut tally);
         host.on_tally(&mut cx, &plan, Seat(index), terms, peer(index), tally);
@@ -91,7 +92,7 @@ fn a_seal_waits_for_the_members_of_a_host_that_has_stepped_down_until_they_have_
         let group = heads.map(|heads| {
             let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
             let roll = Some((0..heads).map(|at| (card(at, at < 2, 1000), true)).collect());
-            GroupTally { counts, first, extra, is_delivered: false, roll, receipt: None }
+            GroupTally { counts, first, extra, median_norm: None, is_delivered: false, roll, receipt: None }
         });
         let tally = Tally { card: card(index, true, 1000), may_own: true, holding: None, group };
         host.on_tally(&mut cx, &plan, seat(index), terms, peer(index), tally);

@@ -1,0 +1,68 @@
+//! Trainers that could compute many epochs in the time that one takes to close: epochs stay near the target.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{Charter, Computed, Epoch, Peer, Samples, Seal, Staleness};
+
+use crate::swarm::{Swarm, Trainer, charter, id};
+
+const BATCH: u32 = 2;
+const TARGET: u64 = 600;
+const EPOCHS: u64 = 12;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Takes so many milliseconds for each batch.
+struct Quick(u64);
+
+impl Trainer for Quick {
+    fn compute(&mut self, _: &Peer, _: Epoch, first_sample: u64) -> (Duration, Computed) {
+        (Duration::from_millis(self.0), Computed::consecutive(first_sample, BATCH))
+    }
+}
+
+fn swarm(staleness: Staleness, periods_ms: &[u64]) -> Swarm {
+    let charter = Charter { target: Samples(TARGET), staleness, ..charter() };
+    Swarm::of(1, charter, periods_ms.len(), |index| Box::new(Quick(periods_ms[index])))
+}
+
+fn samples(seal: &Seal, of_peer: Option<usize>) -> u64 {
+    let contributions = seal.update.iter().flat_map(|update| update.contributions());
+    contributions.filter(|it| of_peer.is_none_or(|peer| it.contributor == id(peer).key)).map(|it| it.samples().0).sum()
+}
+
+fn assert_near_the_target(swarm: &Swarm, peers: usize, case: &str) {
+    let sizes: Vec<u64> = swarm.seals.values().map(|seal| samples(seal, None)).collect();
+    let most = TARGET + TARGET / 10 + peers as u64 * u64::from(BATCH);
+    assert!(sizes.iter().all(|&size| size <= most), "{case}: {sizes:?}");
+}
+
+#[test]
+fn every_epoch_is_at_most_a_tenth_and_a_batch_for_each_peer_over_the_target() {
+    let cases: [&[u64]; 8] =
+        [&[1], &[1, 1], &[1; 4], &[1, 3, 9], &[1, 400, 400, 400], &[12, 12, 20, 30], &[2; 20], &[5; 70]];
+    for (periods, staleness) in cases.into_iter().flat_map(|case| [(case, Staleness::Zero), (case, Staleness::One)]) {
+        let mut swarm = swarm(staleness, periods);
+        assert!(swarm.closes(EPOCHS, PATIENCE));
+        assert_near_the_target(&swarm, periods.len(), &format!("{periods:?} at {staleness:?}"));
+    }
+}
+
+#[test]
+fn epochs_stay_near_the_target_while_a_trainer_freezes_and_after_it_wakes() {
+    for frozen in 0..5 {
+        let mut swarm = swarm(Staleness::One, &[1, 2, 2, 4, 8]);
+        assert!(swarm.closes(5, PATIENCE));
+        swarm.freeze(frozen, Duration::from_secs(8));
+        assert!(swarm.closes(100, PATIENCE));
+        assert_near_the_target(&swarm, 5, &format!("peer {frozen} froze"));
+    }
+}
+
+#[test]
+fn trainers_share_the_epochs_by_their_speeds() {
+    let mut swarm = swarm(Staleness::One, &[1, 2, 2]);
+    assert!(swarm.closes(EPOCHS, PATIENCE));
+    let last = swarm.seals.values().last().unwrap();
+    let quarters = [0, 1, 2].map(|peer| (4.0 * samples(last, Some(peer)) as f64 / TARGET as f64).round());
+    assert_eq!(quarters, [2.0, 1.0, 1.0]);
+}
