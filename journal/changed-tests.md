@@ -485,3 +485,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | The newcomer in `unanchored.rs` must tell the last epoch as unbacked and say that the run is at its limit, where it had to tell none (the same commit) | The running voter of three knows all that was saved | It demands the exact seal. All assertions on the limit and on going on are unchanged |
 | The checker excuses an unbacked first answer below the saved checkpoint as `confirmed_unaware`, if two of its confirmers were on old disks or none is named by the organiser's last warrant or order (the same commit) | Seven of twelve on snapshots cannot be told from seven that return in the morning, who must train | **Looser.** `those_who_resigned_anchor_nothing_…` needs it. With one old disk it is still a violation, which `voters_who_meet_every_quorum_only_with_one_old_disk_tell_no_epoch` plays |
 | The checker blames voters for quitting without a handover only if three others have run since the last anchor (the same commit) | It took voters who had quit too, and come back, for ones who had stayed. Such peers did not train before, so it never showed | Unchanged for every swarm that it judged before, unless one of the three has restarted |
+| `an_anchor_that_arrives_a_minute_late...` also drops relayed envelopes (Keep epochs near their target) | Yes: a detour could carry the anchors past its cut, and its own precondition then failed | Yes: the same times, seed and assertions |
+| `so_they_are_if_the_last_two_anchored_updates_are_lost` deletes those two updates itself (the same) | Yes: it lost them only by the luck of one seed | Yes: still an expected failure, with the same seed and limit |
+| `a_host_that_says_for_ever_that_the_close_is_far_off...` plays 20 seeds (the same) | Yes: in some plays the liar's honest code resigns its key | Yes: still an expected failure, and seed 0 is among them |
+| `recoveries.rs` gives the order to peer 1 too (the same) | Yes: peer 0 does not send it back to its sender at once, and the set-up gave that one second | Yes: only the set-up changes |
