@@ -337,7 +337,9 @@ impl GroupHost {
         let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
         outliers.sort_unstable();
         outliers.dedup();
-        let dealt = Some(word.ask.samples.min(cx.charter.target)).filter(|&wanted| wanted > Samples(0));
+        // Shares that were dealt before all had checked in would be too large.
+        let has_all = self.seated() >= plan.groups[self.group as usize].seats.len() || !self.tenure.is_early(cx);
+        let dealt = Some(word.ask.samples.min(cx.charter.target)).filter(|&wanted| has_all && wanted > Samples(0));
         for (&peer, entry) in &mut self.entries {
             let card = &entry.check_in.entry.card;
             let is_spare = card.contact.address.is_none() && card.uplink.0 >= strong;
