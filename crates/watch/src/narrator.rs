@@ -62,10 +62,15 @@ impl Narrator {
         lines.extend(self.forecast(status));
         self.warned.retain(|_, at| now - *at < WARNING_GAP);
         // The node itself logs these as they happen.
-        let lasting = status
-            .warnings
-            .iter()
-            .filter(|warning| !matches!(warning, Warning::Discarded { .. } | Warning::SameBatches));
+        let lasting = status.warnings.iter().filter(|warning| {
+            !matches!(
+                warning,
+                Warning::Discarded { .. }
+                    | Warning::SameBatches
+                    | Warning::OutlyingGradients
+                    | Warning::MemberLeftOut { .. }
+            )
+        });
         let new = lasting.filter(|warning| self.warned.insert(discriminant(warning), now).is_none());
         lines.extend(new.map(|warning| format!("Warning: {warning}.")));
         lines

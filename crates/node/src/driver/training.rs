@@ -70,7 +70,9 @@ pub(super) fn spawn<T: Trainer>(
         Task::Gather(job, pile, contribution) => {
             let chunks = match piles.remove(&pile).map(Gradient::into_chunks) {
                 Some(chunks) if charter.model.fits_gradient(&chunks) => {
-                    Ok(encode(&charter, &counters, &contribution, chunks))
+                    let (chunks, length) = encode(&charter, &counters, &contribution, chunks);
+                    reports.send(Ok(Event::Measured { job, length }));
+                    Ok(chunks)
                 }
                 Some(_) => Err(GatherError::Shape),
                 None => Err(GatherError::Empty),
@@ -80,14 +82,26 @@ pub(super) fn spawn<T: Trainer>(
     })
 }
 
-/// Frees each chunk as it goes. One that is unsound stays as it is, for the protocol to refuse.
-fn encode(charter: &Charter, counters: &Counters, contribution: &Contribution, chunks: Vec<Chunk>) -> Vec<Payload> {
+/// Gives the chunks and the gradient's Euclidean length, and frees each chunk as it goes. One that is unsound stays as it
+/// is, for the protocol to refuse.
+fn encode(
+    charter: &Charter,
+    counters: &Counters,
+    contribution: &Contribution,
+    chunks: Vec<Chunk>,
+) -> (Vec<Payload>, f32) {
     let limit = charter.limit_for(contribution.amount());
-    cores::map(&charter.model, chunks, |index, chunk| {
+    let encoded = cores::map(&charter.model, chunks, |index, chunk| {
         let seed = Charter::codec_seed(contribution.epoch, index);
-        counters.charge(Labour::Encode, || match chunk.peak() <= limit {
-            true => measured(charter.codec_of(index).encode(&chunk, &charter.model.row_starts(index), seed)),
-            false => measured(chunk),
+        counters.charge(Labour::Encode, || {
+            let squared_norm = charter.model.squared_norm(index, &chunk);
+            let payload = match chunk.peak() <= limit {
+                true => measured(charter.codec_of(index).encode(&chunk, &charter.model.row_starts(index), seed)),
+                false => measured(chunk),
+            };
+            (payload, squared_norm)
         })
-    })
+    });
+    let (chunks, squared_norms): (Vec<Payload>, Vec<f64>) = encoded.into_iter().unzip();
+    (chunks, squared_norms.into_iter().sum::<f64>().sqrt() as f32)
 }

@@ -7,6 +7,7 @@
 mod backing;
 mod board;
 mod ledger;
+mod outliers;
 mod report;
 mod rhythm;
 mod slow_link;

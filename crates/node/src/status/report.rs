@@ -3,6 +3,7 @@
 use std::fmt;
 use std::net::SocketAddr;
 
+use arrayvec::ArrayString;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::SealName;
@@ -221,6 +222,15 @@ pub enum Warning {
         /// If so, they are over the charter's limit.
         are_finite: bool,
     },
+    /// A short while ago its gradient was left out, for being far larger than the other trainers'.
+    OutlyingGradients,
+    /// The same happened to another member.
+    MemberLeftOut {
+        /// Their name, or their peer's key if this peer has yet to learn it.
+        name: ArrayString<64>,
+        /// To how many more it happened in that epoch, at least.
+        others: u32,
+    },
     /// A short while ago another peer computed identical gradients.
     SameBatches,
     /// No epoch has closed for a long time.
@@ -297,6 +307,16 @@ impl fmt::Display for Warning {
             Self::UnsoundGradients { are_finite: true } => f.write_str(
                 "your batches are being dropped, as their gradients are over the run's gradient_limit: check that the \
                  loss is a mean and is not scaled, or clip them",
+            ),
+            Self::OutlyingGradients => f.write_str(
+                "your samples were left out, as their gradient was over ten times the other trainers': if that goes on, \
+                 check the graphics card, and that the loss and the data are the run's",
+            ),
+            Self::MemberLeftOut { name, others } => write!(
+                f,
+                "the samples of {name}{} were left out, as their gradient was over ten times the other trainers': if \
+                 that goes on, that machine or its training loop is faulty",
+                if others == 0 { String::new() } else { format!(" and {others} more") },
             ),
             Self::SameBatches => f.write_str(
                 "another peer computed identical gradients, so both train on the same rows, and only one's work \

@@ -14,6 +14,7 @@ use tracing::warn;
 
 use super::board::{Board, Present};
 use super::ledger::Ledger;
+use super::outliers::Outliers;
 use super::report::{CatchUp, Phase, Progress, Traffic, Warning};
 use super::rhythm::Rhythm;
 use super::slow_link::{Judge, Look};
@@ -99,6 +100,7 @@ pub(crate) struct Watcher {
     usage_failed: Arc<AtomicBool>,
     account: Account,
     rhythm: Rhythm,
+    outliers: Outliers,
     stalls: Stalls,
     waits: Waits,
     judge: Option<Judge>,
@@ -144,6 +146,7 @@ impl Watcher {
             usage_due: Time::default(),
             usage_failed: Arc::default(),
             rhythm: Rhythm::default(),
+            outliers: Outliers::default(),
             stalls: Stalls::new(charter.checkpoint_every),
             judge: settings.slow_link_patience.map(|patience| Judge::new(patience, charter.bytes(Stage::Update))),
             download_chunks: 0,
@@ -162,7 +165,9 @@ impl Watcher {
     /// Takes the next seal of the peer's history.
     pub(crate) fn enter(&mut self, now: Time, peer: &Peer, seal: &Seal, admission: &Admission) {
         if self.settings.keeps_status {
-            self.rhythm.look(now, &peer.snapshot(), self.me, self.meter.moved_bytes());
+            let snapshot = peer.snapshot();
+            self.rhythm.look(now, &snapshot, self.me, self.meter.moved_bytes());
+            self.outliers.look(now, self.me, &snapshot.outliers, |key| Some(admission.volunteer_of(key)?.name));
             let ledger = Arc::make_mut(&mut self.ledger);
             ledger.enter(seal, self.rhythm.duration_of(seal.hash()));
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
@@ -312,6 +317,10 @@ impl Watcher {
                 .rhythm
                 .uncounted(peer.uplink, self.contribution_bytes)
                 .filter(|_| self.settings.trains && !peer.cannot_mark && rows.is_none()),
+        };
+        let trainers = match self.outliers.warning(now) {
+            own @ Some(Warning::OutlyingGradients) => own,
+            anothers => trainers.or(anothers),
         };
         let mark = peer.cannot_mark.then_some(Warning::CannotMark);
         if peer.has_conflict && self.conflict_at.is_none() {

@@ -39,6 +39,8 @@ struct Entry {
     at: Time,
     /// Whether it has offered anything, even if that was refused. It then offers more only when asked to top up.
     has_cut: bool,
+    /// Samples a second, by its last pace in this round. A peer has no pace once it has cut its last contribution.
+    rate: Option<f64>,
     /// Since when it has said that all it offered is uploaded.
     sent_at: Option<Time>,
     /// Since when it has said so of each contribution. A top-up does not start this again.
@@ -152,9 +154,12 @@ impl GroupHost {
         let is_resending = !done && taken_at.len() >= ids.len();
         taken_at.retain(|id, at| !is_resending && ids.contains(id) && *at > self.reducer.dealt_at());
         ids.into_iter().filter(|_| done).for_each(|id| _ = taken_at.entry(id).or_insert(cx.now));
+        let rate = check_in.pace.map(Pace::rate).or(before.as_ref().and_then(|entry| entry.rate));
         let told = before.map(|entry| entry.told).unwrap_or_default();
-        self.entries
-            .insert(from, Entry { check_in, seat, at: cx.now, has_cut, sent_at, taken_at, fed_at, stuck_at, told });
+        self.entries.insert(
+            from,
+            Entry { check_in, seat, at: cx.now, has_cut, rate, sent_at, taken_at, fed_at, stuck_at, told },
+        );
     }
 
     /// Whether a contribution may count here.
@@ -332,7 +337,8 @@ impl GroupHost {
     fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
         let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
         let strong = plan.strong_uplink(self.group);
-        let total_rate: f64 = self.entries.values().filter_map(|entry| self.pace_of(entry)).map(Pace::rate).sum();
+        let rate = |entry: &Entry| entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms));
+        let total_rate: f64 = self.entries.values().filter_map(rate).sum();
         let is_closing = matches!(word.outlook, Outlook::Closing | Outlook::Drafted);
         let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
         outliers.sort_unstable();
@@ -353,14 +359,13 @@ impl GroupHost {
                 let mut outliers = outliers.clone();
                 outliers.sort_by_key(|key| *key != peer.key);
                 outliers.truncate(Notice::MAX_OUTLIERS);
-                let pace = entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms));
                 let notice = Notice {
                     view,
                     orders,
                     dropout: word.dropouts.recent(cx.now),
                     swarm_layout,
                     outlook: word.outlook,
-                    share: dealt.zip(pace).map(|(all, pace)| quota::share(all, pace.rate(), total_rate)),
+                    share: dealt.zip(rate(entry)).map(|(all, rate)| quota::share(all, rate, total_rate)),
                     working,
                     mark: word.mark,
                     copies: word.copies,
