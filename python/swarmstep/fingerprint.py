@@ -4,12 +4,15 @@ It has a root of the rows' hashes for each shard. Data that does not match may s
 or under another folder, so it also has a summary of each part. It says nothing of any single row.
 """
 
+import base64
 import dataclasses
 import json
 import os
 import warnings
 from collections.abc import Callable, Iterator, Sized
 from typing import Any
+
+import numpy as np
 
 from .data import old_fingerprint, paths, summary
 from .data.plain import ADVICE, TEXT, NotPlainError, Reader, is_only_a_length
@@ -43,7 +46,24 @@ def save_fingerprint(data: Sized, path: str | os.PathLike[str]) -> None:
     except NotPlainError as error:
         raise DataSetError(f"{error}: give this function and sampler() {ADVICE}") from None
     with open(path, "w", encoding="utf-8") as file:
-        json.dump(noted, file)
+        file.write(_serialise(noted))
+
+
+def _serialise(noted: dict[str, Any]) -> str:
+    """As in the first format, `parts` has each part's sketch in base64. That is empty unless the part has floats."""
+    sums = {name: it.get("sketch", {}).pop("sums", []) for name, it in noted["parts"].items()}
+    sketches = {name: base64.b64encode(np.array(it, "<u8").tobytes()).decode() for name, it in sums.items()}
+    return json.dumps(noted | {"parts": sketches, "summaries": noted["parts"]})
+
+
+def parse(fingerprint: str) -> dict[str, Any]:
+    """A fingerprint of either format, as `compare` or the first format's check takes it."""
+    noted: dict[str, Any] = json.loads(fingerprint)
+    for name, part in noted.pop("summaries", {}).items():
+        if "sketch" in part:
+            part["sketch"]["sums"] = np.frombuffer(base64.b64decode(noted["parts"][name]), "<u8").tolist()
+        noted["parts"][name] = part
+    return noted
 
 
 def _is_fingerprint(path: str | os.PathLike[str]) -> bool:
@@ -62,13 +82,16 @@ def _too_alike() -> DataSetError:
 
 
 def _describe(data: Sized, reader: Reader) -> dict[str, Any]:
-    sample, whole = Sample(data, reader), Root()
+    sample, whole = Sample(data, Reader(splits_rows=reader.splits_rows)), Root()
     texts = {name: sample.texts(name) for name in sample.parts}
     parts = {
         name: Part(sample.sketch(name), paths.without_shared_folders(it) if paths.look_like_paths(it) else [])
         for name, it in texts.items()
     }
     shards = summary.summarise(data, reader, parts, whole.add)
+    # A key that few rows have is their content, and no name of a part.
+    if reader.splits_rows and min(reader.rows_with.values(), default=len(data)) < summary.fewest_changes(len(data)):
+        raise summary.TooManyPartsError
     for message in _unread(reader):
         warnings.warn(message, stacklevel=3)
     if not whole.is_varied:
@@ -84,7 +107,12 @@ def _describe(data: Sized, reader: Reader) -> dict[str, Any]:
                 roots = sorted({part.root.under(it) for it in parts[key].roots if it.is_varied})
                 described[name]["under"] = {"part": key, "roots": roots}
     noted = {"format": FORMAT, "rows": len(data), "splits_rows": reader.splits_rows, "parts": described}
-    return noted | {"shards": [it.text for it in shards], "in_any_order": whole.in_any_order, "unread": _unread(reader)}
+    return noted | {"shards": _published(shards, whole), "in_any_order": whole.in_any_order, "unread": _unread(reader)}
+
+
+def _published(shards: list[Root], whole: Root) -> list[str]:
+    """A shard that hardly varies, as in sorted data, could be guessed. It can be checked only with all the others."""
+    return [it.text if it.is_varied else it.under(whole) for it in shards]
 
 
 def _unread(reader: Reader) -> list[str]:
@@ -96,7 +124,7 @@ def check(fingerprint: str | None, data: Sized) -> None:
     """Raises `DataSetError` if `data` is not the run's, and warns if it may not be."""
     if fingerprint is None or is_only_a_length(data):
         return
-    noted = json.loads(fingerprint)
+    noted = parse(fingerprint)
     if noted["format"] == old_fingerprint.FORMAT:
         return old_fingerprint.check(noted, data)
     try:
@@ -133,8 +161,8 @@ def compare(noted: dict[str, Any], data: Sized, keep: Callable[[Hashes], object]
         return Verdict(f"the data set has {len(data)} rows, and the run's has {noted['rows']}: {SAME_ORDER}")
     parts, whole, doubts = {name: Part() for name in runs}, Root(), list(noted["unread"])
     shards = summary.summarise(data, Reader(runs, noted["splits_rows"]), parts, whole.add, keep)
-    places = zip(summary.shards(len(data)), shards, noted["shards"], strict=True)
-    if not (wrong := [rows for rows, ours, theirs in places if ours.text != theirs]):
+    places = zip(summary.shards(len(data)), _published(shards, whole), noted["shards"], strict=True)
+    if not (wrong := [rows for rows, ours, theirs in places if ours != theirs]):
         return Verdict(doubts=doubts)
     parts = {name: it for name, it in parts.items() if it.is_filled}
     if not parts:

@@ -74,6 +74,16 @@ def test_a_hugging_face_data_set_is_drawn_from_and_a_shuffled_one_is_not(office)
             train(optimizer, DataLoader(shuffled, batch_sampler=optimizer.sampler(checked, 4)))
 
 
+@pytest.mark.parametrize("organiser_gives_the_column", [True, False])
+def test_one_side_may_give_a_table_and_the_other_its_column(office, organiser_gives_the_column):
+    table = datasets.Dataset.from_dict({"ids": TOKENS.tolist()})
+    begin(office, table["ids"] if organiser_gives_the_column else table)
+    peer, ours = office.first(), table.add_column("label", SHUFFLED) if organiser_gives_the_column else TOKENS
+    peer.draw(4, data=ours)
+    with pytest.raises(swarmstep.DataSetError, match="another order"):
+        peer.draw(4, data=Subset(ours, SHUFFLED))
+
+
 class Holder(Dataset):
     """It counts its reads."""
 
@@ -220,9 +230,12 @@ def test_the_longest_digest_fits_the_wire_and_reaches_another_peer(office):
         ("ann", "ben:wrong cat:wrong", "ben cat"),
         ("ann", "ben:wrong cat:wrong dan:same", ""),
         ("ann", "ann:wrong ben:wrong", ""),
-        ("ann", "organiser:wrong ben:same cat:same", "organiser"),
-        ("ann", "organiser:same ben:wrong cat:wrong dan:wrong", ""),
-        ("organiser", "ben:wrong cat:wrong", ""),
+        ("ann", "organiser:wrong", "organiser"),
+        ("ann", "organiser:wrong ben:wrong cat:same", "ben organiser"),
+        ("ann", "organiser:wrong ben:same", ""),
+        ("ann", "organiser:same ben:wrong cat:wrong", ""),
+        ("organiser", "ben:wrong", ""),
+        ("organiser", "ben:wrong cat:wrong", "ben cat"),
         ("ann", "ben:junk cat:junk organiser:list", ""),
     ],
 )

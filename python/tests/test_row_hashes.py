@@ -13,7 +13,7 @@ import swarmstep
 import torch
 from runs import COMMAND
 from swarmstep import fingerprint
-from swarmstep.data import trainers
+from swarmstep.data import summary, trainers
 from torch.utils.data import ConcatDataset, Subset, TensorDataset
 
 pytestmark = pytest.mark.filterwarnings("error")
@@ -57,6 +57,9 @@ KEPT = {
     "a tensor": torch.from_numpy,
     "lists": np.ndarray.tolist,
     "a list of arrays": list,
+    "nested lists": lambda rows: rows.reshape(-1, 3, 4).tolist(),
+    "counted from the end": lambda rows: Subset(table(ids=rows.tolist())["ids"], range(-ROWS, 0)),
+    "a tensor of uint16": lambda rows: Subset(torch.from_numpy(rows[SHUFFLED].astype(np.uint16)), SHUFFLED.argsort()),
     "joined": lambda rows: ConcatDataset([rows[:5000].tolist(), torch.from_numpy(rows[5000:])]),
     "put back in order": lambda rows: Subset(rows[SHUFFLED], torch.from_numpy(SHUFFLED.argsort())),
     "a column": lambda rows: table(ids=rows.tolist())["ids"],
@@ -153,7 +156,7 @@ def test_nothing_in_a_fingerprint_follows_from_only_a_few_rows(save, data):
     data, other = list(data[:256]), next(it for it in data[256:] if it not in (0, "0000"))
 
     def told(rows):
-        return stored_values([json.loads(save(rows)), trainers.digest_of(rows)])
+        return stored_values([fingerprint.parse(save(rows)), trainers.digest_of(rows)])
 
     before, depends_on = told(data), {}
     for row in range(256):
@@ -169,11 +172,32 @@ def test_nothing_in_a_fingerprint_follows_from_only_a_few_rows(save, data):
 def test_a_part_that_is_nearly_constant_gives_nothing_to_test_a_guess_against(save):
     flags = torch.zeros(ROWS)
     flags[[5, 77]] = 0.3
-    told = json.loads(save(TensorDataset(torch.from_numpy(FLOATS), flags)))
+    told = fingerprint.parse(save(TensorDataset(torch.from_numpy(FLOATS), flags)))
     assert told["parts"]["[1]"] == {"is_exact": False}
     assert "[1]" not in trainers.digest_of(TensorDataset(torch.from_numpy(FLOATS), flags))
     with pytest.raises(swarmstep.DataSetError, match="nearly all alike"):
         save(flags)
+
+
+def test_nor_does_a_shard_of_sorted_rows(save):
+    ages = np.concatenate([np.full(ROWS // 2, 40), TOKENS[ROWS // 2 :, 0]])
+    guess = np.concatenate([ages[: ROWS // 2], TOKENS[ROWS // 2 :, 1]])
+    assert not set(json.loads(save(ages))["shards"]) & set(json.loads(save(guess))["shards"])
+    fingerprint.check(save(ages), ages)
+
+
+def test_a_key_that_few_rows_have_is_not_shown(save):
+    rows = [{"ids": it} for it in TOKENS.tolist()]
+    rows[4000]["a secret"] = 1
+    assert "secret" not in save(rows)
+    refused(save(rows), Subset(rows, SWAPPED))
+
+
+def test_a_rows_hash_does_not_depend_on_the_rows_that_are_read_with_it():
+    for cells in ([1, 2.5, None, [3, 4], "five"], [-1, 2**63, 2**64 + 5, 7], [[], [1, 2], [0.5], [True], [-0.0]]):
+        names, rows = ["", " text"], np.arange(len(cells))
+        alone = [summary.hash_rows(cells, rows[at : at + 1], names, True)[0] for at in rows]
+        assert summary.hash_rows(cells, rows, names, True).tolist() == alone
 
 
 def stored_rows(folder="/mnt/ann", kind=np.float64):

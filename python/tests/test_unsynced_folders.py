@@ -41,7 +41,7 @@ def test_a_run_is_made_trained_restarted_and_exported_there(office, tmp_path, co
     there = where_fsync_fails(tmp_path, "S_IFDIR", code)
     train = """
 import numpy, swarmstep
-with swarmstep.Peer(folder="there/first-peer", listen="127.0.0.1:0", upnp=False) as peer:
+with swarmstep.Peer(folder="there/first-peer", listen="127.0.0.1:0", public_address="127.0.0.1:0") as peer:
     begun = peer.epoch
     while peer.epoch < begun + 3:
         peer.step(numpy.random.default_rng().random(4), 16)

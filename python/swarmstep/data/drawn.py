@@ -6,25 +6,23 @@ bytes a row. A row that does not match brings a new pass, which decides. So a da
 
 import hashlib
 import io
-import json
 import os
-from collections.abc import Sized
+from collections.abc import Iterable, Sized
 from contextlib import suppress
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
 from .. import fingerprint
 from ..fingerprint import Verdict
 from . import own_class, summary
-from .plain import Indices, NotPlainError, Reader, is_only_a_length
+from .plain import TEXT, Columns, Indices, NotPlainError, Reader, columns_of, is_only_a_length
 from .summary import Hashes
 
 
 class FingerprintCheck:
     def __init__(self, text: str, folder: Path) -> None:
-        self._noted: dict[str, Any] = json.loads(text)
+        self._noted = fingerprint.parse(text)
         self._path = folder / f"rows-{hashlib.sha256(text.encode()).hexdigest()[:16]}.hashes"
         self._hashes: Hashes | None = None
         with suppress(OSError, ValueError):
@@ -47,6 +45,8 @@ class FingerprintCheck:
         if self._source is not data and verdict.refusal and not verdict.is_reordered:
             # A data set may do as it likes with what it holds, such as keep each file's contents in its name's place.
             verdict = Verdict.not_plain("it changes the data that it holds")
+        elif verdict.is_compared and not verdict.refusal and not self._matches(self._source, rows):
+            verdict = Verdict.not_plain("its rows differ from one reading to the next")
         # After a refusal the next check begins anew.
         self._data, self._source = None, self._source if verdict.is_compared else None
         verdict.tell()
@@ -61,13 +61,17 @@ class FingerprintCheck:
         try:
             verdict = Verdict() if self._seems_to_match(data) else self._compare(data)
         except NotPlainError as error:
-            return self._find_source_behind(data, Verdict.not_plain(error))
+            return self._find_among(own_class.sources(data), Verdict.not_plain(error))
+        if not verdict.is_compared:
+            # One side may have given a table, and the other a column of it.
+            names = {name.removesuffix(TEXT) for name in self._noted["parts"]}
+            return self._find_among((Columns({name: it}) for name in names for it in columns_of(data)), verdict)
         verdict.tell()
-        return data if verdict.is_compared else None
+        return data
 
-    def _find_source_behind(self, data: Sized, failure: Verdict) -> Sized | None:
-        """What a data set holds may be anything, so only the run's own rows in another order are held against it."""
-        candidates = [it for it in own_class.sources(data) if self._has_the_runs_parts(it)]
+    def _find_among(self, sources: Iterable[Sized], failure: Verdict) -> Sized | None:
+        """These may be anything that the data set holds. So only the run's own rows in another order are refused."""
+        candidates = [it for it in sources if self._has_the_runs_parts(it)]
         for source in candidates:
             if self._seems_to_match(source):
                 return source

@@ -11,7 +11,7 @@ import dataclasses
 import datetime
 import decimal
 import sys
-from collections import UserDict, defaultdict
+from collections import Counter, UserDict, defaultdict
 from collections.abc import Container, Iterable, Iterator, Sequence, Sized
 from itertools import chain, pairwise
 from pathlib import PurePath
@@ -103,6 +103,8 @@ class Reader:
     """The names of the parts to read. The default is all."""
     splits_rows: bool = True
     unread: dict[str, type] = dataclasses.field(default_factory=dict)
+    rows_with: Counter[str] = dataclasses.field(default_factory=Counter)
+    """How many of the rows that it has split had each part."""
 
     def read(self, data: Any, rows: Indices) -> Iterator[tuple[Indices, str, Ragged]]:
         """Each part of these rows, in pieces. A piece comes with its rows' places in `rows`, and the part's name."""
@@ -117,7 +119,9 @@ class Reader:
         data, torch = unwrap(data), sys.modules.get("torch")
         kind = type(data)
         if kind is Picked:
-            yield from self._read(data.data, take_indices(data.indices, rows), places, name)
+            picked = take_indices(data.indices, rows)
+            picked = np.where(picked < 0, picked + len(data.data), picked) if picked.min() < 0 else picked
+            yield from self._read(data.data, picked, places, name)
         elif torch and kind is torch.utils.data.ConcatDataset:
             members = np.searchsorted(data.cumulative_sizes, rows, side="right")
             for member in np.unique(members):
@@ -158,6 +162,7 @@ class Reader:
             for at, row in enumerate(cells):
                 for key, cell in _split(row) if self.splits_rows else [(WHOLE_ROW, row)]:
                     parts[key][at] = cell
+                    self.rows_with[key] += 1
         else:
             parts = {name or "": cells}
         for key, column in parts.items():
@@ -228,6 +233,14 @@ def unwrap(data: Any) -> Any:
     return data
 
 
+def columns_of(data: Any) -> list[Any]:
+    """A table's columns. Any other data is one column."""
+    data = unwrap(data)
+    if type(data) is Picked:
+        return [Picked(column, data.indices) for column in columns_of(data.data)]
+    return list(data.columns.values()) if type(data) is Columns else [data]
+
+
 def is_only_a_length(data: Any) -> bool:
     """A range has no rows to compare, and nor has a range of a range."""
     data = unwrap(data)
@@ -282,20 +295,27 @@ def _as_slice(rows: Indices) -> slice | Indices:
 
 def _array_of(numbers: Sequence[Any]) -> NDArray[Any]:
     values = np.array(numbers)
-    # Integers of over 64 bits.
-    return flat(np.array([it % (1 << 63) for it in numbers]) if values.dtype.kind == "O" else values)
+    # NumPy's type for integers beyond int64 depends on those beside them, and a row's hash must not.
+    if values.dtype.kind == "O" or (values.dtype.kind == "f" and (np.abs(values) >= 2.0**63).any()):
+        values = np.array([(it + 2**63) % 2**64 - 2**63 if isinstance(it, int) else it for it in numbers])
+    return flat(values)
 
 
 def _are_numbers(items: Iterable[Any]) -> bool:
     return all(issubclass(kind, _NUMBERS) for kind in set(map(type, items)))
 
 
+def _are_mixed(items: list[Any]) -> bool:
+    return len(set(map(type, items))) > 1 and not _are_numbers(items)
+
+
 def _split(row: Any) -> Iterable[tuple[str, Any]]:
     row = _as_dictionary(row)
     if isinstance(row, dict):
         return [(f"[{str(key) if isinstance(key, str) else key!r}]", cell) for key, cell in dict.items(row)]
-    # A tuple's numbers are columns, as zip() makes them. A list's are one vector.
-    if isinstance(row, list | tuple) and len(row) <= MOST_ITEMS and (isinstance(row, tuple) or not _are_numbers(row)):
+    # A tuple's items are columns, as zip() makes them. A list of one kind of thing is a sequence.
+    is_record = isinstance(row, tuple) or (isinstance(row, list) and _are_mixed(row))
+    if is_record and len(row) <= MOST_ITEMS:
         return [(f"[{at}]", cell) for at, cell in enumerate(row)]
     return [("", row)]
 
@@ -317,4 +337,7 @@ def _is_dense_tensor(value: Any) -> bool:
 
 def _to_numpy(tensor: Any) -> NDArray[Any]:
     is_narrow = tensor.is_floating_point() and tensor.element_size() < 4
-    return np.asarray((tensor.float() if is_narrow else tensor).numpy(force=True))
+    try:
+        return np.asarray((tensor.float() if is_narrow else tensor).numpy(force=True))
+    except (TypeError, NotImplementedError):
+        raise NotPlainError(f"NumPy has no type for {tensor.dtype}") from None

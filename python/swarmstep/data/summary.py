@@ -55,7 +55,7 @@ class Root:
     def add(self, hashes: Hashes) -> None:
         self._hash.update(hashes.data)
         self.changes += int(np.count_nonzero(hashes[1:] != hashes[:-1]) + (self.rows and hashes[0] != self._last[0]))
-        self._last, self._total, self.rows = hashes[-1:], self._total + int(hashes.sum()), self.rows + len(hashes)
+        self._last[0], self._total, self.rows = hashes[-1], self._total + int(hashes.sum()), self.rows + len(hashes)
 
     @property
     def text(self) -> str:
@@ -71,7 +71,7 @@ class Root:
 
     @property
     def is_varied(self) -> bool:
-        return self.changes >= max(1, min(FEWEST_CHANGES, self.rows // 4))
+        return self.changes >= fewest_changes(self.rows)
 
 
 @dataclasses.dataclass
@@ -121,6 +121,10 @@ class Part:
             facts["sketch"] = {"exponent": self.sketch.exponent, "bits": self.sketch.bits}
             facts["sketch"]["sums"] = self.sketch.folded(count)
         return facts
+
+
+def fewest_changes(rows: int) -> int:
+    return max(1, min(FEWEST_CHANGES, rows // 4))
 
 
 def shards(rows: int) -> list[range]:

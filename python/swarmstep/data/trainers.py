@@ -1,8 +1,8 @@
 """In a run without a fingerprint, trainers compare a digest of their rows with each other's.
 
-Nobody waits for more than a moment, and a digest that cannot be compared counts for nothing. Of two that differ, the
-organiser's is right. Without that, a volunteer is refused only by two or more others who agree with each other, and
-outnumber its side. So one volunteer with other rows gets nobody else refused.
+Nobody waits for more than a moment, and a digest that cannot be compared counts for nothing. A volunteer is refused if
+others agree with each other and outnumber its side. The organiser breaks a tie. So one volunteer with other rows gets
+nobody else refused.
 """
 
 import json
@@ -97,14 +97,14 @@ def judge(own_name: str, own: Digest, others: list[tuple[str, Digest]]) -> tuple
     verdicts = [(name, digest, agree(own, digest)) for name, digest in others]
     allies = {own_name} | {name for name, _, verdict in verdicts if verdict}
     rivals = [(name, digest) for name, digest, verdict in verdicts if verdict is False]
-    differing = sorted({name for name, _ in rivals})
-    if ORGANISER in allies:
-        return [], differing
-    if ORGANISER in differing:
-        return [ORGANISER], differing
+    rivals.sort(key=lambda it: it[0] != ORGANISER)
     camps = [{name for name, it in rivals if agree(digest, it)} - allies for _, digest in rivals[:MOST_RIVALS]]
-    largest = max(camps, key=len, default=set())
-    return sorted(largest) if len(largest) > len(allies) else [], differing
+    largest = max(camps, key=_weight, default=set())
+    return sorted(largest) if _weight(largest) > _weight(allies) else [], sorted({name for name, _ in rivals})
+
+
+def _weight(volunteers: set[str]) -> tuple[int, bool]:
+    return len(volunteers), ORGANISER in volunteers
 
 
 class TrainersCheck:
