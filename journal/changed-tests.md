@@ -489,3 +489,9 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `so_they_are_if_the_last_two_anchored_updates_are_lost` deletes those two updates itself (the same) | Yes: it lost them only by the luck of one seed | Yes: still an expected failure, with the same seed and limit |
 | `a_host_that_says_for_ever_that_the_close_is_far_off...` plays 20 seeds (the same) | Yes: in some plays the liar's honest code resigns its key | Yes: still an expected failure, and seed 0 is among them |
 | `recoveries.rs` gives the order to peer 1 too (the same) | Yes: peer 0 does not send it back to its sender at once, and the set-up gave that one second | Yes: only the set-up changes |
+| WRONG 1's six expected failures are tests ("Check every row that is drawn…") | They were not | The same data and demands. The class of its own also runs with workers, the close numbers also with rounding, and the two disks also demand a warning, and a refusal if two files are swapped |
+| `test_masking_that_is_fixed_for_each_peer_is_only_warned_of` demands a refusal with advice (the same commit) | It demanded that integers pass with a quarter of their values changed, which lets other rows pass | Stricter. Such a loop must now give `sampler` its tokens before masking |
+| The two tests that `save_fingerprint` warns of more than 32 parts, and of rows whose order it cannot tell, go (the same commit) | They demanded warnings of gaps that are closed | Stricter: `test_every_part_of_a_wide_row_is_compared` and `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused` demand refusals, on the same data |
+| `test_a_huge_data_set_is_hardly_read` becomes `test_a_huge_range_stands_for_a_length_and_is_not_read` (the same commit) | Every row is now read, by design | **Looser** for real data, which is read once. 10^15 rows of a range are still answered at once, and `test_the_hashes_are_worked_out_once_…` counts the passes |
+| `test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them` goes (the same commit) | Only drafts between 0e61a4b and c20566d wrote such fingerprints | A file that 5a969e5's code wrote is stored in `python/tests/fingerprints`, and must pass and refuse as it did |
+| `test_a_part_is_compared_though_it_is_none_in_the_first_row_that_is_read` empties all sampled rows, where it emptied one (the same commit) | It named a private function that is gone | Stricter |

@@ -40,7 +40,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 
 | | what happened | now |
 | --- | --- | --- |
-| [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | **narrowed** |
+| [WRONG 1](wrong-01-data-sets-of-different-lengths.md) | data sets of different lengths are accepted, and rows count twice | fixed |
 | [WRONG 2](wrong-02-weights-that-share-memory.md) | weights that are tied by sharing memory train as two | fixed |
 | [WRONG 3](wrong-03-miscounted-batch.md) | after one `continue` the seals name the wrong rows | a limit |
 | [WRONG 4](wrong-04-unsound-update-sealed.md) | deciders sealed an owner's sum of 1e30, and an owner's NaN stopped the run | fixed |

@@ -1,6 +1,6 @@
 # WRONG 1: data sets of different lengths are accepted, and rows count twice
 
-**Narrowed.** Rows are drawn only in a run whose charter says how many there are. If it has a fingerprint too, a data set with other contents or in another order is refused, as far as 32 rows of plain data show that.
+**Fixed.** Every row that is drawn is checked against the run's fingerprint, and without one trainers compare with each other. [checking-rows](../checking-rows.md) has that design. The rest of this page is about the first fingerprint, which runs that have begun still use.
 
 ## How it showed
 
@@ -91,13 +91,5 @@ A tenth, at cc7b9a9, trained under five such older fingerprints, and none was re
 
 ## What is left
 
-One row can still have different ids at two peers, and count twice in an epoch:
-
-- In a run without `fingerprint`. `init` says so. It is not demanded, since older runs have none and some data sets cannot have one. The expected failure is `test_a_peer_that_has_the_rows_in_another_order_is_refused`.
-- If the difference is in rows that are not read. Reading all would take a pass over the data set at each start. The expected failure is `test_a_data_set_with_two_rows_swapped_is_refused`.
-- If the data set is changed after the first batch, since it is compared once. The expected failure is `test_a_data_set_that_is_shuffled_after_the_first_batch_is_refused`.
-- If the data set, or the part of a row that differs, is not plain, which is warned of. The expected failure is `test_a_shuffled_data_set_of_a_class_of_its_own_is_refused`.
-- If most of a row's numbers are large and differ too little for their size, of which `save_fingerprint` warns where it can tell. The expected failure is `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused`.
-- If rows differ only in parts that the fingerprint lacks. It keeps the first 32 and the 32 that most rows fill, reads only the first 32 of each list or dictionary, and `save_fingerprint` warns if there may be more.
-- If each row is much like the one in whose place it is, as when numbered files are shifted by one, or texts are a few words between slashes. That is warned of.
-- If the loop gives `sampler` or `draw` only a length, or other data of the same length than it trains on.
+That design had six expected failures: no fingerprint, two swapped rows, a shuffle after the first batch, a class of the user's own, large and close numbers, and files on two disks. All now pass.
+`whole_rows` is gone, since only drafts wrote fingerprints without it. [The limits](../../docs/limits.md#rows-that-are-not-compared) say what is still not compared.

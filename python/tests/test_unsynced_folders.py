@@ -47,11 +47,13 @@ with swarmstep.Peer(folder="there/first-peer", listen="127.0.0.1:0", public_addr
         peer.step(numpy.random.default_rng().random(4), 16)
     print(begun)
 """
-    done = [call(office, there, "init", "run.toml", "--dir", "there", "--peer", "127.0.0.1:1")]
+    done = [call(office, there, "init", "run.toml", "--dir", "there")]
     for _ in range(2):
         options = {"cwd": office.folder, "capture_output": True, "text": True, "timeout": PATIENCE_S}
         done.append(subprocess.run([sys.executable, "-c", train], env=there, **options))
-    done.append(call(office, there, "invite", "ada", "--dir", "there", "--out", "ada.txt"))
+    with office.first() as first:
+        words = ["invite", "ada", "--dir", "there", "--out", "ada.txt", "--peer", first.address]
+        done.append(call(office, there, *words))
     done.append(call(office, there, "export", "out.safetensors", "--offline", "--dir", "there/first-peer"))
     assert [(it.returncode, it.stderr.count(WARNING)) for it in done] == [(0, 1)] * 5, [it.stderr for it in done]
     assert int(done[2].stdout) >= 3
