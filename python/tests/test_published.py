@@ -4,7 +4,7 @@ import pytest
 import swarmstep
 import torch
 from runs import SGD, command
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file, load_model, save_file
 from torch import nn
 from transformers import BertConfig, BertForMaskedLM, BertForPreTraining, GPT2Config, GPT2LMHeadModel
 
@@ -97,4 +97,6 @@ def test_the_export_of_a_tied_model_loads_with_each_usual_call(office):
     assert_trains_and_exports(office, original, gpt())
     loaded = gpt()
     loaded.load_state_dict(load_file(office.folder / "exported" / "model.safetensors"))
+    torch.testing.assert_close(loaded.state_dict(), original.state_dict())
+    load_model(loaded := gpt(), export(office, original, "--tied-once") / "model.safetensors")
     torch.testing.assert_close(loaded.state_dict(), original.state_dict())

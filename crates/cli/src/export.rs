@@ -50,6 +50,11 @@ pub struct Command {
     // and fails a strict load. Turn it on to start a run from this one. See journal/first-weights-and-export.md.
     #[arg(long)]
     optimizer: bool,
+    /// Write a tied tensor under one of its names, as safetensors.torch.load_model needs it
+    // Also saves a tied tensor's size. Off because a strict load_state_dict needs every name, and no file suits both
+    // calls. Turn it on for load_model. See journal/real-tensors.md.
+    #[arg(long, conflicts_with = "optimizer")]
+    tied_once: bool,
     /// Replace FILE even if it is not an earlier export of this run
     // Saves removing the file first; nothing was measured. Off because a mistyped path would destroy a file. Turn it on
     // when you mean to replace it. See journal/bugs/lost-08-commands-destroy-files.md.
@@ -104,7 +109,11 @@ impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let destination = Destination::new(&self.file)?;
         self.may_replace(&destination, None)?;
-        let slots = if self.optimizer { Slots::With } else { Slots::Without };
+        let slots = match (self.optimizer, self.tied_once) {
+            (true, _) => Slots::With,
+            (false, true) => Slots::WithoutAliases,
+            (false, false) => Slots::Without,
+        };
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));
         let wish = self.seal.map_or(wish, Wish::Seal);
         let fetched = match &self.dir {
