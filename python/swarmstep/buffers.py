@@ -2,6 +2,8 @@
 
 import numpy as np
 import torch
+from numpy.typing import NDArray
+from torch.nn.modules.batchnorm import _BatchNorm
 
 from . import _core
 from .errors import ModelMismatchError
@@ -17,6 +19,10 @@ class AveragedBuffers:
 
     def __init__(self, pairs: list[tuple[Tensor, list[Slot]]]) -> None:
         self._buffers = [_Buffer(tensor, slot) for tensor, slots in pairs for slot in slots]
+        self._norms: dict[_BatchNorm, dict[str, _Buffer]] = {}
+        for buffer in self._buffers:
+            if isinstance(buffer.slot.owner, _BatchNorm):
+                self._norms.setdefault(buffer.slot.owner, {})[buffer.slot.key] = buffer
 
     def load(self, plane: _core.Plane) -> None:
         for buffer in self._buffers:
@@ -28,28 +34,65 @@ class AveragedBuffers:
 
     def check(self) -> None:
         for buffer in self._buffers:
-            ours = buffer.slot.table.get(buffer.slot.key) if isinstance(buffer.slot.table, dict) else buffer.slot.tensor
+            ours = getattr(buffer.slot.owner, buffer.slot.key, None)
             if ours is None or tuple(real_view(ours).shape) != buffer.place.shape:
                 raise ModelMismatchError(
                     f"the buffer {buffer.place.name} has been removed or resized, so it cannot be averaged: register "
                     "it with persistent=False, or have the organiser list it under `unshared_buffers`"
                 )
 
-    def changes(self, scale: float) -> list[tuple[int, Values]]:
-        """The parts of a gradient that stand for the changed buffers, times `scale`. Each begins with its flag."""
+    def changes(self, scale: float, repeats: float) -> list[tuple[int, Values]]:
+        """The parts of a gradient that stand for the changed buffers, times `scale`. Each begins with its flag.
+
+        One process would see `repeats` such batches on its way from this state to the one that they count toward.
+        """
+        changed = self._read_changed()
+        for norm, buffers in self._norms.items():
+            _repeat_batchnorm(norm, buffers, changed, max(repeats, 1.0))
+        factor = FACTOR * scale
+        return [(offset - 1, (np.append(1.0, it) * factor).astype(np.float32)) for offset, it in changed.items()]
+
+    def _read_changed(self) -> dict[int, NDArray[np.float64]]:
+        """The changed buffers' values, by their offsets. Only those leave a graphics card, and all in one copy."""
         if not self._buffers:
-            return []
-        # A graphics card is waited for twice, however many buffers there are, and only the changed ones leave it.
+            return {}
         device = self._buffers[0].slot.tensor.device
         flags = torch.stack([buffer.has_changed().to(device) for buffer in self._buffers]).tolist()
-        changed = {it.place.offset: it for it, flag in zip(self._buffers, flags, strict=True) if flag}
+        changed = list({it.place.offset: it for it, flag in zip(self._buffers, flags, strict=True) if flag}.values())
         if not changed:
-            return []
-        one = torch.ones(1, dtype=torch.float32, device=device)
-        pieces = [piece for it in changed.values() for piece in (one, it.values().to(one).reshape(-1))]
-        flat = (torch.cat(pieces) * (FACTOR * scale)).cpu().numpy()
-        ends = np.cumsum([1 + it.place.size for it in changed.values()])
-        return [(offset - 1, part) for offset, part in zip(changed, np.split(flat, ends[:-1]), strict=True)]
+            return {}
+        flat = torch.cat([it.encode().to(device, torch.float32).reshape(-1) for it in changed]).cpu().numpy()
+        pieces = np.split(flat, np.cumsum([it.place.size for it in changed[:-1]], dtype=np.int64))
+        return {it.place.offset: it.decode(piece) for it, piece in zip(changed, pieces, strict=True)}
+
+
+def _repeat_batchnorm(
+    norm: _BatchNorm, buffers: dict[str, "_Buffer"], changed: dict[int, NDArray[np.float64]], repeats: float
+) -> None:
+    """Moves a BatchNorm's statistics as far as `repeats` such batches would.
+
+    One process updates them with each batch. With one update for a whole epoch they would lag far behind the weights.
+    """
+    counter = buffers.get("num_batches_tracked")
+    if counter is None or counter.place.offset not in changed:
+        return
+    before = counter.state().item()
+    calls = changed[counter.place.offset].item() - before
+    if calls <= 0 or before < 0 or not 0 < (1.0 if norm.momentum is None else norm.momentum) <= 1:
+        return
+
+    def kept(updates: float) -> float:
+        """The share of the old statistics that is left after so many."""
+        return float(before / (before + updates) if norm.momentum is None else (1 - norm.momentum) ** updates)
+
+    changed[counter.place.offset][:] = before + calls * repeats
+    for key in ("running_mean", "running_var"):
+        if key in buffers and (values := changed.get(buffers[key].place.offset)) is not None:
+            old = buffers[key].state()
+            of_batch = (values - kept(calls) * old) / (1 - kept(calls))
+            # Rounding can take a variance that is far below the old one under zero.
+            of_batch = np.maximum(of_batch, 0) if key == "running_var" else of_batch
+            values[:] = kept(calls * repeats) * old + (1 - kept(calls * repeats)) * of_batch
 
 
 class _Buffer:
@@ -61,6 +104,19 @@ class _Buffer:
 
     def values(self) -> torch.Tensor:
         return real_view(self.slot.tensor.data)
+
+    def state(self) -> NDArray[np.float64]:
+        return self._state.view(-1).numpy().astype(np.float64)
+
+    def encode(self) -> torch.Tensor:
+        """Its values, but for a counter its change, which `float32` holds exactly however far it has counted."""
+        return self.values() - self._expected() if self._is_counter() else self.values()
+
+    def decode(self, encoded: Values) -> NDArray[np.float64]:
+        return self.state() + encoded if self._is_counter() else encoded.astype(np.float64)
+
+    def _is_counter(self) -> bool:
+        return self.slot.tensor.dtype in (torch.int32, torch.int64)
 
     def load(self, plane: _core.Plane) -> None:
         plane.read(self.place.offset, self._state.view(-1).numpy())

@@ -246,7 +246,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             elif edited or flaw or not used:
                 self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                self._hand_in(parts + self._local.changed_buffers(scale), scale, used, mean_loss, batch_weight)
+                parts += self._local.changed_buffers(scale, count_samples(used), self.tag - self.epoch)
+                self._hand_in(parts, scale, used, mean_loss, batch_weight)
         finally:
             del parts
             self.zero_grad(set_to_none=False)

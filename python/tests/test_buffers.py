@@ -96,6 +96,9 @@ def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_r
     alone = network()
     office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
     states, batches, first = train_three(office, 16, epochs=12)
+    # An epoch moves BatchNorm's statistics as far as its 12 batches would, and counts them all.
+    alone[2].momentum = 1 - 0.9**12
+    counts = ["0.num_batches_tracked", "2.num_batches_tracked"]
     reference, contributors, compared = torch.optim.SGD(alone.parameters(), lr=0.05, weight_decay=0.01), set(), 0
     for seal in first.seals():
         counted = [first.rows_of(it.ids) for it in seal.contributions]
@@ -105,7 +108,8 @@ def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_r
             one_step(alone, reference, epoch)
         contributors |= {it.peer for it in seal.contributions}
         if seal.state in states:
-            torch.testing.assert_close(states[seal.state], alone.state_dict(), rtol=1e-4, atol=1e-5)
+            expected = {name: it * 12 if name in counts else it for name, it in alone.state_dict().items()}
+            torch.testing.assert_close(states[seal.state], expected, rtol=1e-4, atol=1e-5)
             compared += 1
     assert compared >= 12 and len(contributors) == 3
 
@@ -127,7 +131,7 @@ def test_a_lossy_codec_leaves_statistics_of_every_scale_exact_and_they_are_expor
     command("export", office.folder / "out.safetensors", "--dir", office.first_folder, "--offline")
     exported = network(width=2048)
     exported.load_state_dict(load_file(office.folder / "out.safetensors"))
-    assert exported[0].num_batches_tracked.dtype == torch.int64 and exported[0].num_batches_tracked >= 6
+    assert exported[0].num_batches_tracked.dtype == torch.int64 and exported[0].num_batches_tracked >= 12 * 12
     torch.testing.assert_close(exported[0].running_var, ROWS.var(0), rtol=0.3, atol=0)
 
 
@@ -217,3 +221,17 @@ def test_masks_and_tables_cost_no_traffic(office):
         model.register_buffer(name, values)
     office.init(model)
     assert {tensor.name for tensor in office.first(model).run.fixed} == set(tables)
+
+
+@pytest.mark.parametrize(("staleness", "count"), [(0, 0), (1, 0), (0, 2**26)])
+def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, staleness, count):
+    model = nn.Sequential(nn.BatchNorm1d(1, momentum=0.01), nn.Linear(1, 1))
+    model[0].num_batches_tracked.fill_(count)
+    office.init(model, SLOW_SGD, staleness=staleness)
+    optimizer = office.first(model)
+    while optimizer.epoch < 10:
+        (model(torch.tensor([[0.0], [2.0]])).sum() * torch.rand(())).backward()
+        optimizer.step(samples=2)
+    batches = 8 * optimizer.epoch
+    assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
+    assert model[0].num_batches_tracked.item() == pytest.approx(count + batches, rel=1e-6)
