@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 from .errors import ModelMismatchError
+from .ranks import refuse_shards
 
 UNSAVED_PREFIX = "__unsaved__."
 """In a run and in its first weights, the name of a buffer with `persistent=False` begins with this."""
@@ -37,6 +38,7 @@ class Inventory:
     """A model's tensors, under the names that its `state_dict` would give them with no wrapper around any module."""
 
     def __init__(self, model: nn.Module) -> None:
+        refuse_shards(model)
         modules = dict(model.named_modules(remove_duplicate=False))
         wrappers = (nn.DataParallel, nn.parallel.DistributedDataParallel)
         # The innermost first, as each is known by a path through those around it.
@@ -47,7 +49,7 @@ class Inventory:
             self.unwrapped(_prefix(path) + slot.key): slot for path, it in modules.items() for slot in _slots_of(it)
         }
         for name, slot in real.items():
-            _check_is_whole(name, slot.tensor)
+            _check_has_values(name, slot.tensor)
         state = {self.unwrapped(name): value for name, value in model.state_dict(keep_vars=True).items()}
         self.slots = _named(real, {name: it for name, it in state.items() if isinstance(it, torch.Tensor)}, model)
 
@@ -86,10 +88,6 @@ def _prefix(path: str) -> str:
 
 
 def _slots_of(module: nn.Module) -> list[Slot]:
-    if any(kind.__name__ in ("FullyShardedDataParallel", "FSDPModule") for kind in type(module).__mro__):
-        raise ModelMismatchError(
-            "the model is sharded by FSDP (fully_shard), and a peer needs the whole of it: pass one that is not sharded"
-        )
     slots = [Slot(module._parameters, key, "parameter", module) for key, _ in module._parameters.items()]
     for key, _ in module._buffers.items():
         is_saved = key not in module._non_persistent_buffers_set
@@ -97,15 +95,13 @@ def _slots_of(module: nn.Module) -> list[Slot]:
     return [slot for slot in slots if slot.table[slot.key] is not None]
 
 
-def _check_is_whole(name: str, tensor: torch.Tensor) -> None:
+def _check_has_values(name: str, tensor: torch.Tensor) -> None:
     if nn.parameter.is_lazy(tensor):  # type: ignore[no-untyped-call, unused-ignore]
         raise ModelMismatchError(f"{name} is of a lazy module, and has no shape yet: run one batch through it first")
     if tensor.is_meta:
         raise ModelMismatchError(
             f"{name} is on the meta device, where it has no values: build the model on a real one, with no offloading"
         )
-    if type(tensor).__name__ in ("DTensor", "ShardedTensor") or hasattr(tensor, "ds_id"):
-        raise ModelMismatchError(f"{name} is sharded, and a peer needs the whole model: pass one that is not sharded")
 
 
 def _named(real: dict[str, Slot], state: dict[str, torch.Tensor], model: nn.Module) -> dict[str, Slot]:

@@ -38,6 +38,9 @@ class LocalModel:
         if idle := [name for name in idle if found.slots[name][0].tensor.requires_grad]:
             advice = "it will never change, so save the work with requires_grad_(False)"
             warnings.warn(f"{_first_of(idle)} is frozen in the run and not here: {advice}", stacklevel=5)
+        if found.unused:
+            advice = "it gets no gradient from this peer, which is right if the model has no use for it"
+            warnings.warn(f"{_first_of(found.unused)} is in the run and not in this model: {advice}", stacklevel=5)
         if found.unshared:
             advice = "see that every peer has the same values, as it would in a run from save_weights"
             warnings.warn(f"{_first_of(found.unshared)} is not in the run, and is not loaded: {advice}", stacklevel=5)

@@ -29,6 +29,8 @@ class Match:
     """Where the model keeps each of the run's tensors that it has: in several places if it is tied."""
     unshared: list[str]
     """The model's buffers and hidden frozen parameters that the run lacks, and that may so differ between peers."""
+    unused: list[str]
+    """The trained tensors of a published file that the model does not have."""
 
 
 def match(inventory: Inventory, run: Run) -> Match:
@@ -45,7 +47,7 @@ def match(inventory: Inventory, run: Run) -> Match:
         if (found := by_key.get(key)) is None:
             # A tensor needs only one of its names here.
             is_needed = name not in run.tied and not name.startswith(UNSAVED_PREFIX)
-            if is_needed and not (run.is_published and _is_surplus(theirs, key, inventory, prefixes[0])):
+            if is_needed and not (run.is_published and _is_surplus(key, inventory, prefixes[0])):
                 differences.append(f"{name} is missing")
             elif name in run.tied and theirs.group is not None:
                 differences.append(f"{name} is tied to {theirs.name} in the run and not here")
@@ -64,7 +66,8 @@ def match(inventory: Inventory, run: Run) -> Match:
     left = {name: slot for name, slot in ours.items() if name not in taken and id(slot.tensor) not in first_names}
     differences += [f"{name} is not in the run" for name, slot in left.items() if _must_be_in(slot, run)]
     _refuse(differences, run)
-    return Match(slots, [name for name, slot in left.items() if not _follows_from_settings(slot)])
+    unused = [tensor.name for tensor in run.tensors if tensor.name not in slots]
+    return Match(slots, [name for name, slot in left.items() if not _follows_from_settings(slot)], unused)
 
 
 def match_again(pairs: list[tuple[Tensor, torch.Tensor]], run: Run) -> None:
@@ -107,7 +110,7 @@ def _beginnings(names: Iterable[str]) -> list[str]:
     return sorted({".".join(path[:end]) + "." for path in paths for end in range(1, MOST_PREFIX_PARTS + 1) if path})
 
 
-def _is_surplus(theirs: Tensor, key: str, inventory: Inventory, prefix: str) -> bool:
+def _is_surplus(key: str, inventory: Inventory, prefix: str) -> bool:
     """Whether a published tensor is an old buffer, or of a head that this model does not have.
 
     One of a missing layer in a numbered stack, or a parameter that a module is set to do without, is neither.
@@ -118,23 +121,25 @@ def _is_surplus(theirs: Tensor, key: str, inventory: Inventory, prefix: str) -> 
         if ".".join(path[:end]) + "." not in modules:
             return not part.isdigit()
     owner = modules["".join(f"{part}." for part in path)]
-    return theirs.group is None and last not in owner._parameters
+    return not last.isdigit() and last not in owner._parameters
 
 
 def _is_scratch(name: str, theirs: Tensor, slot: Slot, run: Run) -> bool:
     """Whether a buffer that the module does not save keeps its own values, though the run has some by its name."""
-    if slot.kind != "unsaved buffer" or theirs.group is not None:
+    if slot.kind != "unsaved buffer":
         return False
     is_stale = run.is_published and not name.startswith(UNSAVED_PREFIX)
-    return is_stale or tuple(real_view(slot.tensor).shape) != theirs.shape
+    return is_stale or (theirs.group is None and tuple(real_view(slot.tensor).shape) != theirs.shape)
 
 
 def _differences(name: str, theirs: Tensor, slot: Slot, first: Slot) -> Iterator[str]:
     ours = slot.tensor
     if tuple(real_view(ours).shape) != theirs.shape:
         yield _misshapen(name, theirs, ours)
+    elif theirs.group is not None and slot.kind != "parameter" and not ours.requires_grad:
+        yield f"{name} is a buffer here and trained in the run (which takes `averaged` or `frozen` in its file)"
     elif theirs.group is not None and not ours.requires_grad:
-        yield f"{name} is {'frozen' if slot.kind == 'parameter' else 'a buffer'} here and trained in the run"
+        yield f"{name} is frozen here and trained in the run"
     # `.to()` unties buffers, so those are loaded one by one.
     elif ours is not first.tensor and "parameter" in (slot.kind, first.kind):
         yield f"{name} is tied to {theirs.name} in the run and not here"

@@ -383,9 +383,9 @@ class _Closer(threading.Thread):
             _leave(alive)
 
 
-def read(plane: _core.Plane, size: int) -> Values:
+def read(plane: _core.Plane, size: int, offset: int = 0) -> Values:
     values = np.empty(size, dtype=np.float32)
-    plane.read(0, values)
+    plane.read(offset, values)
     values.flags.writeable = False
     return values
 

@@ -31,7 +31,9 @@ class Peer(Member):
     parameters: Values
     """What the next gradient must be computed on, laid out as `run.tensors` says. Read-only; new with each state."""
     fixed: Values
-    """The frozen parameters and buffers, laid out as `run.fixed` says."""
+    """The frozen parameters and the buffers that are not averaged, laid out as `run.fixed` says."""
+    averaged: dict[str, Values]
+    """The averaged buffers, by name. Only an `Optimizer`'s batches change them."""
     # Whether a batch has been drawn since `step` was last given any, or `skip` was called.
     _has_drawn = False
 
@@ -47,6 +49,7 @@ class Peer(Member):
         if not hasattr(self, "fixed"):
             self.fixed = read(fixed, sum(tensor.size for tensor in self.run.fixed))
         self.parameters = read(parameters, self.run.size)
+        self.averaged = {it.name: read(parameters, it.size, it.offset).reshape(it.shape) for it in self.run.averaged}
 
     def draw(self, count: int, *, rows: int | None = None, data: Sized | None = None) -> Batch:
         """Picks `count` rows that no other peer is using. A batch may be drawn long before it is computed.

@@ -234,4 +234,5 @@ def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, 
         optimizer.step(samples=2)
     batches = 8 * optimizer.epoch
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
-    assert model[0].num_batches_tracked.item() == pytest.approx(count + batches, rel=1e-6)
+    # A count beyond 2^24 is only as exact as a float32 mean.
+    assert model[0].num_batches_tracked.item() == pytest.approx(count + batches, abs=count * 1e-5)

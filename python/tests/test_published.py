@@ -59,6 +59,21 @@ def test_a_file_may_lack_a_prefix_and_a_tied_name_and_have_old_buffers(office, d
     assert_trains_and_exports(office, original.float(), gpt())
 
 
+def test_it_may_have_a_copy_of_the_tied_embedding_and_an_old_buffer_of_no_known_kind(office):
+    original = gpt()
+    begin(office, original.state_dict() | {"transformer.h.0.old": torch.rand(3)})
+    with pytest.warns(UserWarning, match=r"h\.0\.old is in the run and not in this model"):
+        assert_trains_and_exports(office, original, gpt())
+
+
+def test_layers_that_only_begin_equal_are_not_tied(office):
+    def build():
+        return nn.TransformerEncoder(nn.TransformerEncoderLayer(4, 2, 4, batch_first=True), 2)
+
+    begin(office, build().state_dict())
+    assert not office.first(build()).run.tied
+
+
 def test_it_may_have_old_names_and_heads_that_the_model_does_without(office):
     published, original = bert(BertForPreTraining), bert()
     original.load_state_dict(published.state_dict(), strict=False)
@@ -90,6 +105,7 @@ def test_batchnorm_statistics_in_a_published_file_are_averaged(office):
     model(torch.tensor([[1.0], [3.0]])).sum().backward()
     optimizer.step(samples=4)
     assert (model.running_mean.item(), model.num_batches_tracked.item()) == (2, 1)
+    assert office.join("ann", optimizer.address).averaged["running_mean"].tolist() == [2]
 
 
 def test_the_export_of_a_tied_model_loads_with_each_usual_call(office):

@@ -2,6 +2,7 @@
 
 mod error;
 mod fingerprint;
+mod published;
 mod settings;
 mod tensors;
 

@@ -10,16 +10,15 @@ use wildmatch::WildMatch;
 
 use super::File;
 use super::error::{Flaw, Mistake};
+use super::published::{self, is_constant};
 
 type Aliases = BTreeMap<String, String>;
 
-/// What PyTorch's norm layers call their statistics. A file without our metadata says no more of what its tensors are.
-const STATISTICS: [&str; 3] = ["running_mean", "running_var", "num_batches_tracked"];
-/// Constant buffers that published files have.
-const CONSTANTS: [&str; 2] = ["inv_freq", "masked_bias"];
-
 /// Gives the ties of the weights' metadata and of the file, and leaves each tensor in `weights` under one name only.
 pub(super) fn tie(file: &File, weights: &mut Weights) -> Result<Aliases, Mistake> {
+    if weights.is_published && weights.tied.is_empty() && file.tied.is_empty() {
+        weights.tied = published::ties(&weights.tensors);
+    }
     let inherited =
         weights.tied.iter().map(|(alias, name)| (alias.clone(), Spanned::new(file.weights.span(), name.clone())));
     let ties: BTreeMap<_, _> = inherited.chain(file.tied.clone()).collect();
@@ -64,7 +63,7 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
         names.get(name).copied().ok_or_else(|| Mistake::at(&file.weights, Flaw::NoSuchTensor(name.clone())))
     };
 
-    let is_statistic = |name: &&String| STATISTICS.contains(&last_part(name)) && !name.starts_with(UNSAVED_PREFIX);
+    let is_statistic = |name: &&String| published::is_statistic(name) && !name.starts_with(UNSAVED_PREFIX);
     let mut averaged: BTreeSet<&String> = weights.tensors.keys().filter(is_statistic).collect();
     for name in &weights.averaged {
         averaged.insert(listed(name)?);
@@ -128,18 +127,4 @@ pub(super) fn sort(file: &File, weights: &Weights, aliases: &Aliases) -> Result<
         fixed,
         fixed_by_weights,
     })
-}
-
-fn last_part(name: &str) -> &str {
-    name.rsplit_once('.').map_or(name, |(_, last)| last)
-}
-
-/// Whether a published tensor is a constant buffer: one of the well-known, or a causal attention mask.
-fn is_constant(name: &str, Values { dtype, shape, bytes }: &Values) -> bool {
-    let is_causal_mask = |side: u64| {
-        let is_right = |(at, value)| dtype.widen(value) == Some(f32::from(u8::from(at % side <= at / side)));
-        (0..).zip(bytes.chunks_exact(dtype.bytes())).all(is_right)
-    };
-    CONSTANTS.contains(&last_part(name))
-        || matches!(shape[..], [1, 1, rows, columns] if rows == columns && rows > 1 && is_causal_mask(rows))
 }
