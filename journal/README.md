@@ -57,6 +57,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |
 | [same-batches](same-batches.md) | peers that share a seed, and what one unsound batch should cost |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |
+| [averaged-buffers](averaged-buffers.md) | BatchNorm's statistics as a mean that is never negative, whatever the codec or staleness |
+| [real-tensors](real-tensors.md) | following a module past its hooks and wrappers, and taking published files |
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
 
 ## Large models

@@ -495,3 +495,6 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_a_huge_data_set_is_hardly_read` becomes `test_a_huge_range_stands_for_a_length_and_is_not_read` (the same commit) | Every row is now read, by design | **Looser** for real data, which is read once. 10^15 rows of a range are still answered at once, and `test_the_hashes_are_worked_out_once_…` counts the passes |
 | `test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them` goes (the same commit) | Only drafts between 0e61a4b and c20566d wrote such fingerprints | A file that 5a969e5's code wrote is stored in `python/tests/fingerprints`, and must pass and refuse as it did |
 | `test_a_part_is_compared_though_it_is_none_in_the_first_row_that_is_read` empties all sampled rows, where it emptied one (the same commit) | It named a private function that is gone | Stricter |
+| `test_buffers_are_loaded_once_and_are_then_the_models_own` runs with and without `unshared_buffers` ("Follow a module's real tensors…") | It demanded that a counter be each peer's own, which is why BatchNorm's export was untrained | The old assertion holds under `unshared_buffers`. By default the counter must be the run's, and a constant buffer keep its bits |
+| In `organiser/tests/recipe.rs`, `num_batches_tracked` must be averaged and not fixed, and three assertions look at the trained tensors and groups only (the same commit) | The same | Yes. The export must still have each buffer as it came |
+| `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed |
