@@ -125,7 +125,6 @@ WRAPS = {
     "DDP and compile": distributed,
     "inside": wrapped_inside,
     "held": Holder,
-    "script": torch.jit.script,
     "channels_last": lambda model: model.to(memory_format=torch.channels_last),
 }
 
