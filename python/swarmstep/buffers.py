@@ -66,6 +66,32 @@ class AveragedBuffers:
         return {it.place.offset: it.decode(piece) for it, piece in zip(changed, pieces, strict=True)}
 
 
+class UnsharedBuffers:
+    """Notices if a saved buffer that the run takes for a constant changes after all."""
+
+    def __init__(self, pairs: list[tuple[Tensor, Slot]]) -> None:
+        self._first = {tensor.name: (slot, _summary(slot)) for tensor, slot in pairs if slot.kind == "buffer"}
+        self._calls = 0
+
+    def newly_changed(self) -> list[str]:
+        """Looks at the 1st, 2nd, 4th call and so on, since masks can be large. It names each buffer once."""
+        self._calls += 1
+        if self._calls & (self._calls - 1):
+            return []
+        now = {name: (first, _summary(slot)) for name, (slot, first) in self._first.items()}
+        # A cast is no change of the module's.
+        changed = [name for name, (first, it) in now.items() if first[0] == it[0] and first[1] != it[1]]
+        self._first = {name: it for name, it in self._first.items() if name not in changed}
+        return changed
+
+
+def _summary(slot: Slot) -> tuple[torch.dtype | None, int]:
+    if (tensor := getattr(slot.owner, slot.key, None)) is None:
+        return None, 0
+    values = tensor.detach().to("cpu", torch.float32, copy=True).reshape(-1)
+    return tensor.dtype, _core.fingerprint(values.numpy())
+
+
 def _repeat_batchnorm(
     norm: _BatchNorm, buffers: dict[str, "_Buffer"], changed: dict[int, NDArray[np.float64]], repeats: float
 ) -> None:

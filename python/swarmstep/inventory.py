@@ -79,7 +79,7 @@ def is_attention_mask(tensor: torch.Tensor) -> bool:
 
 
 def real_view(tensor: torch.Tensor) -> torch.Tensor:
-    """A run keeps a complex buffer as pairs of floats."""
+    """A run keeps an unsaved complex buffer as pairs of floats."""
     return torch.view_as_real(tensor) if tensor.is_complex() else tensor
 
 

@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from . import _core, matching, memory
-from .buffers import AveragedBuffers
+from .buffers import AveragedBuffers, UnsharedBuffers
 from .errors import ModelMismatchError
 from .inventory import Inventory, Slot, real_view
 from .records import Run, Values
@@ -32,6 +32,7 @@ class LocalModel:
             _make_loadable(slots)
         memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
         self._averaged = AveragedBuffers(averaged)
+        self._unshared = UnsharedBuffers([])
         self._places = self._current_places()
         self._hashes: list[int] | None = None
         idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
@@ -42,7 +43,7 @@ class LocalModel:
             advice = "it gets no gradient from this peer, which is right if the model has no use for it"
             warnings.warn(f"{_first_of(found.unused)} is in the run and not in this model: {advice}", stacklevel=5)
         if found.unshared:
-            advice = "see that every peer has the same values, as it would in a run from save_weights"
+            advice = "see that every peer builds the same values"
             warnings.warn(f"{_first_of(found.unshared)} is not in the run, and is not loaded: {advice}", stacklevel=5)
 
     def parameters_of(self, group: int) -> list[torch.Tensor]:
@@ -54,9 +55,11 @@ class LocalModel:
         if self._hashes is None:
             self._load_parameters(parameters, fixed)
             for tensor, slot in self._loaded_once:
-                _copy(fixed, tensor.offset, real_view(slot.tensor))
+                # The module may resize a buffer, which it cannot once NumPy has seen its memory.
+                _copy_staged(fixed, tensor.offset, real_view(slot.tensor))
             # A module may read its parameters here, or write to them. So they are loaded before and after.
             self._inventory.set_extra_states()
+            self._unshared = UnsharedBuffers(self._loaded_once)
         self._load_parameters(parameters, fixed if self.is_edited() else None)
         self._hashes = self._current_hashes()
 
@@ -87,6 +90,9 @@ class LocalModel:
             memory.make_writable(ours for (_, ours), place, before in moved if place != before)
             self._places = self._current_places()
         self._averaged.check()
+        if changed := self._unshared.newly_changed():
+            cause = "but the run does not average it: each peer has its own, and an export has the first values"
+            warnings.warn(f"{_first_of(changed)} changes here, {cause}", stacklevel=5)
 
     def is_edited(self) -> bool:
         """Whether the loop has changed a parameter's values since the last `load`."""
@@ -151,6 +157,10 @@ def _copy(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:
         # So that autograd refuses a graph that was built on the old values.
         torch.autograd.graph.increment_version(tensor)
     else:
-        staged = torch.empty(tensor.numel(), dtype=torch.float32, device="cpu")
-        plane.read(offset, staged.numpy())
-        tensor.detach().copy_(staged.view(tensor.shape))
+        _copy_staged(plane, offset, tensor)
+
+
+def _copy_staged(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:
+    staged = torch.empty(tensor.numel(), dtype=torch.float32, device="cpu")
+    plane.read(offset, staged.numpy())
+    tensor.detach().copy_(staged.view(tensor.shape))

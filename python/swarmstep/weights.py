@@ -90,7 +90,8 @@ def _is_table(buffer: torch.Tensor) -> bool:
     """
     values = real_view(buffer.detach())
     if not values.is_floating_point():
-        return values.dim() > 1 or not values.numel()
+        # Counts begin at zero.
+        return not values.numel() or (values.dim() > 1 and bool(values.any()))
     if not values.numel() or not values.isfinite().all() or is_attention_mask(values):
         return True
     if values.dim() < 2 or (values.shape[-1] == values.shape[-2] and torch.equal(values, values.mT)):
@@ -101,6 +102,7 @@ def _is_table(buffer: torch.Tensor) -> bool:
 
 def _copy_of(slot: Slot) -> torch.Tensor:
     """A copy, as safetensors refuses tensors that are views of one storage."""
-    values = slot.tensor.detach() if slot.kind == "parameter" else real_view(slot.tensor.detach())
-    dtype = torch.float32 if slot.kind == "unsaved buffer" and values.is_floating_point() else values.dtype
+    is_unsaved = slot.kind == "unsaved buffer"
+    values = real_view(slot.tensor.detach()) if is_unsaved else slot.tensor.detach()
+    dtype = torch.float32 if is_unsaved and values.is_floating_point() else values.dtype
     return values.to("cpu", dtype, copy=True, memory_format=torch.contiguous_format)

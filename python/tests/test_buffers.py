@@ -192,7 +192,8 @@ def test_a_buffer_that_is_resized_is_refused_unless_the_run_leaves_it_to_each_pe
     other.init(model := Remembering(), unshared_buffers=["last"])
     optimizer = other.first(model)
     model(torch.ones(4, 3)).sum().backward()
-    optimizer.step(samples=16)
+    with pytest.warns(UserWarning, match="last changes here, but the run does not average it"):
+        optimizer.step(samples=16)
     assert (optimizer.epoch, model.last.tolist()) == (1, [1, 1, 1])
 
 
@@ -217,7 +218,7 @@ def test_masks_and_tables_cost_no_traffic(office):
         "sinusoids": torch.cat([angles.sin(), angles.cos()], 1),
         "indices": torch.arange(6).view(2, 3),
     }
-    for name, values in (tables | {"covariance": torch.eye(3)}).items():
+    for name, values in (tables | {"covariance": torch.eye(3), "counts": torch.zeros(2, 2, dtype=torch.int64)}).items():
         model.register_buffer(name, values)
     office.init(model)
     assert {tensor.name for tensor in office.first(model).run.fixed} == set(tables)
@@ -236,3 +237,11 @@ def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, 
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
     # A count beyond 2^24 is only as exact as a float32 mean.
     assert model[0].num_batches_tracked.item() == pytest.approx(count + batches, abs=count * 1e-5)
+
+
+def test_a_buffer_that_is_not_averaged_can_still_be_resized_in_place(office):
+    model = normed()
+    model.register_buffer("lowest", torch.tensor([torch.inf]))
+    office.init(model)
+    office.first(model)
+    assert model.lowest.resize_(5).shape == (5,)
