@@ -1,6 +1,7 @@
 """Buffers that a forward pass changes are averaged, are the same on every peer, and are exported."""
 
 import copy
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -51,7 +52,7 @@ def loss_of(model, rows):
     return (model(ROWS[rows]) - ROWS[rows, 3:6]).square().mean()
 
 
-def train(model, optimizer, epochs):
+def train(model, optimizer, is_done):
     """The model's state after each step, by its hash, and the rows of each batch."""
     states, batches = {}, []
     for rows in optimizer.sampler(ROWS, BATCH):
@@ -60,24 +61,34 @@ def train(model, optimizer, epochs):
         optimizer.step()
         state = copy.deepcopy(model.state_dict())
         torch.testing.assert_close(state, states.setdefault(optimizer.state_hash, state), rtol=0, atol=0)
-        if optimizer.epoch >= epochs:
+        if is_done():
             return states, batches
 
 
 def train_three(office, width, epochs):
-    """Every state that a peer has had, by its hash, with all batches and the first peer."""
+    """Trains until each has contributed. Gives every state by its hash, all batches, the first peer and its seals."""
     models = [network(width) for _ in range(3)]
     first = office.first(models[0])
     peers = [first, *(office.join(name, first.address, model) for name, model in zip("ab", models[1:], strict=True))]
+    seals, done = [], threading.Event()
+
+    def all_have_contributed():
+        seals.extend(first.seals())
+        return first.epoch >= epochs and len({it.peer for seal in seals for it in seal.contributions}) == 3
+
     with ThreadPoolExecutor() as pool:
-        jobs = [pool.submit(train, model, peer, epochs) for model, peer in zip(models, peers, strict=True)]
-        records = [job.result(PATIENCE_S) for job in jobs]
+        jobs = [pool.submit(train, model, peer, done.is_set) for model, peer in zip(models[1:], peers[1:], strict=True)]
+        try:
+            records = [train(models[0], first, all_have_contributed)]
+        finally:
+            done.set()
+        records += [job.result(PATIENCE_S) for job in jobs]
     states = {}
     for theirs, _ in records:
         for name, state in theirs.items():
             torch.testing.assert_close(state, states.setdefault(name, state), rtol=0, atol=0)
     assert len(states) < sum(len(theirs) for theirs, _ in records), "no two peers had a state in common"
-    return states, {batch for _, batches in records for batch in batches}, first
+    return states, {batch for _, batches in records for batch in batches}, first, seals
 
 
 def one_step(model, optimizer, batches):
@@ -95,30 +106,29 @@ def one_step(model, optimizer, batches):
 def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_rows(office):
     alone = network()
     office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
-    states, batches, first = train_three(office, 16, epochs=12)
+    states, batches, first, seals = train_three(office, 16, epochs=12)
     # An epoch moves BatchNorm's statistics as far as its 12 batches would, and counts them all.
     alone[2].momentum = 1 - 0.9**12
     counts = ["0.num_batches_tracked", "2.num_batches_tracked"]
-    reference, contributors, compared = torch.optim.SGD(alone.parameters(), lr=0.05, weight_decay=0.01), set(), 0
-    for seal in first.seals():
+    reference, compared = torch.optim.SGD(alone.parameters(), lr=0.05, weight_decay=0.01), 0
+    for seal in seals:
         counted = [first.rows_of(it.ids) for it in seal.contributions]
         epoch = [rows[at : at + BATCH] for rows in counted for at in range(0, len(rows), BATCH)]
         assert all(tuple(rows) in batches for rows in epoch)
         if epoch:
             one_step(alone, reference, epoch)
-        contributors |= {it.peer for it in seal.contributions}
         if seal.state in states:
             expected = {name: it * 12 if name in counts else it for name, it in alone.state_dict().items()}
             torch.testing.assert_close(states[seal.state], expected, rtol=1e-4, atol=1e-5)
             compared += 1
-    assert compared >= 12 and len(contributors) == 3
+    assert compared >= 12
 
 
 @pytest.mark.parametrize("staleness", [0, 1])
 def test_a_lossy_codec_leaves_statistics_of_every_scale_exact_and_they_are_exported(office, staleness):
     original = network(width=2048)
     office.init(original, "", rows=len(ROWS), target_samples=96, codec="rot2-4", staleness=staleness)
-    states, _, first = train_three(office, 2048, epochs=12)
+    states, _, first, _ = train_three(office, 2048, epochs=12)
     assert first.run.size > 16384, "some chunks are coded"
     for state in states.values():
         assert all((values > 0).all() for name, values in state.items() if name.endswith("running_var"))
