@@ -31,6 +31,8 @@ None of the alternatives below was measured. Each was ruled out by a counter-exa
 - **A blocking set no longer shows what is saved.** `export` used to call a checkpoint the newest once voters who meet every quorum had answered. Two of four
   may have missed a warrant for the other two. It now takes a quorum's word, or an anchor made during the visit, for which it waits up to 16 s. That also
   ended HANG 32's second expected failure, in which `revoke` believed two old voters.
+- **One warrant is not always enough.** The fuzzer's seed 151 had signers who were locked on an earlier handover. Finishing it ended the warrant, and left
+  two of five voters. `recover` and `revoke` now notice that and sign another, three at most.
 - The first version inferred "the floor is still a recovery's" from the exported seal. That let `export --newest` replace a later file, and was undone.
 
 ## Revoke

@@ -168,9 +168,13 @@ enum Problem {
 
 impl Recover {
     pub fn execute(self) -> Result<ExitCode, Failure> {
+        self.attempt(warrants::MAX_IN_A_ROW)
+    }
+
+    fn attempt(&self, warrants_left: usize) -> Result<ExitCode, Failure> {
         let options = &self.options;
         let (mut visit, quorum) = options.visit(None, Visit::quorum)?;
-        let (quorum, newest) = (quorum?, visit.newest());
+        let (quorum, newest, handover) = (quorum?, visit.newest(), visit.basis().handover);
         if quorum == Quorum::Unknown {
             return Err(Problem::NoAnswer.into());
         }
@@ -189,6 +193,11 @@ impl Recover {
             Err(obstacle) if !options.force => return Err(Problem::NeedsForce(obstacle).into()),
             Err(obstacle) => println!("It takes an order, since {obstacle}."),
             Ok(request) if options.warrant(&mut visit, &invited, &request, risk)? => return Ok(ExitCode::SUCCESS),
+            Ok(_) if visit.basis().handover != handover && warrants_left > 1 => {
+                println!("The voters have handed over, but to others who have made no anchor.");
+                drop(visit);
+                return self.attempt(warrants_left - 1);
+            }
             Ok(_) if options.force && (visit.newest() == newest || options.offline && quorum == Quorum::Working) => {
                 println!("The warrant has had no effect, so it takes an order.");
             }

@@ -132,12 +132,16 @@ impl Command {
             Ok((visit.handover(HANDOVER_PATIENCE)?, visit))
         };
         let Ok((mut handover, mut visit)) = begin() else { return Ok(None) };
-        if matches!(handover, Some(Handover::Pending | Handover::NeedsWarrant)) {
+        let mut warrants_left = warrants::MAX_IN_A_ROW;
+        while matches!(handover, Some(Handover::Pending | Handover::NeedsWarrant)) {
             let warrant = warrants::sign(&visit, &self.dir)?;
+            let before = visit.basis().handover;
             eprintln!(
                 "The other voters have not dropped the revoked by themselves, so this has signed a warrant for them."
             );
-            visit.deliver_warrant(warrant, HANDOVER_PATIENCE)?.then_some(()).ok_or(Problem::NoHandover)?;
+            visit.deliver_warrant(warrant, HANDOVER_PATIENCE)?;
+            warrants_left -= 1;
+            (visit.basis().handover != before && warrants_left > 0).then_some(()).ok_or(Problem::NoHandover)?;
             handover = visit.handover(HANDOVER_PATIENCE)?;
         }
         // Voters who have missed an order take their own list for the last. A copied folder may not list that order.

@@ -10,6 +10,9 @@ use swarmstep_protocol::{NoWarrant, Warrant};
 use crate::Failure;
 use crate::orders::{Invited, names};
 
+/// The signers first finish any handover that they are locked on. That ends their warrant, and may leave no quorum again.
+pub const MAX_IN_A_ROW: usize = 3;
+
 /// Why `recover` or `revoke` signs no warrant.
 #[derive(Debug, thiserror::Error)]
 pub enum Obstacle {

@@ -242,7 +242,10 @@ impl Visit {
     pub fn deliver_warrant(&mut self, warrant: Warrant, patience: Duration) -> Result<bool, FetchError> {
         let (clock, deadline) = (self.clock, self.clock.now() + patience);
         self.visitor.deliver_warrant(warrant);
-        self.until(|visitor| Some(visitor.is_warrant_in_effect()).filter(|&done| done || clock.now() > deadline))
+        self.until(|visitor| {
+            let is_over = visitor.has_warrant_lapsed() || clock.now() > deadline;
+            Some(visitor.is_warrant_in_effect()).filter(|&is_in_effect| is_in_effect || is_over)
+        })
     }
 
     /// Waits until that state has been verified, and drafts the order. See [`Visitor::draft`].

@@ -22,7 +22,10 @@ fn swarm(names: &[&str]) -> (Run, Vec<Helper>) {
     std::fs::write(run.path("office/peers"), &first.place).unwrap();
     let mut helpers = Vec::from_iter(names.iter().map(|name| run.join(name, &first, "")));
     helpers.push(first);
-    eventually("all to vote", || voters(&run).filter(|&voters| voters == helpers.len()));
+    for name in names.iter().chain(&["first"]) {
+        eventually("all to vote", || voters_known_to(&run, name).filter(|&voters| voters == helpers.len()));
+        run.anchor(name);
+    }
     (run, helpers)
 }
 

@@ -46,6 +46,23 @@ fn there_is_none_if_the_best_state_lacks_over_a_hundred_backed_updates() {
     assert_eq!([100, 101].map(lacking), [None, Some(NoWarrant::NoState)]);
 }
 
+#[test]
+fn a_warrant_is_not_in_effect_if_its_signers_finish_a_handover_to_voters_who_are_away() {
+    let mut scene = Scene::new(vec![honest(2, &[1]); 2]);
+    scene.until(|visitor| visitor.quorum());
+    let warrant = scene.visitor.warrant().unwrap();
+    scene.visitor.deliver_warrant(warrant);
+    scene.pass(2);
+    assert!(!scene.visitor.has_warrant_lapsed());
+    let last = AnchorBody::clone(&scene.peers[0].anchors[1].body);
+    let (id, voters) = (AnchorId { era: 0, number: 3 }, Some(Voters::new((0..5).map(voter))));
+    let locked = certified(AnchorBody { id, voters, ..last }, &Voters::new((0..3).map(voter)));
+    scene.peers.iter_mut().for_each(|peer| peer.anchors.push(locked.clone()));
+    scene.pass(2);
+    assert!(scene.visitor.has_warrant_lapsed() && !scene.visitor.is_warrant_in_effect());
+    assert_eq!(scene.visitor.warrant().unwrap().handover, locked.body.hash());
+}
+
 /// An order of this era. With no list it is one of those that older folders hold.
 fn order(era: u64, supersedes: Option<&[u64]>) -> Anchor {
     let (floor, voters, key) = (history()[1].checkpoint(), Voters::new((0..3).map(voter)), FakeSigner(ORGANISER));

@@ -107,11 +107,14 @@ impl Visitor {
         if survey.is_fresh() && log.id() > first {
             return survey.has_searched_widely().then_some(Quorum::Working);
         }
-        let present = survey.present();
-        let forgot = |voter: &Voter| present.iter().find(|it| it.peer == voter.peer).map(|it| it.file != voter.file);
-        let can_go_on = self.states().any(|state| is_usable(log, state)) && log.suffice(forgot);
+        let can_go_on = self.states().any(|state| is_usable(log, state)) && self.are_enough_present();
         let is_known = survey.has_searched_widely() && (!survey.is_fresh() || survey.now - since > NEXT_ANCHOR);
         is_known.then_some(if can_go_on { Quorum::InReach } else { Quorum::Lacking })
+    }
+
+    fn are_enough_present(&self) -> bool {
+        let present = self.survey.present();
+        self.survey.anchors.suffice(|voter| Some(present.iter().find(|it| it.peer == voter.peer)?.file != voter.file))
     }
 
     fn states(&self) -> impl Iterator<Item = (Tier, Rank)> {
@@ -136,6 +139,14 @@ impl Visitor {
         _ = self.survey.anchors.add_warrant(warrant.clone(), &*self.survey.verifier);
         self.warrant = Some(warrant);
         self.survey.hurry();
+    }
+
+    /// Whether that has ended in a handover to others than it names, too few of whom are there. Its signers were locked on
+    /// that handover, so it takes a second warrant.
+    pub fn has_warrant_lapsed(&self) -> bool {
+        let log = &self.survey.anchors;
+        self.warrant.as_ref().is_some_and(|it| it.handover != log.handover() && it.next != *log.voters())
+            && !self.are_enough_present()
     }
 
     /// Whether the voters have handed over since that, and their successors have made an anchor.
