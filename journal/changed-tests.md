@@ -498,3 +498,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_buffers_are_loaded_once_and_are_then_the_models_own` runs with and without `unshared_buffers` ("Follow a module's real tensors…") | It demanded that a counter be each peer's own, which is why BatchNorm's export was untrained | The old assertion holds under `unshared_buffers`. By default the counter must be the run's, and a constant buffer keep its bits |
 | In `organiser/tests/recipe.rs`, `num_batches_tracked` must be averaged and not fixed, and three assertions look at the trained tensors and groups only (the same commit) | The same | Yes. The export must still have each buffer as it came |
 | `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed |
+| The swarm of `organiser/revocations.rs` waits until every peer has stored the voters and an anchor, where it waited for the first peer alone ("Sign another warrant…") | `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind` kills the first peer at once. In one run of four it then waited in vain for a stored anchor, before `revoke` was run. That the kill came too early is inferred, not traced | No assertion or input has changed |
