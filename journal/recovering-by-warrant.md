@@ -39,6 +39,19 @@ None of the alternatives below was measured. Each was ruled out by a counter-exa
 
 `revoke` has the key, so it signs the warrant when the other voters are no quorum, or have not dropped the revoked in 30 s. It never signs an order.
 
+## On a timer
+
+Trainers on real processes were all killed every 40 s, up to two of them some seconds early, and a third to two thirds came back. `recover --yes` ran in a loop
+for eight such mornings. Each row is one run.
+
+| trainers | runs of `recover` | warrants in effect | mornings on which more was saved | backed answers below a saved checkpoint, conflicts, orders |
+| --- | --- | --- | --- | --- |
+| 9 | 42 | 4 | 6 | none |
+| 6 | 43 | 0 | 0 | none |
+
+Of the six, three were back without the steward on five mornings. Three would have done for a warrant in a run that has no steward. With one, the other three
+could have saved more, so `recover` must refuse.
+
 ## What it costs
 
 A warrant's voters are those who were online. After a timer has run with one voter of three, that one is needed until others have joined it.
