@@ -12,6 +12,7 @@ mod confirmations;
 mod convergence;
 mod descent;
 mod excuses;
+mod first_answers;
 mod gaps;
 mod holdings;
 mod lives;
@@ -108,6 +109,7 @@ pub fn examine(lines: &[Line]) -> (Vec<Violation>, Vec<Excused>) {
     checkpoints::check(lines, &history, &gaps, &mut findings);
     descent::check(lines, &history, &saves, &mut findings);
     answers::check(lines, &history, &gaps, &saves, &mut findings);
+    first_answers::check(lines, &history, &gaps, &mut findings);
     let blackouts_s = blackouts::check(lines, &history, &forks, &mut findings);
     backing::check(lines, &history, &forks, &blackouts_s, &mut findings);
     findings.violations.sort_by(|a, b| a.t.total_cmp(&b.t));

@@ -2,6 +2,7 @@
 
 mod convergence;
 mod excuses;
+mod first_answers;
 mod history;
 mod hosts;
 mod warrants;

@@ -731,6 +731,7 @@ fn a_fork_excuses_a_blackouts_loss_only_if_it_comes_before_the_first_backed_answ
         script.all(51.5, ALL, Entry::Restored { age_s: 5.0 });
         script.all(52.0, FIVE, Entry::Online);
         script.add(52.1, "p", Entry::Journaled { epoch: 6, seal: seal("a6") });
+        script.add(69.1, "q", Entry::Confirmed { signers: vec!["q".into(), "r".into()] });
         script.add(69.2, "q", Entry::CaughtUp { epoch: 7, seal: seal("c7"), state: state("a2"), backed: false });
         add_anchor(&mut script, forks_at_s, anchor(3, "a2", "a2", FIVE));
         go_on(&mut script, 70.0, "a2");
