@@ -94,4 +94,5 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [superseding-orders](superseding-orders.md) | which of two orders counts, with no clock |
 | [telling-users](telling-users.md) | what is backed, saved and waited for, as users see it |
 | [independent-check](independent-check.md) | the promises, checked from outside |
+| [limits-of-any-system](limits-of-any-system.md) | which bugs no design can mend, and how the lab recovers and checks warrants |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

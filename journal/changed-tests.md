@@ -499,3 +499,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | In `organiser/tests/recipe.rs`, `num_batches_tracked` must be averaged and not fixed, and three assertions look at the trained tensors and groups only (the same commit) | The same | Yes. The export must still have each buffer as it came |
 | `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed |
 | The swarm of `organiser/revocations.rs` waits until every peer has stored the voters and an anchor, where it waited for the first peer alone ("Sign another warrant…") | `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind` kills the first peer at once. In one run of four it then waited in vain for a stored anchor, before `revoke` was run. That the kill came too early is inferred, not traced | No assertion or input has changed |
+| `a_fork_excuses_a_blackouts_loss_only_if…` has a `confirmed` line before its unbacked first answer ("Check that a first answer rests on…") | Its answer rested on nothing, which the checker now refuses | The same assertions |
