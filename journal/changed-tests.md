@@ -500,3 +500,7 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed |
 | The swarm of `organiser/revocations.rs` waits until every peer has stored the voters and an anchor, where it waited for the first peer alone ("Sign another warrant…") | `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind` kills the first peer at once. In one run of four it then waited in vain for a stored anchor, before `revoke` was run. That the kill came too early is inferred, not traced | No assertion or input has changed |
 | `a_fork_excuses_a_blackouts_loss_only_if…` has a `confirmed` line before its unbacked first answer ("Check that a first answer rests on…") | Its answer rested on nothing, which the checker now refuses | The same assertions |
+| `a_peer_that_starts_beside_a_minority_says_…` and `voters_whose_files_were_copied_back_wait_…` say `steward = false` ("Give the lab's runs a steward by default") | They were right, for runs with no steward. With one, the first swarm need not wait. In the second the steward and another are restored from backups, and could have gone on under a warrant, so all four voters may no longer go on by themselves | The same charters, seeds and assertions as before. Each has a new twin with a steward. The second twin needs a forced recovery, which is a loss against 5a969e5: see [the steward](steward.md#what-it-costs) |
+| Two expected failures of HANG 4 and the one of HANG 24 are tests, those of HANG 4 on four seeds. HANG 24 has a new expected failure, in which the steward is among those who leave (the same commit) | The steward mends them | The same scenarios and assertions |
+| `a_swarm_stops_at_the_limit_…` says `steward = false` (the same commit) | It needs a swarm with no quorum, and the steward now makes one | The same charter, seed and assertions as before |
+| `musters_cuts_absences_and_a_rollback_set_nothing_aside_…` allows a checkpoint to be set aside by a peer that was killed within 10 ms of storing it (the same commit) | A checkpoint with no record is set aside by design, and the test passed only because no kill fell between the two writes. With the run's new id, one falls 2.6 ms after the first. No warrant is signed in that run | Yes, for every other checkpoint |

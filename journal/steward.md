@@ -60,3 +60,13 @@ So a run with a steward pays in three ways, while it has seven voters or fewer. 
 | --- | --- |
 | Four of five voters vanish at once, and two of them start again | backed after 7.0 to 8.5 s, and saving, also if the steward cannot be dialled |
 | 600 storms with a steward and a late warrant of the organiser's (`STORMS=600`) | one history in all, and all save again. 393 needed a warrant |
+
+**It does not help the fuzzer's storms.** We expected far fewer to need `recover`. Those storms often kill, wipe or restart the first peer,
+which a steward's owner is told not to do. These are seeds 0 to 299 of `swarmstep lab fuzz`, on one commit, and none failed:
+
+| | needed `recover` | needed a forced order |
+| --- | --- | --- |
+| with a steward | 33 | 28 |
+| with none | 34 | 21 |
+
+So a steward pays only if it does stay on. We did not trace which faults account for the difference.

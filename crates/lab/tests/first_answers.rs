@@ -79,13 +79,30 @@ fn a_peer_that_restarts_behind_a_cut_tells_no_epoch_that_lacks_the_saved_checkpo
 fn a_peer_that_starts_beside_a_minority_says_that_it_waits_for_a_quorum_and_answers_once_there_is_one() {
     let events = "{ at_s = 60, do = 'kill', class = 'most', share = 1.0, for_s = 100 },
                   { at_s = 70, do = 'kill', class = 'back', for_s = 5 }";
-    for played in plays(RUN, &[class("few", 2, 0), class("back", 1, 0), class("most", 4, 0)], events, 240).take(4) {
+    let run = format!("{RUN}, steward = false");
+    for played in plays(&run, &[class("few", 2, 0), class("back", 1, 0), class("most", 4, 0)], events, 240).take(4) {
         assert!(played.report.passed(), "{}", played.report);
         assert!(told(&played, "few").any(|(t, ..)| t > 130.0 && t < 160.0), "those who run go on");
         let last = played.lines.iter().rfind(|line| line.t < 160.0 && is_of(line, "back") && is_wait(line));
         assert_eq!(last.expect("it says").entry, Entry::Waiting { wait: Some(Wait::Quorum) });
         let (first_s, ..) = told(&played, "back").find(|told| told.0 > 70.0).expect("it answers again");
         assert!((160.0..190.0).contains(&first_s), "at {first_s} s");
+    }
+}
+
+#[test]
+fn if_that_minority_has_the_steward_it_answers_and_saves_before_the_others_are_back() {
+    let events = "{ at_s = 60, do = 'kill', class = 'most', share = 1.0, for_s = 100 },
+                  { at_s = 70, do = 'kill', class = 'back', for_s = 5 }";
+    // The first peer to start is the steward.
+    let has_steward = |played: &Played| History::of(&played.lines).steward().is_some_and(|it| it.starts_with("few"));
+    let plays = plays(RUN, &[class("few", 2, 0), class("back", 1, 0), class("most", 4, 0)], events, 240);
+    let plays = Vec::from_iter(plays.filter(has_steward).take(3));
+    assert_eq!(plays.len(), 3);
+    for played in plays {
+        assert!(played.report.passed(), "{}", played.report);
+        assert!(told(&played, "back").any(|(t, ..)| t > 75.0 && t < 110.0));
+        assert!(played.lines.iter().any(|it| it.t > 90.0 && it.t < 160.0 && matches!(it.entry, Entry::Saved { .. })));
     }
 }
 

@@ -2,33 +2,40 @@
 
 use swarmstep_lab::record::{Entry, History, Line, Wait};
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Options, Played};
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
 
 const SEEDS: std::ops::Range<u64> = 1..4;
 
 /// Four voters: two of class `old`, with the founder, one of `off` and one of `sound`.
 fn play(seed: u64, events: &str) -> Played {
+    play_under(true, &Options::default(), seed, events)
+}
+
+fn play_under(steward: bool, options: &Options, seed: u64, events: &str) -> Played {
     let class = |(name, count)| {
         format!("{{ name = '{name}', count = {count}, samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}")
     };
     let classes = [("old", 2), ("off", 1), ("sound", 1)].map(class).join(", ");
     let text = format!(
         "seed = {seed}\nduration_s = 400\nclass = [{classes}]\nevent = [{events}]\n\
-         run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2 }}"
+         run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2, steward = {steward} }}"
     );
-    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), options);
     assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
     played
 }
 
 /// One is off for a while. Then two go back to disks of that age, and the one that knows better is away for `away_s`.
 fn two_old_disks(seed: u64, by_copy: bool, away_s: u32) -> Played {
-    let events = format!(
+    play(seed, &two_go_back(by_copy, away_s))
+}
+
+fn two_go_back(by_copy: bool, away_s: u32) -> String {
+    format!(
         "{{ at_s = 55, do = 'kill', class = 'off', for_s = 30 }},
          {{ at_s = 80, do = 'kill', class = 'sound', for_s = {away_s} }},
          {{ at_s = 80, do = 'restore', class = 'old', share = 1.0, age_s = 25, by_copy = {by_copy}, for_s = 5 }}"
-    );
-    play(seed, &events)
+    )
 }
 
 /// The epochs of the checkpoints that were called saved, and that the final history lacks.
@@ -51,9 +58,20 @@ fn assert_keeps_all_and_saves_again(played: &Played, after_s: f64) {
 #[test]
 fn voters_whose_files_were_copied_back_wait_for_one_that_knows_better_however_long_it_is_away() {
     for seed in SEEDS {
-        let played = two_old_disks(seed, true, 200);
+        let played = play_under(false, &Options::default(), seed, &two_go_back(true, 200));
         assert_keeps_all_and_saves_again(&played, 280.0);
         assert!(History::of(&played.lines).anchors(81.0..=280.0).is_empty());
+    }
+}
+
+/// The two may have gone on under a warrant, and nobody else would know.
+#[test]
+fn if_one_of_those_two_is_the_steward_they_wait_for_a_forced_recovery_which_loses_nothing() {
+    let options = Options { interventions: vec![(345.0, Intervention::Recovery)], ..Options::default() };
+    for seed in SEEDS {
+        let played = play_under(true, &options, seed, &two_go_back(true, 200));
+        assert_keeps_all_and_saves_again(&played, 345.0);
+        assert!(History::of(&played.lines).anchors(81.0..=344.0).is_empty());
     }
 }
 

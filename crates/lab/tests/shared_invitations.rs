@@ -95,9 +95,15 @@ fn once_four_invitations_have_met_one_of_them_gains_no_votes_when_the_others_lea
 }
 
 #[test]
-#[should_panic(expected = "known issue HANG 24")]
 fn saving_goes_on_when_four_invitations_have_met_and_two_stay_with_seven_machines() {
     let played = play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &[("join", vec![8]), ("quit", vec![8]), ("quit", vec![1])]);
+    assert!(saves_after(&played, 4));
+}
+
+#[test]
+#[should_panic(expected = "known issue HANG 24")]
+fn and_if_the_steward_is_not_one_of_the_two() {
+    let played = play(1, &[0, 1, 2, 2, 2, 2, 2, 2, 8], 8, &[("join", vec![8]), ("quit", vec![8]), ("quit", vec![0])]);
     assert!(saves_after(&played, 4), "known issue HANG 24: each of the two has one vote, and it takes three");
 }
 

@@ -116,6 +116,13 @@ fn voters_that_were_switched_off_during_a_recovery_set_aside_what_they_had_saved
     played.iter().for_each(assert_set_aside);
 }
 
+/// A checkpoint's record is written beside it, and one that has no record is set aside to be safe.
+fn was_stopped_as_it_stored(played: &Played, peer: &str, (epoch, state): Checkpoint) -> bool {
+    let own = || played.lines.iter().filter(|line| line.peer.as_deref() == Some(peer));
+    let stored = own().find(|line| line.entry == Entry::Stored { epoch, state }).expect("it has it").t;
+    own().any(|line| matches!(line.entry, Entry::Offline { .. }) && (stored..stored + 0.01).contains(&line.t))
+}
+
 #[test]
 fn musters_cuts_absences_and_a_rollback_set_nothing_aside_and_pile_nothing_up() {
     let events = "{ at_s = 20, do = 'partition', class = 'b', share = 1.0, for_s = 40, every_s = 70, until_s = 240 },
@@ -124,7 +131,9 @@ fn musters_cuts_absences_and_a_rollback_set_nothing_aside_and_pile_nothing_up() 
                   { at_s = 290, do = 'kill', share = 1.0, for_s = 5 }";
     let orders = &[(340.0, Intervention::Rollback { back: 2 })];
     for played in play(&[("a", 9, 10.0), ("b", 4, 16.0)], events, 400, orders) {
-        assert_eq!(set_aside(&played), BTreeSet::new());
+        let has_record =
+            |&(peer, checkpoint): &(&str, Checkpoint)| !was_stopped_as_it_stored(&played, peer, checkpoint);
+        assert_eq!(Vec::from_iter(set_aside(&played).into_iter().filter(has_record)), []);
         assert!(!played.lines.iter().any(|line| line.entry == Entry::Conflict));
         let (history, disks) = (History::of(&played.lines), disks(&played));
         let last = history.last().last().unwrap().sealed.seal;

@@ -10,7 +10,7 @@ fn a_swarm_stops_at_the_limit_says_so_takes_newcomers_and_goes_on_when_its_voter
     let text = "
         seed = 1
         duration_s = 19300
-        run = { target_samples = 4, padding_mb = 0.001, checkpoint_every = 1000 }
+        run = { target_samples = 4, padding_mb = 0.001, checkpoint_every = 1000, steward = false }
         class = [{ name = 'trainer', count = 1, samples_per_s = 400, up_mbit = 50, latency_ms = 1 },
                  { name = 'voter', count = 2, samples_per_s = 0.001, up_mbit = 50, latency_ms = 1 },
                  { name = 'newcomer', count = 0, spare = 1, samples_per_s = 400, up_mbit = 50, latency_ms = 1 }]
