@@ -51,6 +51,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [reproducible-step](reproducible-step.md) | the same bits on every machine |
 | [batch-weights](batch-weights.md) | weighing a batch by its tokens, in seals that keep their old bytes |
 | [clipping](clipping.md) | clipping the epoch's mean, which no owner sees whole |
+| [overshoot](overshoot.md) | shares and trimming, so that quick trainers do not multiply the batch |
+| [faulty-gradients](faulty-gradients.md) | leaving out a faulty machine, and not a hard example |
 | [unused-rows](unused-rows.md) | keeping a codec's noise out of rows that no sample uses |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
