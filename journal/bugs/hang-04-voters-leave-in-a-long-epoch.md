@@ -53,6 +53,8 @@ handover, and so one run and one order, and a peer keeps at most one for each vo
 
 ## What is left
 
+A run that has [a steward](../steward.md) gets past the cases of one of two and one of three, and their tests pass, as long as that peer stays on.
+
 The peers warn in each of these cases, and the organiser can run `swarmstep recover`. Keep four or more voters online from the start, and to switch a swarm off, stop all its machines together.
 
 - **One of two voters quits,** and those who come later are never seated: `saving_begins_though_the_first_volunteer_has_quit`. To seat them, the other must be able to decide
