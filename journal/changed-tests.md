@@ -504,3 +504,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | Two expected failures of HANG 4 and the one of HANG 24 are tests, those of HANG 4 on four seeds. HANG 24 has a new expected failure, in which the steward is among those who leave (the same commit) | The steward mends them | The same scenarios and assertions |
 | `a_swarm_stops_at_the_limit_…` says `steward = false` (the same commit) | It needs a swarm with no quorum, and the steward now makes one | The same charter, seed and assertions as before |
 | `musters_cuts_absences_and_a_rollback_set_nothing_aside_…` allows a checkpoint to be set aside by a peer that was killed within 10 ms of storing it (the same commit) | A checkpoint with no record is set aside by design, and the test passed only because no kill fell between the two writes. With the run's new id, one falls 2.6 ms after the first. No warrant is signed in that run | Yes, for every other checkpoint |
+| `test_the_commands_lab_launches_its_peers` goes (Leave the lab out of the Python package) | No, but the package no longer has the lab | It now demands that. `crates/cli/tests/lab_run` and `faults` launch peers with the checkout's program |

@@ -11,6 +11,19 @@ import sys
 import tempfile
 from pathlib import Path
 
+# Only the program of a checkout has the lab.
+SWARMSTEP = [
+    "cargo",
+    "run",
+    "--quiet",
+    "--locked",
+    "--manifest-path",
+    Path(__file__).parents[2] / "Cargo.toml",
+    "--bin",
+    "swarmstep",
+    "--",
+]
+
 HOW, SEED = (sys.argv[1:] + ["sim", "1"][len(sys.argv) - 1 :])[:2]
 CLASS = '[[class]]\nname = "{}"\ncount = 16\nsamples_per_s = {}\nup_mbit = 35\ndown_mbit = 300\nlatency_ms = 25\n'
 SCENARIO = f"""
@@ -33,7 +46,7 @@ until_s = 260
 
 with tempfile.TemporaryDirectory() as top:
     Path(top, "scenario.toml").write_text(SCENARIO)
-    lab = [sys.executable, "-m", "swarmstep", "lab", HOW, f"{top}/scenario.toml", "--out", f"{top}/out"]
+    lab = [*SWARMSTEP, "lab", HOW, f"{top}/scenario.toml", "--out", f"{top}/out"]
     subprocess.run(lab, check=True, stdout=subprocess.DEVNULL)
     record = [json.loads(line) for line in open(f"{top}/out/record.jsonl")]
 

@@ -5,7 +5,6 @@ import os
 import signal
 import socket
 import subprocess
-from pathlib import Path
 
 import psutil
 import pytest
@@ -502,6 +501,6 @@ def test_the_command_leaves_on_ctrl_c_and_passes_on_its_exit_code(office):
     assert subprocess.run([COMMAND, "status", "--dir", os.devnull], capture_output=True).returncode == 2
 
 
-@pytest.mark.skipif(not Path("/proc/self").exists(), reason="the lab launches peers only on Linux")
-def test_the_commands_lab_launches_its_peers(office):
-    command("lab", "run", ROOT / "scenarios/faults/untroubled.toml", "--out", office.folder / "lab")
+def test_the_packages_command_has_no_lab():
+    done = subprocess.run([COMMAND, "lab", "--help"], capture_output=True, text=True)
+    assert done.returncode == 2 and "unrecognized subcommand 'lab'" in done.stderr

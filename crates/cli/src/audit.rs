@@ -18,8 +18,6 @@ pub struct Command {
     /// A peer's folder. It is only read, so the peer may be running
     folder: PathBuf,
     /// Print JSON, with whole keys and hashes
-    // Off because people read this more often than scripts do. Turn it on in a script. Nothing was measured. It has no
-    // journal entry.
     #[arg(long)]
     json: bool,
 }

@@ -56,8 +56,6 @@ pub struct Command {
     #[arg(long, conflicts_with = "optimizer")]
     tied_once: bool,
     /// Replace FILE even if it is not an earlier export of this run
-    // Saves removing the file first; nothing was measured. Off because a mistyped path would destroy a file. Turn it on
-    // when you mean to replace it. See journal/bugs/lost-08-commands-destroy-files.md.
     #[arg(long)]
     force: bool,
 }

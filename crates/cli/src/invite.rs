@@ -34,8 +34,6 @@ pub struct Command {
     #[arg(long)]
     no_vote: bool,
     /// They may become voters, as is usual. Only a folder that has been copied or restored needs to be told
-    // Lets a restored folder give a vote, which it will not guess; nothing was measured. Off because a folder that has
-    // all its list needs no telling. Turn it on when `invite` asks. See journal/bugs/hole-14-invitations-from-a-backup.md.
     #[arg(long, conflicts_with = "no_vote")]
     vote: bool,
     /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs

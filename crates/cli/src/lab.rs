@@ -11,7 +11,6 @@ mod source;
 mod sweep;
 mod tracing;
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Subcommand;
@@ -47,11 +46,15 @@ pub enum Command {
 }
 
 impl Command {
-    #[cfg_attr(not(target_os = "linux"), expect(unused_variables, reason = "only Linux launches peers"))]
-    pub fn execute(self, program: Option<PathBuf>) -> Result<ExitCode, Failure> {
+    pub fn execute(self) -> Result<ExitCode, Failure> {
+        // The simulator's threads would only queue for one pool.
+        match self {
+            Self::Fuzz(_) | Self::Sim(_) | Self::Sweep(_) => restart_for_simulating(),
+            _ => swarmstep::share_one_pool(),
+        }
         match self {
             #[cfg(target_os = "linux")]
-            Self::Run(run) => run.execute(program),
+            Self::Run(run) => run.execute(),
             #[cfg(target_os = "linux")]
             Self::Peer { .. } => Ok(swarmstep_lab::launch::peer().map(|()| ExitCode::SUCCESS)?),
             #[cfg(target_os = "linux")]
@@ -65,5 +68,21 @@ impl Command {
                 Ok(ExitCode::SUCCESS)
             }
         }
+    }
+}
+
+/// Starts this program again with huge pages and a deep cache of free blocks for each thread, unless it has such
+/// settings already. glibc reads them only at a start. It returns if that cannot be done, which costs only speed.
+///
+/// The simulator goes through gigabytes of small values over and over, and frees most on another thread than made them.
+/// See journal/simulator-speed.md.
+fn restart_for_simulating() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if let (None, Ok(program)) = (std::env::var_os("GLIBC_TUNABLES"), std::env::current_exe()) {
+        use std::os::unix::process::CommandExt;
+        let _ = std::process::Command::new(program)
+            .args(std::env::args_os().skip(1))
+            .env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1:glibc.malloc.tcache_count=1000")
+            .exec();
     }
 }

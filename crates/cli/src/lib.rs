@@ -1,4 +1,6 @@
 //! The `swarmstep` command, as a library so that the Python package can offer it too. One module for each subcommand.
+//!
+//! The lab is not here, so that its fault injection stays out of what volunteers install. The program adds it.
 
 mod allocator;
 mod audit;
@@ -8,7 +10,6 @@ mod export;
 mod init;
 mod invite;
 mod join;
-mod lab;
 mod meter;
 mod orders;
 mod revoke;
@@ -17,9 +18,9 @@ mod warrants;
 
 use std::ffi::OsString;
 use std::io::Write;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
+pub use allocator::share_one_pool;
 use clap::{Parser, Subcommand};
 pub use join::{LEAVING_LIMIT, Limits, print_warnings};
 use swarmstep_watch::AboveBar;
@@ -32,8 +33,9 @@ struct Arguments {
     command: Command,
 }
 
+/// What organisers and volunteers can ask for.
 #[derive(Subcommand)]
-enum Command {
+pub enum Command {
     /// Make a run from a TOML file: the organiser's key, the signed charter and the first peer's folder
     Init(init::Command),
     /// Make a volunteer's invitation: one string to paste, good for all of their machines
@@ -58,46 +60,42 @@ enum Command {
     Dashboard(dashboard::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
-    /// Play a scenario, and check the promises
-    #[command(subcommand)]
-    Lab(lab::Command),
 }
 
 /// A command that could not be carried out. Its error prints as one line.
-type Failure = Box<dyn std::error::Error>;
+pub type Failure = Box<dyn std::error::Error>;
 
 /// Clap uses 2 as well, for a bad command line. 1 is kept for a broken promise or a failed audit.
 const NOT_CARRIED_OUT: u8 = 2;
 
 /// Carries out a command line, whose first word is the program's name. Ends the process if the line makes no sense.
 pub fn run(arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
-    run_as(None, arguments)
+    Arguments::parse_from(arguments).command.execute()
 }
 
-/// [`run`], inside a process that is not the command's own. The lab then launches its peers by running `program`.
-pub fn run_as(program: Option<PathBuf>, arguments: impl IntoIterator<Item = OsString>) -> ExitCode {
-    let command = Arguments::parse_from(arguments).command;
-    // The simulator's threads would only queue for one pool.
-    if !matches!(command, Command::Lab(lab::Command::Fuzz(_) | lab::Command::Sim(_) | lab::Command::Sweep(_))) {
-        allocator::share_one_pool();
-    } else if program.is_none() {
-        allocator::restart_for_simulating();
+impl Command {
+    /// Carries it out. Call this before any thread is started.
+    pub fn execute(self) -> ExitCode {
+        share_one_pool();
+        exit_code(match self {
+            Self::Init(command) => command.execute(),
+            Self::Invite(command) => command.execute(),
+            Self::Revoke(command) => command.execute(),
+            Self::Recover(command) => command.execute(),
+            Self::Rollback(command) => command.execute(),
+            Self::Sign(command) => command.execute(),
+            Self::Export(command) => command.execute(),
+            Self::Join(command) => command.execute(),
+            Self::Claim(command) => command.execute(),
+            Self::Status(command) => command.execute(),
+            Self::Dashboard(command) => command.execute(),
+            Self::Audit(command) => command.execute(),
+        })
     }
-    let result = match command {
-        Command::Init(command) => command.execute(),
-        Command::Invite(command) => command.execute(),
-        Command::Revoke(command) => command.execute(),
-        Command::Recover(command) => command.execute(),
-        Command::Rollback(command) => command.execute(),
-        Command::Sign(command) => command.execute(),
-        Command::Export(command) => command.execute(),
-        Command::Join(command) => command.execute(),
-        Command::Claim(command) => command.execute(),
-        Command::Status(command) => command.execute(),
-        Command::Dashboard(command) => command.execute(),
-        Command::Audit(command) => command.execute(),
-        Command::Lab(command) => command.execute(program),
-    };
+}
+
+/// Prints the failure, if there is one.
+pub fn exit_code(result: Result<ExitCode, Failure>) -> ExitCode {
     result.unwrap_or_else(|failure| {
         let _ = AboveBar.write_all(format!("swarmstep: {failure}\n").as_bytes());
         ExitCode::from(NOT_CARRIED_OUT)

@@ -82,20 +82,12 @@ struct Options {
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<Place>,
     /// Do not ask first
-    // Lets a script give an order; nothing was measured. Off so that the organiser first reads what would be given up.
-    // Turn it on where nobody can answer, as for `recover` on a timer.
-    // See journal/bugs/lost-03-recover-gives-up-unsaid.md.
     #[arg(long)]
     yes: bool,
     /// Go ahead even if that gives up saved checkpoints or an earlier order, repeats a rollback, or the voters need no recovery
-    // Gets a run going whose saved checkpoints are out of reach for good; nothing was measured. Off because it can lose
-    // saved work. Turn it on once you have read the refusal and accept that loss. See
-    // journal/bugs/lost-03-recover-gives-up-unsaid.md.
     #[arg(long)]
     force: bool,
     /// The key is on another machine: print a request for `swarmstep sign`, and read its answer from standard input
-    // Keeps the organiser's key off the network; nothing was measured. Off because two lines must be carried by hand.
-    // Turn it on if the key's machine is offline. See journal/orders.md.
     #[arg(long, conflicts_with = "yes")]
     offline: bool,
 }

@@ -28,8 +28,6 @@ pub struct Command {
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
     /// Only sign and print the revocation, to be carried to a machine that is online
-    // Keeps the organiser's key off the network; nothing was measured. Off because nobody is shut out until the line is
-    // delivered. Turn it on if the key's machine is offline. See journal/bugs/hole-06-revoked-invitation-gets-in.md.
     #[arg(long)]
     offline: bool,
     /// Hand over what --offline printed, given as text or in a file. This needs no key and no invitation

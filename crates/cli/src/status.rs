@@ -16,8 +16,6 @@ pub struct Command {
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
     /// Print JSON, with the history of the epochs
-    // Off because people read this more often than scripts do. Turn it on in a script. Nothing was measured. It has no
-    // journal entry.
     #[arg(long)]
     json: bool,
 }

@@ -17,7 +17,6 @@ mod survey;
 mod turn;
 
 use std::ffi::OsString;
-use std::path::PathBuf;
 use std::process::ExitCode;
 use std::{panic, thread};
 
@@ -28,10 +27,10 @@ use twox_hash::XxHash3_64;
 /// What a main thread has on Linux. Rust's default is less than Python counts on.
 const PYTHON_STACK_BYTES: usize = 8 << 20;
 
-/// Carries out a command line, and gives its exit code. `program` is a file that does the same.
+/// Carries out a command line, and gives its exit code.
 #[pyfunction]
-fn command(py: Python<'_>, program: PathBuf, arguments: Vec<OsString>) -> u8 {
-    let code = py.detach(|| swarmstep::run_as(Some(program), arguments));
+fn command(py: Python<'_>, arguments: Vec<OsString>) -> u8 {
+    let code = py.detach(|| swarmstep::run(arguments));
     (0..u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(u8::MAX)
 }
 

@@ -71,9 +71,9 @@ struct ManyHosts {
 }
 
 impl Run {
-    pub fn execute(self, program: Option<PathBuf>) -> Result<ExitCode, Failure> {
+    pub fn execute(self) -> Result<ExitCode, Failure> {
         // This goes on naming the running program even if a rebuild replaces its file in mid-run.
-        let program = program.unwrap_or_else(|| format!("/proc/{}/exe", std::process::id()).into());
+        let program = PathBuf::from(format!("/proc/{}/exe", std::process::id()));
         if let Some((place, start_at_s)) = self.many.place.zip(self.many.start_at) {
             return self.play_share(&program, place, start_at_s);
         }

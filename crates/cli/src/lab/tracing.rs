@@ -16,13 +16,9 @@ pub struct Tracing {
     #[arg(long, value_name = "SECONDS", default_value_t = f64::INFINITY)]
     trace_to: f64,
     /// Also chunks, what is said about each, pings and batches
-    // Off because these lines bury the others. Turn it on to follow one transfer. Nothing was measured. It has no
-    // journal entry.
     #[arg(long)]
     trace_chatter: bool,
     /// Only notes, the log and what the lab does
-    // Gives a shorter trace. Off because it hides the messages. Turn it on to find when a long run went wrong. Nothing
-    // was measured. It has no journal entry.
     #[arg(long, conflicts_with = "trace_chatter")]
     trace_notes: bool,
     /// Cut each line after this many bytes
