@@ -137,6 +137,7 @@ class Member:
                 _core.call_without_handlers(adopt)
             else:
                 adopt()
+        self._weight_per_sample = self._node.weight_per_sample(turn) or self._weight_per_sample
         self._turn = self._last_turn = turn
 
     def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
@@ -201,8 +202,9 @@ class Member:
     def _drop_not_finite(self) -> None:
         """Ends the turn with a batch whose loss is not finite."""
         turn, self._turn = self._turn, None
-        if turn is not None:
-            self._tell_of_drop(self._node.drop_not_finite())
+        if turn is None:
+            return self._drop("not_finite")
+        self._tell_of_drop(self._node.drop_not_finite())
 
     def _tell_of_drop(self, reason: str) -> None:
         """Warns of the first unsound batch, and then of the 10th, the 100th and so on."""
@@ -218,6 +220,7 @@ class Member:
     def _drop(self, reason: str) -> None:
         """Ends the turn with nothing, and counts a dropped batch."""
         self._pass()
+        self._node.count_dropped(reason)
 
     @property
     def epoch(self) -> int:

@@ -51,6 +51,8 @@ def _leaving_nothing_behind(method: _Method) -> _Method:
         try:
             return method(self, *arguments, **keywords)
         except BaseException:
+            if method.__name__ == "step" and self._turn is not None and self._node.is_open():
+                self._node.count_dropped("interrupted")
             # GradScaler removes these only after a step that returns.
             del self.grad_scale
             vars(self).pop("found_inf", None)

@@ -311,6 +311,22 @@ def test_a_peer_weighs_its_gradients_as_it_is_told_and_refuses_a_weight_that_is_
     assert (peer.epoch, peer.parameters.tolist()) == (1, [-2])
 
 
+def test_a_peer_that_gives_no_weight_beside_one_that_counts_tokens_weighs_as_much_for_each_row(office):
+    office.init(1)
+    first = office.first()
+    first.step([1], 16, weight=1600)
+    other = office.join("ann", first.address)
+    seals = []
+
+    def has_counted():
+        other.step([np.random.rand()], 16)
+        seals.extend(other.seals())
+        return [one for seal in seals for one in seal.contributions if one.peer == other.key]
+
+    with pytest.warns(UserWarning, match=r"weigh 100 for each sample.*step\(weight="):
+        assert {one.weight / one.samples for one in wait_until(has_counted)} == {100}
+
+
 def test_a_copy_of_the_model_is_not_watched_and_one_that_is_saved_needs_no_swarmstep(office):
     model, reference, optimizer = begin(office, OwnCausal)
     teacher = copy.deepcopy(model)

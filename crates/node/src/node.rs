@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::admission::Admission;
 use crate::driver::Driver;
-use crate::status::Board;
+use crate::status::{Board, DropReason};
 use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
 
 const THREAD: &str = "network";
@@ -106,6 +106,11 @@ impl Handle {
     /// What it is doing, and what it has seen. This never waits for the peer, and is a quarter of a second old at most.
     pub fn status(&self) -> Status {
         Status { cpu: self.counters.cpu(), ..self.board.status() }
+    }
+
+    /// Counts a batch that the trainer has dropped for a reason of its own, so that the status shows it.
+    pub fn count_dropped(&self, reason: DropReason) {
+        self.board.trainers_drops().count(reason);
     }
 
     /// The newest backed epoch that an announced one is, or descends from, if the peer has had a quorum since it was there.

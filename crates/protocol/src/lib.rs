@@ -13,6 +13,7 @@ mod checkpoints;
 mod context;
 mod contribution;
 mod detour;
+mod drops;
 mod event;
 mod fingerprints;
 #[cfg(test)]
@@ -59,6 +60,7 @@ pub use anchor::{
 pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use charter::{Charter, Clauses, Staleness};
 pub use contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
+pub use drops::{DropReason, Drops};
 pub use event::Event;
 pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples, SealName};
 pub use keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};

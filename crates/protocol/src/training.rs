@@ -15,6 +15,7 @@ use crate::action::{Action, JobId, PileId, Work};
 use crate::charter::Staleness;
 use crate::context::{Context, SILENCE, work_patience};
 use crate::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
+use crate::drops::{DropReason, Drops, Unsealed};
 use crate::fingerprints::{Fingerprints, Ids};
 use crate::ids::{Epoch, Samples};
 use crate::norms::{Norm, NormReport, RecentNorms};
@@ -123,8 +124,8 @@ pub(crate) struct Training {
     /// Batches that the trainer itself found unsound, and contributions that had one which it did not.
     unsound_batches: Option<Streak>,
     unsound_contributions: Option<Streak>,
-    /// All the batches that the trainer has found unsound.
-    pub batches_dropped: u64,
+    pub batches_dropped: Drops,
+    unsealed: Unsealed,
     fingerprints: Fingerprints,
     /// How many seals have counted a batch of another peer's that this peer had computed too.
     pub shared_epochs: u64,
@@ -152,7 +153,8 @@ impl Training {
             offers: Vec::new(),
             unsound_batches: None,
             unsound_contributions: None,
-            batches_dropped: 0,
+            batches_dropped: Drops::default(),
+            unsealed: Unsealed::default(),
             fingerprints: Fingerprints::new(cx.charter.target),
             shared_epochs: 0,
         }
@@ -168,6 +170,8 @@ impl Training {
             self.shares.on_new_epoch();
         }
         self.forecast_at = cx.now;
+        let offers = self.offers.iter().map(|offer| &offer.contribution);
+        self.unsealed.settle(tip, cx.me.id.key, offers, &mut self.batches_dropped);
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
         self.fingerprints.begin(self.epoch);
         self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
@@ -225,7 +229,7 @@ impl Training {
         self.fruitless += cx.since(batch.began);
         if let Some(unsound) = computed.unsound {
             self.unsound_batches = Some(Streak::after(self.unsound_batches, unsound, cx.now));
-            self.batches_dropped += 1;
+            self.batches_dropped.count(unsound.into());
             return cx.refuse(None, Refusal::UnsoundGradient);
         }
         let Ok(samples @ 1..) = u32::try_from(computed.samples().0) else { return };
@@ -239,7 +243,7 @@ impl Training {
                 None
             }
             Ids::Replaced(ids) => Some(Computed { ids: vec![ids], ..*computed }),
-            Ids::Repeated => return,
+            Ids::Repeated => return self.batches_dropped.count(DropReason::Repeated),
         };
         let took = std::mem::take(&mut self.fruitless);
         self.rhythm = Some((samples, self.rhythm.map_or(took, |(_, period)| (period + took) / 2)));
@@ -247,6 +251,8 @@ impl Training {
         let early = batch.epoch == self.epoch.next() && self.bases.first() == Some(&batch.state);
         if current || early {
             self.pile_up(cx, &batch, renamed.as_ref().unwrap_or(computed));
+        } else {
+            self.batches_dropped.count(DropReason::MissedEpoch);
         }
     }
 
@@ -255,7 +261,10 @@ impl Training {
         let empty =
             Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None, weight: None };
         let at = self.piles.iter().position(|(_, pile)| pile.epoch == batch.epoch);
-        let Some(grown) = at.map_or(&empty, |at| &self.piles[at].1).with(computed, batch.state) else { return };
+        let Some(grown) = at.map_or(&empty, |at| &self.piles[at].1).with(computed, batch.state) else {
+            return self.batches_dropped.count(DropReason::Repeated);
+        };
+        self.unsealed.push(batch.epoch, computed.ids[0].start);
         let at = at.unwrap_or_else(|| {
             // Beside a large state there is room for one pile. The other is one that its epoch seemed not to need.
             if cx.one_state {

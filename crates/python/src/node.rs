@@ -12,9 +12,9 @@ use numpy::PyReadonlyArray1;
 use pyo3::exceptions::{PyKeyboardInterrupt, PySystemExit, PyValueError};
 use pyo3::prelude::*;
 use swarmstep::{LEAVING_LIMIT, Limits};
-use swarmstep_node::status::Phase;
+use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
-use swarmstep_protocol::{Computed, Rows, Unsound, Weight};
+use swarmstep_protocol::{Computed, Rows, Unsound, Update, Weight};
 use swarmstep_watch::AboveBar;
 
 use crate::desk::Ids;
@@ -192,10 +192,13 @@ impl PyNode {
         if (peak * scale).abs() > desk.charter.gradient_limit {
             return self.drop_as(Unsound::TooLarge).map(Some);
         }
-        let mut lender = None;
+        let (mut lender, has_rows) = (None, matches!(&ids, Ids::Drawn(ends) if !ends.is_empty()));
         desk.answer(|papers, first_sample| {
             let mut computed = papers.number(ids, first_sample, fingerprint);
             if computed.samples().0 == 0 {
+                if has_rows {
+                    self.life.handle.count_dropped(DropReason::Repeated);
+                }
                 return Default::default();
             }
             (computed.loss, computed.weight) = (loss.map(Loss::new), weight);
@@ -211,6 +214,25 @@ impl PyNode {
     /// Answers the turn with a batch that the loop knows not to be finite, and says why that is dropped.
     fn drop_not_finite(&self) -> PyResult<&'static str> {
         self.drop_as(Unsound::NotFinite)
+    }
+
+    /// Counts a batch that the loop has dropped. `reason` is as a status spells it.
+    fn count_dropped(&self, reason: &str) -> PyResult<()> {
+        let reason = serde_json::from_value(reason.into()).map_err(bad_value)?;
+        self.life()?.handle.count_dropped(reason);
+        Ok(())
+    }
+
+    /// The mean weight of a sample in the turn's epoch, among the weighted contributions, if another peer has one.
+    fn weight_per_sample(&self, turn: &Turn) -> Option<f64> {
+        let contributions = turn.seal.update.iter().flat_map(Update::contributions);
+        let weighted = contributions.filter(|one| one.weight.is_some_and(|weight| weight.get() > 0.0));
+        let (mut weight, mut samples, mut has_others) = (0.0, 0.0, false);
+        for one in weighted {
+            (weight, samples) = (weight + one.weight().get(), samples + one.samples().0 as f64);
+            has_others |= one.contributor != self.life.key;
+        }
+        has_others.then(|| weight / samples)
     }
 
     /// Says how many rows the data set has. `None` leaves it to the charter.

@@ -58,6 +58,18 @@ const WARNINGS = {
     `This peer's branch has lost, in a split of the swarm or by the organiser's order, with ${count(warning.epochs, "epoch")} discarded. ` +
     "It goes on from the other branch's parameters.",
 };
+const DROP_REASONS = {
+  not_finite: "the gradient or the loss was NaN or infinite",
+  too_large: "the gradient was over the run's gradient_limit",
+  no_gradient: "there was no gradient",
+  scaler: "the GradScaler overflowed, or may not have unscaled",
+  parameters_changed: "the loop had changed the parameters",
+  rows_unknown: "the sampler could not tell the rows",
+  mixed_losses: "the loop began or ceased to accumulate batches",
+  interrupted: "an error or an interrupt cut a step short",
+  repeated: "the rows or the gradient were repeated",
+  missed_epoch: "the epoch closed first, or left the contribution out",
+};
 
 const byId = (id) => document.getElementById(id);
 const say = (id, text) => { if (byId(id).textContent !== text) byId(id).textContent = text; };
@@ -115,6 +127,8 @@ function showTiles(status) {
   say("peers-note", !running ? "" : status.dialable_at ? `they can dial you at ${status.dialable_at}` : "they cannot dial you");
   say("own", number(status.samples_counted));
   say("own-note", running && !status.trains ? "this peer helps without training" : `${percent(status.samples_counted, status.samples_seen)} of all that it has seen`);
+  const drops = Object.entries(status.drop_reasons).map(([reason, batches]) => `${number(batches)} as ${DROP_REASONS[reason]}`);
+  say("dropped", drops.length ? `Batches dropped: ${drops.join("; ")}` : "");
   say("traffic", bytes(traffic.month_bytes));
   say("traffic-note", sentence(
     traffic.max_monthly_bytes !== null && `capped at ${bytes(traffic.max_monthly_bytes)}`,

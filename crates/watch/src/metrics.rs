@@ -5,7 +5,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use swarmstep_node::Status;
-use swarmstep_node::status::{Phase, Warning};
+use swarmstep_node::status::{DropReason, Phase, Warning};
 
 pub(crate) const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -26,6 +26,12 @@ pub(crate) fn encode(status: &Status) -> String {
         phases.get_or_create(&[("phase", name)]).set((phase == status.phase).into());
     }
     registry.register("phase", "1 for what the peer is doing", phases);
+    let drops = Family::<[(&str, String); 1], Gauge>::default();
+    for reason in DropReason::ALL {
+        let name = serde_json::json!(reason).as_str().unwrap_or_default().to_owned();
+        drops.get_or_create(&[("reason", name)]).set(status.drop_reasons.get(&reason).map_or(0, |&count| count as i64));
+    }
+    registry.register("drop_reasons", "Its dropped batches for each reason since it started", drops);
     let waits = Family::<[(&str, String); 1], Gauge>::default();
     if let Some(kind) = serde_json::json!(status.waits_for)["kind"].as_str() {
         waits.get_or_create(&[("kind", kind.into())]).set(1);
@@ -54,7 +60,7 @@ fn gauges(status: &Status) -> impl IntoIterator<Item = (&'static str, &'static s
         ("conflict", "Whether it has lately met anchors that conflict with its own", number(has_conflict.into())),
         ("swarm_epoch", "The newest epoch that it knows the swarm to have sealed", number(status.swarm_epoch)),
         ("epochs_discarded", "The epochs of lost branches since it started", number(status.epochs_discarded)),
-        ("batches_dropped", "Its batches with unsound gradients since it started", number(status.batches_dropped)),
+        ("batches_dropped", "Its batches that went into no epoch since it started", number(status.batches_dropped)),
         ("epochs_seen", "How many closed epochs the peer has seen", number(status.epochs_seen)),
         ("epoch_progress_ratio", "The next epoch's way to its target", status.progress.map(|next| next.fraction)),
         ("epoch_loss", "The last seen epoch's mean loss", last.and_then(|last| last.loss)),

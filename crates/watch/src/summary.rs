@@ -3,7 +3,7 @@
 use std::fmt;
 
 use swarmstep_node::Status;
-use swarmstep_node::status::{Progress, Traffic};
+use swarmstep_node::status::{DropReason, Progress, Traffic};
 
 use crate::words::{bytes, count, harmless, seconds};
 
@@ -33,10 +33,10 @@ impl fmt::Display for Summary<'_> {
         row("traffic", traffic(&status.traffic))?;
         row("seen", format!("{} of {}", status.epochs_seen, count(status.epochs_closed, "epoch")))?;
         row("counted", format!("{} of this peer's in those", count(status.samples_counted, "sample")))?;
-        match status.batches_dropped {
-            0 => {}
-            1 => row("dropped", "1 batch since it started, for an unsound gradient".into())?,
-            batches => row("dropped", format!("{batches} batches since it started, for unsound gradients"))?,
+        for (place, (&reason, &batches)) in status.drop_reasons.iter().enumerate() {
+            let noun = if batches == 1 { "batch" } else { "batches" };
+            let label = if place == 0 { "dropped" } else { "" };
+            row(label, format!("{batches} {noun} since it started: {}", why_dropped(reason)))?;
         }
         for (place, contributor) in status.contributors.iter().take(SHOWN_CONTRIBUTORS).enumerate() {
             let name = contributor.name.as_deref().map_or_else(|| format!("peer {:.8}", contributor.peer), harmless);
@@ -44,6 +44,22 @@ impl fmt::Display for Summary<'_> {
             row(label, format!("{name}, {}", count(contributor.samples, "sample")))?;
         }
         status.warnings.iter().try_for_each(|warning| row("warning", warning.to_string()))
+    }
+}
+
+/// page.js has the same words.
+fn why_dropped(reason: DropReason) -> &'static str {
+    match reason {
+        DropReason::NotFinite => "the gradient or the loss was NaN or infinite",
+        DropReason::TooLarge => "the gradient was over the run's gradient_limit",
+        DropReason::NoGradient => "there was no gradient",
+        DropReason::Scaler => "the GradScaler overflowed, or may not have unscaled",
+        DropReason::ParametersChanged => "the loop had changed the parameters",
+        DropReason::RowsUnknown => "the sampler could not tell the rows",
+        DropReason::MixedLosses => "the loop began or ceased to accumulate batches",
+        DropReason::Interrupted => "an error or an interrupt cut a step short",
+        DropReason::Repeated => "the rows or the gradient were repeated",
+        DropReason::MissedEpoch => "the epoch closed first, or left the contribution out",
     }
 }
 

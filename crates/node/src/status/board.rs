@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use swarmstep_protocol::Seal;
+use swarmstep_protocol::{DropReason, Drops, Seal};
 
 use super::backing::Backing;
 use super::ledger::Ledger;
@@ -22,7 +22,7 @@ pub(super) struct Present {
     pub waits_for: Option<Wait>,
     pub swarm_epoch: u64,
     pub epochs_discarded: u64,
-    pub batches_dropped: u64,
+    pub batches_dropped: Drops,
     pub closed: u64,
     pub progress: Option<Progress>,
     pub catch_up: Option<CatchUp>,
@@ -39,6 +39,8 @@ pub(crate) struct Board {
     posted: Mutex<Option<(Present, Arc<Ledger>)>>,
     backing: Mutex<Backing>,
     awaited: Mutex<Awaited>,
+    /// The batches that the trainer has dropped without the protocol hearing why.
+    trainers_drops: Mutex<Drops>,
 }
 
 impl Board {
@@ -56,6 +58,10 @@ impl Board {
 
     pub(crate) fn saved_before(&self, seal: &Seal) -> Option<u64> {
         self.backing().saved_before(seal).map(|epoch| epoch.0)
+    }
+
+    pub(crate) fn trainers_drops(&self) -> MutexGuard<'_, Drops> {
+        self.trainers_drops.lock().expect("counting cannot panic")
     }
 
     pub(super) fn awaited(&self) -> MutexGuard<'_, Awaited> {
@@ -76,6 +82,8 @@ impl Board {
         let (past, announced) = (ledger.status(), self.backing().announced().cloned());
         let epoch = announced.as_ref().map(|seal| seal.epoch.0);
         let backed_epoch = announced.and_then(|seal| self.backed_up_to(&seal));
+        let drops = present.batches_dropped + *self.trainers_drops();
+        let reasons = DropReason::ALL.into_iter().filter(|&reason| drops[reason] > 0);
         Status {
             phase: present.phase,
             trains: present.trains,
@@ -86,7 +94,8 @@ impl Board {
             waits_for: present.waits_for,
             swarm_epoch: present.swarm_epoch.max(past.swarm_epoch),
             epochs_discarded: present.epochs_discarded,
-            batches_dropped: present.batches_dropped,
+            batches_dropped: drops.total(),
+            drop_reasons: reasons.map(|reason| (reason, drops[reason])).collect(),
             epochs_closed: present.closed.max(past.epochs_closed),
             progress: present.progress,
             catch_up: present.catch_up,

@@ -21,5 +21,6 @@ pub(crate) use board::Board;
 pub use report::{
     CatchUp, Contributor, Cpu, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning,
 };
+pub use swarmstep_protocol::DropReason;
 pub use waits::Wait;
 pub(crate) use watcher::{Paperwork, Settings, Watcher};

@@ -1,12 +1,13 @@
 //! The status itself: plain data, whose JSON form is that of `swarmstep status --json`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 
 use arrayvec::ArrayString;
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::SealName;
+use swarmstep_protocol::{DropReason, SealName};
 
 use super::waits::Wait;
 
@@ -50,8 +51,11 @@ pub struct Status {
     pub dialable_at: Option<SocketAddr>,
     /// Its own samples in the epochs that it has seen, over all its restarts.
     pub samples_counted: u64,
-    /// How many batches it has dropped since it started, as their gradients were NaN, infinite or over the limit.
+    /// How many of its batches have gone into no epoch since it started. Those that its loop has skipped do not count.
     pub batches_dropped: u64,
+    /// The same for each reason that has any.
+    #[serde(default)]
+    pub drop_reasons: BTreeMap<DropReason, u64>,
     /// The bytes that it moves.
     pub traffic: Traffic,
     /// What its arithmetic has cost since it started.
@@ -306,7 +310,7 @@ impl fmt::Display for Warning {
             ),
             Self::UnsoundGradients { are_finite: true } => f.write_str(
                 "your batches are being dropped, as their gradients are over the run's gradient_limit: check that the \
-                 loss is a mean and is not scaled, or clip them",
+                 loss is a mean and is not scaled",
             ),
             Self::OutlyingGradients => f.write_str(
                 "your samples were left out, as their gradient was over ten times the other trainers': if that goes on, \
@@ -320,7 +324,7 @@ impl fmt::Display for Warning {
             ),
             Self::SameBatches => f.write_str(
                 "another peer computed identical gradients, so both train on the same rows, and only one's work \
-                 counts: draw rows with sampler() or draw(), or give each peer a seed of its own",
+                 counts: draw rows with sampler() or draw(), or give each peer a seed of its own (its attribute seed)",
             ),
             Self::Standstill { lacks_trainers: true } => f.write_str(
                 "no epoch has closed for over a minute, as no trainer is handing in sound batches: the run goes on when \

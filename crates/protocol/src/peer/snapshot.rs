@@ -7,6 +7,7 @@ use super::{Assurance, Life, Peer};
 use crate::anchor::{AnchorLog, Voter};
 use crate::branch::Rank;
 use crate::contribution::Unsound;
+use crate::drops::Drops;
 use crate::ids::{BytesPerSecond, Epoch, PeerKey};
 use crate::note::Activity;
 use crate::rows::Seating;
@@ -41,8 +42,8 @@ pub struct Snapshot {
     pub uplink: BytesPerSecond,
     /// How many of its own gradients it has refused in a row, and why the last.
     pub refusals: Option<(u32, Unsound)>,
-    /// How many batches its trainer has found unsound.
-    pub batches_dropped: u64,
+    /// The batches that it knows to have gone into no epoch.
+    pub batches_dropped: Drops,
     /// How many seals have counted a batch of another peer's that it had computed too.
     pub shared_epochs: u64,
     /// The last epoch whose close it followed, and some of the peers whose gradients that left out as too large.
