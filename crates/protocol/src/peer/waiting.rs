@@ -403,9 +403,12 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     }
     let marks = plan.elders().filter_map(|card| card.started).map(|started| started.mark);
     let mark = marks.filter(|&mark| mark <= anchor.epoch_limit()).max().unwrap_or(Epoch(0));
-    let was_further = mark > head.epoch || anchor.tier(head) < Tier::HasHead;
+    let lacks_head = anchor.tier(head) < Tier::HasHead;
+    let was_further = mark > head.epoch || lacks_head;
+    // A disk that fails is waited for only if it may have anchored epochs.
+    let is_awaited = if lacks_head { may_have_more } else { is_away };
     let mut known = head.plan().elders().map(|card| &card.contact.id.key).chain(log.keepers(head));
-    let may_come = known.any(|peer| may_have_more(plan, peer)) && !anchor.is_order() && !has_met;
+    let may_come = known.any(|peer| is_awaited(plan, peer)) && !anchor.is_order() && !has_met;
     if was_further && may_come {
         return Some(Wait::NewerState { epoch: mark.max(anchor.head.epoch) });
     }
