@@ -15,6 +15,7 @@ mod limits;
 mod long_absences;
 mod mangled;
 mod meeting_again;
+mod nights;
 mod old_disks;
 mod one_history;
 mod only_way_in;

@@ -1,0 +1,284 @@
+//! Small swarms whose volunteers keep their own hours, under default settings.
+
+use std::collections::HashSet;
+
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use swarmstep_lab::record::{Entry, History, Line, Wait};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Intervention, Options, Played};
+
+/// Each peer is a class of its own: a name, whether it is online at the launch, and whether it can be dialled. The first is
+/// the founder.
+fn play(seed: u64, peers: &[(&str, bool, bool)], events: &[String], duration_s: u32) -> Played {
+    play_with_timer(seed, peers, events, duration_s, false)
+}
+
+/// With a timer, the organiser runs `recover --yes` every 45 s.
+fn play_with_timer(
+    seed: u64,
+    peers: &[(&str, bool, bool)],
+    events: &[String],
+    duration_s: u32,
+    has_timer: bool,
+) -> Played {
+    let class = |&(name, is_online, reachable): &(&str, bool, bool)| {
+        let (count, spare) = (u8::from(is_online), u8::from(!is_online));
+        format!(
+            "{{ name = '{name}', count = {count}, spare = {spare}, reachable = {reachable}, \
+             samples_per_s = 6, up_mbit = 50, latency_ms = 10 }}"
+        )
+    };
+    let text = format!(
+        "seed = {seed}
+        duration_s = {duration_s}
+        run = {{ target_samples = 120, padding_mb = 0.1, checkpoint_every = 2 }}
+        class = [{}]
+        event = [{}]",
+        Vec::from_iter(peers.iter().map(class)).join(", "),
+        events.join(", ")
+    );
+    let times_s = (45..duration_s).step_by(45).filter(|_| has_timer);
+    let interventions = times_s.map(|at_s| (f64::from(at_s), Intervention::Warrant)).collect();
+    let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { interventions, ..Options::default() });
+    assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
+    assert_nothing_saved_is_given_up(&played);
+    played
+}
+
+fn event(at_s: u32, deed: &str, peer: &str) -> String {
+    format!("{{ at_s = {at_s}, do = '{deed}', class = '{peer}' }}")
+}
+
+fn assert_nothing_saved_is_given_up(played: &Played) {
+    let history = History::of(&played.lines);
+    let last = history.last().pop().expect("there is a seal").sealed.seal;
+    for line in &played.lines {
+        let Entry::Saved { epoch, state, .. } = line.entry else { continue };
+        assert!(history.descends(last, history.checkpoint(epoch, state).expect("a seal names it")), "{line:?}");
+    }
+}
+
+/// The record's clock begins at the launch, and the scenario's at the first close.
+fn lines_since(played: &Played, at_s: u32) -> impl Iterator<Item = &Line> {
+    let first_close = played.lines.iter().find(|line| matches!(line.entry, Entry::Applied { .. })).expect("it runs");
+    played.lines.iter().filter(move |line| line.t >= first_close.t + f64::from(at_s) - 1.0)
+}
+
+fn is_of(line: &Line, peer: &str) -> bool {
+    line.peer.as_ref().is_some_and(|name| name.starts_with(&format!("{peer}-")))
+}
+
+fn saves_since(played: &Played, at_s: u32) -> bool {
+    lines_since(played, at_s).any(|line| matches!(line.entry, Entry::Saved { .. }))
+}
+
+/// The voters at a time, by their classes.
+fn voters_at(played: &Played, at_s: u32) -> Vec<&str> {
+    let later = lines_since(played, at_s).count();
+    let voters = played.lines.iter().rev().skip(later).find_map(|line| match &line.entry {
+        Entry::Anchored(anchor) => Some(anchor.voters.iter().filter_map(|(name, _)| name.split('-').next()).collect()),
+        _ => None,
+    });
+    voters.expect("there is an anchor")
+}
+
+/// For each stay of a peer: how long it was online, and for how long it had a state to train on.
+fn stays_s(played: &Played, peer: &str) -> Vec<(f64, f64)> {
+    let (mut stays, mut online_at, mut answered_at) = (Vec::new(), None, None);
+    for line in played.lines.iter().filter(|line| is_of(line, peer)) {
+        match line.entry {
+            Entry::Online => (online_at, answered_at) = (Some(line.t), None),
+            Entry::Applied { .. } | Entry::CaughtUp { .. } => answered_at = answered_at.or(Some(line.t)),
+            Entry::Offline { .. } => {
+                stays.extend(online_at.take().map(|at| (line.t - at, line.t - answered_at.unwrap_or(line.t))));
+            }
+            _ => {}
+        }
+    }
+    stays
+}
+
+#[test]
+fn early_risers_and_a_newcomer_train_and_save_beside_the_peer_that_stayed_on() {
+    let evening = ["ada", "ben", "cleo", "dev"];
+    let peers = [&[("server", true, true), ("eve", false, false)], &evening.map(|it| (it, true, false))[..]].concat();
+    for (seed, (exit, risers)) in
+        (1..).zip([("quit", &["ada", "ben", "eve"][..]), ("quit", &["eve", "ada"]), ("kill", &["ada", "ben", "eve"])])
+    {
+        let bedtimes = (0..).zip(evening).map(|(turn, peer)| event(30 + 40 * turn, exit, peer));
+        let events = Vec::from_iter(bedtimes.chain(risers.iter().map(|peer| event(240, "join", peer))));
+        let played = play(seed, &peers, &events, 340);
+        for peer in risers {
+            let (online_s, trained_s) = *stays_s(&played, peer).last().expect("it has come");
+            println!("{exit}, {peer}: waited {:.1} s of {online_s:.0}", online_s - trained_s);
+            assert!(online_s - trained_s < 20.0, "seed {seed}: {peer} waited {:.1} s", online_s - trained_s);
+        }
+        assert!(saves_since(&played, 240), "seed {seed}");
+    }
+}
+
+#[test]
+fn the_voters_follow_a_party_down_to_the_peer_that_stays_on_and_back_up_in_the_morning() {
+    for (seed, leavers) in (1..).zip([2, 3, 6, 11]) {
+        let party = &TWELVE[..leavers];
+        let mut peers = vec![("server", true, true), ("newcomer", false, false), ("other", false, false)];
+        peers.extend(party.iter().map(|name| (*name, true, false)));
+        let mut events = Vec::from_iter(party.iter().map(|peer| event(40, "quit", peer)));
+        events.extend([event(100, "join", "newcomer"), event(130, "join", "other")]);
+        let played = play(seed, &peers, &events, 180);
+        assert_eq!(voters_at(&played, 90).len(), 2, "seed {seed}");
+        let (online_s, trained_s) = stays_s(&played, "newcomer")[0];
+        assert!(online_s - trained_s < 20.0, "seed {seed}: it waited {:.1} s", online_s - trained_s);
+        assert!(saves_since(&played, 130), "seed {seed}: the voters are {:?}", voters_at(&played, 170));
+    }
+}
+
+/// An hour of the friends' days.
+const HOUR_S: u32 = 60;
+/// From when to when each friend is online. At most three are at once, and at times nobody is.
+const HOURS: [(&str, &[(u32, u32)]); 5] = [
+    ("ada", &[(6, 9), (18, 22)]),
+    ("ben", &[(8, 13)]),
+    ("cleo", &[(14, 20)]),
+    ("dev", &[(11, 15), (19, 23)]),
+    ("eve", &[(1, 4), (12, 17)]),
+];
+
+/// Plays two days, and gives the share of the friends' hours in which they could train.
+fn share_of_friends_hours(seed: u64, exit: &str, server_reboots: bool, has_timer: bool) -> f64 {
+    let peers = [&[("server", true, true)], &HOURS.map(|(name, _)| (name, false, false))[..]].concat();
+    let mut events = Vec::new();
+    for day in [0, 24] {
+        for (peer, (from, until)) in HOURS.iter().flat_map(|(peer, hours)| hours.iter().map(move |it| (peer, it))) {
+            events.extend([event((day + from) * HOUR_S, "join", peer), event((day + until) * HOUR_S, exit, peer)]);
+        }
+        let at_s = (day + 5) * HOUR_S;
+        events.extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'kill', class = 'server', for_s = 5 }}")));
+    }
+    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer);
+    let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
+    let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
+    let saves = saves_since(&played, 42 * HOUR_S);
+    println!("{exit}, reboots {server_reboots}: {:.1}% of the hours, saves {saves}", 100.0 * trained_s / online_s);
+    assert!(saves, "seed {seed}: nothing is saved on the last evening");
+    trained_s / online_s
+}
+
+#[test]
+fn five_friends_who_quit_at_different_hours_train_beside_a_peer_that_stays_on() {
+    assert!(share_of_friends_hours(1, "quit", false, false) >= 0.9);
+}
+
+#[test]
+fn five_friends_who_switch_off_without_a_word_train_beside_a_peer_that_stays_on() {
+    assert!(share_of_friends_hours(2, "kill", false, false) >= 0.9);
+}
+
+/// A steward that has restarted may be on an old disk. So it waits for the friend who was online last, who is away for
+/// seven of these hours each day.
+#[test]
+fn five_friends_lose_only_the_morning_if_the_peer_that_stays_on_reboots_each_night() {
+    assert!(share_of_friends_hours(3, "quit", true, false) >= 0.7);
+}
+
+#[test]
+fn five_friends_train_beside_a_peer_that_reboots_each_night_if_recover_runs_from_a_timer() {
+    assert!(share_of_friends_hours(3, "quit", true, true) >= 0.9);
+}
+
+const TWELVE: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
+const MORNING_S: u32 = 200;
+
+/// Twelve peers go off in a random order, each as `night` says for its turn, and six to nine of them return.
+fn mornings(night: impl Fn(u32, &str) -> String) {
+    for (seed, returning) in (1..).zip([6, 7, 8, 9, 6]) {
+        let (mut rng, mut order) = (ChaCha8Rng::seed_from_u64(seed), TWELVE);
+        order.shuffle(&mut rng);
+        let mut events = Vec::from_iter((0..).zip(order).map(|(turn, peer)| night(turn, peer)));
+        order.shuffle(&mut rng);
+        let back = &order[..returning];
+        events.extend((0..).zip(back).map(|(turn, peer)| event(MORNING_S + 2 * turn, "join", peer)));
+        let played = play(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150);
+
+        let voters = voters_at(&played, MORNING_S);
+        let present = voters.iter().filter(|voter| back.contains(voter)).count();
+        let quorum = if voters.len() <= 3 { voters.len() } else { voters.len() * 3 / 5 + 1 };
+        let last = |peer: &str, is_wanted: fn(&Entry) -> bool| {
+            lines_since(&played, MORNING_S).filter(|line| is_of(line, peer) && is_wanted(&line.entry)).last()
+        };
+        let trains = back.iter().all(|peer| last(peer, |it| matches!(it, Entry::Applied { .. })).is_some());
+        let (saves, of) = (saves_since(&played, MORNING_S), voters.len());
+        println!("{returning} return, {present} of {of} voters {voters:?}: trains {trains}, saves {saves}");
+
+        // One more than meets every quorum, in case a disk is old. A short list with the founder in it needs the founder.
+        let lacks_steward = of <= 7 && voters.contains(&TWELVE[0]) && !back.contains(&TWELVE[0]);
+        assert!(trains || present <= of - quorum + 1 || lacks_steward, "seed {seed}: they could train");
+        assert!(trains && saves || present < quorum, "seed {seed}: they could save");
+        for peer in back.iter().filter(|_| !trains) {
+            let wait = last(peer, |it| matches!(it, Entry::Waiting { .. })).map(|line| &line.entry);
+            let is_named = matches!(wait, Some(Entry::Waiting { wait: Some(Wait::Quorum | Wait::State) }));
+            assert!(is_named, "seed {seed}: {peer} gives its wait as {wait:?}");
+        }
+        if !saves {
+            let played = play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, true);
+            assert!(saves_since(&played, MORNING_S) || present <= of - quorum || lacks_steward, "seed {seed}");
+            println!("with a timer: saves {}", saves_since(&played, MORNING_S));
+        }
+    }
+}
+
+#[test]
+fn twelve_peers_quit_together_and_some_return() {
+    mornings(|_, peer| event(40, "quit", peer));
+}
+
+#[test]
+fn twelve_peers_quit_one_by_one_and_some_return() {
+    mornings(|turn, peer| event(40 + 10 * turn, "quit", peer));
+}
+
+#[test]
+fn half_of_twelve_peers_are_killed_as_the_rest_quit_and_some_return() {
+    mornings(|turn, peer| event(40, if turn % 2 == 0 { "kill" } else { "quit" }, peer));
+}
+
+/// Four voters miss what the others save. With a fifth, on a disk as old as theirs, they would meet every quorum.
+#[test]
+fn voters_who_meet_every_quorum_only_with_one_old_disk_tell_no_epoch() {
+    let (stale, old, sound) = (&TWELVE[8..], TWELVE[7], &TWELVE[..7]);
+    let mut events = Vec::from_iter(stale.iter().flat_map(|peer| [event(40, "kill", peer), event(100, "join", peer)]));
+    events.extend(sound.iter().map(|peer| event(90, "kill", peer)));
+    events.push(format!("{{ at_s = 90, do = 'restore', class = '{old}', age_s = 55, for_s = 10 }}"));
+    let played = play(1, &TWELVE.map(|name| (name, true, true)), &events, 250);
+    assert!(saves_since(&played, 50));
+    let is_answer = |line: &&Line| matches!(line.entry, Entry::Applied { .. } | Entry::CaughtUp { .. });
+    assert_eq!(lines_since(&played, 95).find(is_answer), None);
+}
+
+/// The confirmations must pass between groups, and between voters who cannot dial each other.
+#[test]
+fn fourteen_restarted_voters_of_a_large_swarm_let_everybody_train_and_thirteen_do_not() {
+    for (back, trains) in [(14, true), (13, false)] {
+        let link = "samples_per_s = 6, up_mbit = 50, latency_ms = 10";
+        let text = format!(
+            "seed = 1
+            duration_s = 200
+            run = {{ target_samples = 1200, padding_mb = 0.1, checkpoint_every = 2 }}
+            class = [{{ name = 'open', count = 4, {link} }},
+                     {{ name = 'home', count = 28, reachable = false, {link} }},
+                     {{ name = 'later', count = 0, spare = 60, {link} }}]
+            event = [{{ at_s = 20, do = 'join', class = 'later', count = 60 }},
+                     {{ at_s = 50, do = 'kill', class = 'home', count = {} }},
+                     {{ at_s = 50.01, do = 'kill', share = 1.0, for_s = 10 }}]",
+            32 - back
+        );
+        let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options::default());
+        assert!(played.halt.is_none() && played.report.passed(), "{}", played.report);
+        let applying = lines_since(&played, 60).filter(|line| matches!(line.entry, Entry::Applied { .. }));
+        let count = HashSet::<_>::from_iter(applying.map(|line| &line.peer)).len();
+        assert_eq!(count, if trains { 60 + back } else { 0 });
+        assert!(!saves_since(&played, 60));
+    }
+}
