@@ -10,10 +10,13 @@ went to bed, and the next morning three peers beside it could not train. `crates
 | Two early risers and a newcomer beside the first peer | no epoch in 100 s | train after 3.5 to 6.5 s, and save |
 | Five friends, at most three at once, who quit | 60% of their hours | 98% |
 | The same, killed | 61% | 98% |
-| The same, and the first peer reboots each night | 48% | 75% |
-| Twelve go off and six to nine return, 15 mornings | 7 stuck | 1 stuck; 6 train and wait for a quorum to save |
+| The same, and the first peer reboots each night | 48% | 75%, or 98% with `recover` on a timer |
+| Twelve go off and six to nine return, 15 mornings | 7 stuck | 1 stuck; 6 train and wait for a quorum to save. With `recover` on a timer all 15 save |
 
 An hour is a minute in these stories, so a start costs sixty times its real share. The [steward](steward.md) brings the first four rows, and confirmations the last.
+
+On real peers the early risers handed in no batch in 100 s, with confirmations alone as before. With the steward their first came after 4 to 7 s, and they saved.
+Three of five restarted voters without a steward trained after 68 s, unbacked: the usual minute for the absent, and then their confirmations.
 
 ## Confirmations
 
@@ -57,6 +60,9 @@ where any three of the last four will do now.
 
 We took the steward and confirmations for independent. A set without the steward does not meet the steward's warrants, so while it is
 listed and absent only a quorum can confirm. That is one reason why it acts only among seven voters or fewer.
+
+The fuzzer found two more, in 400 storms with every kind of disk fault. Voters whose roster listed a quorum did not confirm, though half of that quorum had
+lost its vote files, and seven swarms waited for good. And a full disk made a swarm wait a minute for an unanchored epoch.
 
 ## What is left
 

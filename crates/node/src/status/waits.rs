@@ -155,7 +155,7 @@ impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::Swarm => f.write_str(
-                "waiting to find the swarm: after a start, this peer goes on only with a quorum of the voters. If the \
+                "waiting to find the swarm: after a start, this peer goes on only with enough of the voters. If the \
                  run is going on, ask its organiser or a volunteer for the address of a peer that is online, and start \
                  this one with that as --peer",
             ),
