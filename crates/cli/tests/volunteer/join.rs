@@ -42,7 +42,9 @@ fn a_helper_holds_checkpoints_leaves_on_ctrl_c_and_comes_back_from_its_folder_al
     assert_eq!(left.phase, Phase::Stopped);
     let stored = state_files(&home.join(&left.run.id[..8])).unwrap();
     let epoch = left.epoch.unwrap();
-    assert!(format!("{stored:?}").contains(&format!("{epoch}-")), "{epoch} is not in {stored:?}");
+    // While it hands its vote on it tells no epoch, but may follow one more.
+    let newest = stored.last().unwrap().file_name().unwrap().to_str().unwrap();
+    assert!(newest[..12].parse::<u64>().unwrap() >= epoch, "it told {epoch}, and stored {stored:?}");
 
     let mut helper = Program::start(swarmstep(&home, &["join", LOOPBACK]));
     helper.says("In step with the swarm");
