@@ -32,6 +32,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [five-donors](five-donors.md) | a healing, a donor's ration, and how survivors of a cut find each other |
 | [ten-thousand](ten-thousand.md) | what changed for 10,000 simulated peers, and how little of it the epoch needed |
 | [real-machines](real-machines.md) | the faults that only a hundred machines showed |
+| [earlier-measurements](earlier-measurements.md) | every run behind the guides' figures, and the older ones, with their commits |
 | [against-hivemind](against-hivemind.md) | how both systems are measured alike, and what was tried to give hivemind its best |
 
 ## The network

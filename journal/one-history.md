@@ -103,7 +103,7 @@ Epochs an hour, one run each, with the scenario's own seed unless another is giv
 | behind-nat | 87.1 | not run | |
 
 So anchors cost open-lexicon nothing that one run can show. Its hosts used 49% of their CPU, against 46% in the last run before, and 20 of them were the limit,
-against 6. We did not find out how much of that is ours. [Power cuts](../docs/real-machines.md#the-holders-come-back-last) lost no epoch, and
+against 6. We did not find out how much of that is ours. [Power cuts](earlier-measurements.md#the-holders-come-back-last) lost no epoch, and
 [31 of 100,000 fuzz seeds still fail](fuzzing.md#what-still-fails).
 
 ## Wrong guesses

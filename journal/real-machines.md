@@ -1,7 +1,7 @@
 # What only appeared at full size
 
 We expected the first run on a hundred machines to fail, or to fall well short of the simulator. It closed 173 epochs an
-hour against 178. [The results](../docs/real-machines.md) held three faults all the same, and none showed in the rate. The
+hour against 178. [The results](earlier-measurements.md#on-a-hundred-machines) held three faults all the same, and none showed in the rate. The
 third is [links that only seem to collapse](collapsing-links.md#links-that-only-seem-to-collapse).
 
 ## One owner for a whole group

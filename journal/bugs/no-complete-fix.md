@@ -64,7 +64,7 @@ Test: `samples_of_a_trainer_on_a_thin_link_count`.
 ## LIMIT 10: some aims of speed are missed
 
 The busiest peer's DHT load is about 40 times the median's, where the aim was 10: most peers cannot be dialled, and host nothing ([stampede.md](../stampede.md#the-ratio-is-missed-in-the-simulator)).
-Several freezes in one close can cost over 8 s, and a cut has cost 93 s ([performance.md](../../docs/performance.md#five-donors)).
+Several freezes in one close can cost over 8 s, and a cut has cost 93 s ([the measurements](../earlier-measurements.md#five-donors)).
 
 Test: `no_peer_serves_ten_times_the_lookups_of_the_median_one`. The freezes and the cut have none of their own; [HANG 8](hang-08-rounds-stall-under-dropouts.md)'s shows the worst of the kind.
 
