@@ -26,6 +26,19 @@ It signs the warrant that `recover` would, by the same function, and forces an o
 
 We first assumed that one warrant always suffices. In seed 151 the signers finished an old lock on a handover, which ended the warrant and left two of five voters. The organiser now signs a second.
 
+## How often a storm needs `recover`
+
+`swarmstep lab fuzz --seeds 170000000..170000400`, one run each. The aim was to halve the first column, and it is missed.
+
+| | seeds that needed `recover` | of those, a forced order |
+| --- | --- | --- |
+| 5a969e5 | 51 | 51: there was no other kind |
+| with warrants | 52 | 27, and two more forks that the lab now ends by an order |
+| with confirmations and the steward too | 49 | 34 |
+
+So the steward spares few recoveries here, and makes more of them forced: a warrant must now meet its sets too. In the first 200 seeds, 19 lacked a quorum. Ten had over seven voters, where the steward
+does not count. In seven it was away or had lost its vote file, and all of those were forced. In two it had just restarted. These storms strike the first peer like any other, so they say little of a steward that stays on.
+
 ## The checker
 
 It works out for itself which sets of voters count (`crates/lab/src/check/quorums.rs`), and takes only facts from the record: who signed, and what the organiser signed. A warrant
