@@ -15,6 +15,9 @@ const FORECAST_ERROR: Duration = ms(700);
 /// The shares add up to a little over what is wanted, so that noise in the paces seldom costs a top-up.
 const SHARES_TOTAL: f64 = 1.05;
 
+/// Of the batch for each peer that an epoch may be over, one contribution uses no more than so many.
+const MOST_BATCHES_OVER: usize = 8;
+
 /// How far an epoch may be over `target`.
 fn tolerance(target: Samples) -> Samples {
     Samples(target.0 / 10)
@@ -53,7 +56,16 @@ pub(crate) fn limit(target: Samples, wanted: Samples) -> Samples {
 }
 
 /// The [`limit`] of a peer's next contribution to the open epoch, or `None` while the forecast can be left to stop it.
-pub(crate) fn quota(target: Samples, share: Samples, is_top_up: bool, outlook: Outlook, pace: Pace) -> Option<Samples> {
+pub(crate) fn quota(
+    target: Samples,
+    peers: usize,
+    share: Samples,
+    is_top_up: bool,
+    outlook: Outlook,
+    pace: Pace,
+) -> Option<Samples> {
+    // A trimmed sum is over by less than its smallest input, so this is small enough too.
+    let small = tolerance(target) + Samples(u64::from(pace.batch) * (peers.clamp(1, MOST_BATCHES_OVER) - 1) as u64);
     let may_be_over = tolerance(share) + Samples(pace.batch.into());
     let harmful_error = FORECAST_ERROR.as_secs_f64() - may_be_over.0 as f64 / pace.rate();
     let time_to_compute = |within: Millis| within.get().saturating_sub(pace.upload.get()).as_secs_f64();
@@ -61,6 +73,7 @@ pub(crate) fn quota(target: Samples, share: Samples, is_top_up: bool, outlook: O
         Outlook::Due { top_up: Some(lacking), .. } if is_top_up => lacking,
         _ if is_top_up => Samples(0),
         Outlook::Due { within, .. } if time_to_compute(within) > harmful_error => return None,
+        Outlook::Due { .. } => share.max(small),
         _ => share,
     };
     Some(limit(target, wanted))
@@ -135,21 +148,22 @@ mod tests {
 
     #[test]
     fn a_quick_trainer_stops_at_its_share_unless_the_close_is_far_off() {
-        let quota = |share, outlook| quota(TARGET, Samples(share), false, outlook, pace(1));
+        let quota = |share, outlook| quota(TARGET, 4, Samples(share), false, outlook, pace(1));
         assert_eq!(quota(400, Outlook::Unknown), Some(Samples(400)));
         assert_eq!(quota(0, Outlook::Unknown), Some(Samples(100)));
         assert_eq!(quota(400, due(2500, None)), Some(Samples(400)));
+        assert_eq!(quota(0, due(2500, None)), Some(Samples(103)));
         assert_eq!(quota(400, due(3000, None)), None);
     }
 
     #[test]
     fn a_slow_trainer_is_stopped_by_the_forecast_alone() {
-        assert_eq!(quota(TARGET, Samples(400), false, due(2000, None), pace(20)), None);
+        assert_eq!(quota(TARGET, 4, Samples(400), false, due(2000, None), pace(20)), None);
     }
 
     #[test]
     fn a_top_up_stops_at_what_the_epoch_lacks() {
-        let quota = |outlook| quota(TARGET, Samples(400), true, outlook, pace(1));
+        let quota = |outlook| quota(TARGET, 4, Samples(400), true, outlook, pace(1));
         assert_eq!(quota(due(9000, Some(Samples(250)))), Some(Samples(250)));
         assert_eq!(quota(Outlook::Unknown), Some(Samples(100)));
     }

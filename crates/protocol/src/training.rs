@@ -211,7 +211,8 @@ impl Training {
         // A peer stops only if a forecast could ask it to go on, and if it has a further contribution left for that.
         let may_stop = cx.since(self.forecast_at) < FORECAST_PATIENCE && self.offers.len() + 1 < MAX_CONTRIBUTIONS;
         let pace = self.pace(cx, task.upload).filter(|_| may_stop);
-        let quota = pace.and_then(|pace| quota(target, self.shares.this_epoch, self.has_cut(), task.outlook, pace));
+        let quota =
+            pace.and_then(|pace| quota(target, task.seats, self.shares.this_epoch, self.has_cut(), task.outlook, pace));
         quota.is_some_and(|quota| piled >= quota.max(self.least_samples(cx)))
     }
 

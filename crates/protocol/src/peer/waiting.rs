@@ -103,7 +103,7 @@ impl Peer {
     pub(super) fn assure(&mut self) {
         let waits = self.wait();
         let goes_on = !self.replica.is_held_back || self.clearance.has_joined;
-        let is_astray = goes_on && self.cx.anchors.lacks_head(self.replica.tip());
+        let is_astray = goes_on && self.cx.anchors.lacks_head(self.replica.tip()) && !self.has_left_the_head();
         self.clearance.astray_since = is_astray.then(|| self.clearance.astray_since.unwrap_or(self.cx.now));
         let is_complete = self.is_everybody_back();
         self.clearance.complete_since = is_complete.then(|| self.clearance.complete_since.unwrap_or(self.cx.now));
@@ -312,6 +312,13 @@ impl Peer {
     pub(super) fn awaits_backed(&self) -> bool {
         let log = &self.cx.anchors;
         self.round.as_ref().is_some_and(|it| log.awaits_backed(&it.plan, &it.parent))
+    }
+
+    /// Whether the voters moved to a better branch while they were anchoring a head on another. No blackout has come
+    /// between and no backed epoch is at stake, so there is no holder to wait for.
+    fn has_left_the_head(&self) -> bool {
+        let log = &self.cx.anchors;
+        self.has_had_quorum && log.age(self.cx.now).is_some() && log.tier(self.replica.tip()) >= Tier::LacksHead
     }
 
     fn is_newly_astray(&self) -> bool {
