@@ -43,9 +43,9 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Samples a second. A batch that is overdue counts as a slow one.
+    /// Samples a second. A batch that is overdue counts as a slow one. One that is on time is under two periods away.
     pub(crate) fn rate(self) -> f64 {
-        f64::from(self.batch) / self.period.max(self.next_in).get().max(ms(1)).as_secs_f64()
+        f64::from(self.batch) / self.period.get().max(self.next_in.get() / 2).max(ms(1)).as_secs_f64()
     }
 
     /// When each of its samples could be delivered, up to `horizon`, if the pace was published `age` ago.
