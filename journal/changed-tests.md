@@ -506,3 +506,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `musters_cuts_absences_and_a_rollback_set_nothing_aside_…` allows a checkpoint to be set aside by a peer that was killed within 10 ms of storing it (the same commit) | A checkpoint with no record is set aside by design, and the test passed only because no kill fell between the two writes. With the run's new id, one falls 2.6 ms after the first. No warrant is signed in that run | Yes, for every other checkpoint |
 | `test_the_commands_lab_launches_its_peers` goes (Leave the lab out of the Python package) | No, but the package no longer has the lab | It now demands that. `crates/cli/tests/lab_run` and `faults` launch peers with the checkout's program |
 | `a_helper_holds_checkpoints_leaves_on_ctrl_c...` takes a stored state that is later than the last epoch told (Let a leaving helper store a later epoch than it told) | Yes: a voter that is handing its vote on follows seals without telling them. One run under load told 5, and stored 4 and 6 | It still fails if the last epoch told is on no stored state's history |
+| The set-up of `left_branches.rs` plays one more epoch until its situation arises (Let the left branches' set-up wait for its situation) | Yes: epochs are backed on a deaf holder's word only if the others anchor before it leaves their round. With seed 0 they no longer did, and the set-up failed | Yes: the same seeds and assertions, and it fails if no play gets there |

@@ -34,6 +34,7 @@ Each showed in `crates/protocol/tests/hostile/overshoot.rs`, with a target of 60
 | Trim in one order | 726 | Another order got within the bound. Each rotation is tried now |
 | No quota after 3 s without a forecast | 712 | That is also the time to replace a silent host. It is 12 s now |
 | Shares by the paces at the close | 692 | A peer that has cut its sixth contribution has no pace, so the others' shares were too large. I blamed the forecast first, and removed the going beyond a share. The figures stayed the same to the sample, so that is back |
+| A quota of the share or a tenth, whatever the batches | | With batches of a third of a share the epoch needed nearly every peer. Beside a throttled peer, `every-nuisance` sealed 2.4 to 2.9 epochs in 15 s, and none in 2 plays of 32, where 5a969e5 sealed 3.6. A trimmed sum is over by less than its smallest input, so a contribution may now be up to seven batches larger. That gives 3.5 to 3.6 |
 | Shares by the mean time of a batch | | A trainer that had stopped kept its share, and every epoch needed top-ups. An overdue batch now counts as a slow one |
 
 One hostile test then closed one epoch in two minutes beside a liar, where it had closed two. A round is left for twice as long after each
@@ -44,11 +45,13 @@ restart that cost uploads, but a peer counted a restart only if it had itself up
 | | before | after |
 | --- | --- | --- |
 | four real peers, target 128, batches of 8 | up to 512 | 136 to 160 (the bound is 172), one run |
-| scripted: 8 swarms of 1 to 70 peers at both stalenesses, and 40 plays with a frozen peer | | every epoch within the bound |
-| simulated village, seeds 2 and 3, epochs an hour | 182.5, 174.3 | 181.7, 174.5 |
+| scripted: 8 swarms of 1 to 70 peers at both stalenesses | | every epoch within the bound |
+| scripted: 40 plays of five peers, one frozen for 8 s | | 38 within the bound throughout; in two, one epoch was over it |
+| simulated village, seeds 2 to 4, epochs an hour | 182.5, 174.3, 175.8 | 181.7, 174.5, 175.5 |
 
 ## What is left
 
-- The bound is not proved. A quick peer that believes itself alone for a second can go beyond its share before the others check in.
+- The bound is not proved. A quick peer that believes itself alone for a second can go beyond its share before the others check in. So can all, when
+  a frozen host leaves them without a forecast for 12 s.
 - While owners keep dropping out, the forecast aims a quarter over the target, and only whole groups can be left out afterwards.
 - A contribution that is left out is wasted, with its rows. In a swarm of over ten quick peers that can be half of the work.

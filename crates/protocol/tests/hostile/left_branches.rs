@@ -29,11 +29,17 @@ fn part(swarm: &mut Swarm, sides: [u8; 5]) {
 /// The loner is cut off. The other voters back what only the holder has synced, and lose power. The loner's branch becomes
 /// the longest, and has the head of the holder's newest anchor. Gives the newest backed seal.
 fn backed_behind_the_holders_back(seed: u64) -> (Swarm, Seal) {
+    let mut plays = (20 + seed..40 + seed).filter_map(|epochs| back_on_the_holders_word(seed, epochs));
+    plays.next().expect("in most rounds the holder is not needed")
+}
+
+/// The same after so many epochs. `None` if the others make no anchor while they still hear the holder, as when it leads them.
+fn back_on_the_holders_word(seed: u64, epochs: u64) -> Option<(Swarm, Seal)> {
     let passes = Arc::new(NoVote(&[LONER]));
     let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, 5, |_| Box::new(Steady))
         .with_passes(passes.clone());
     (0..5).for_each(|index| swarm.disk(index).passes = Some(passes.clone()));
-    assert!(swarm.closes(20 + seed, RECOVERY));
+    assert!(swarm.closes(epochs, RECOVERY));
     swarm.meddle = Box::new(|at, work| {
         let is_slow = OTHERS.contains(&at) && matches!(work, Work::Store { .. } | Work::StoreUpdate { .. });
         is_slow.then_some(Mishap::Takes(10 * RECOVERY))
@@ -48,7 +54,9 @@ fn backed_behind_the_holders_back(seed: u64) -> (Swarm, Seal) {
     let fork = swarm.peer(HOLDER).anchors().newest().head;
     let backed = |swarm: &Swarm| swarm.peer(0).snapshot().assurance.backed;
     let is_backed = |swarm: &Swarm| backed(swarm).is_some_and(|it| it.closed > fork.closed + 3);
-    assert!(swarm.run(RECOVERY, is_backed, |_, _| {}), "seed {seed}");
+    if !swarm.run(RECOVERY, is_backed, |_, _| {}) {
+        return None;
+    }
     let told = swarm.history[&backed(&swarm).expect("it has run until then").seal].clone();
 
     part(&mut swarm, [0, 1, 2, 3, 4]);
@@ -58,7 +66,7 @@ fn backed_behind_the_holders_back(seed: u64) -> (Swarm, Seal) {
     let tip = |swarm: &Swarm, index| swarm.peer(index).snapshot().tip.closed;
     assert!(swarm.run(RECOVERY, |swarm| tip(swarm, LONER) > tip(swarm, HOLDER) + 5, |_, _| {}));
     swarm.set_trainer(HOLDER, Steady);
-    (swarm, told)
+    Some((swarm, told))
 }
 
 fn meet_the_loner(swarm: &mut Swarm, told: &Seal, seconds: u64) {
