@@ -1,5 +1,6 @@
 """How many labels a model's loss is the mean of, for a model that is called with `labels` as in `transformers`."""
 
+import functools
 import inspect
 import math
 import re
@@ -10,8 +11,10 @@ import torch
 from torch import nn
 
 IGNORED = -100
-_MEAN = 1
-"""Autograd's number for `reduction="mean"`."""
+NAMES = ("labels", "targets")
+"""What `forward` may call them. The second is nanoGPT's word."""
+_MEAN, _SUM = 1, 2
+"""Autograd's numbers for a loss function's `reduction`."""
 _MOST_NODES = 32
 """How far from a loss its cross-entropy is looked for."""
 
@@ -19,12 +22,16 @@ _MOST_NODES = 32
 def takes_labels(module: nn.Module, is_root: bool) -> bool:
     """Whether `forward` may be given labels. A wrapper around the whole model may pass them on unnamed."""
     parameters = _parameters(module)
-    return "labels" in parameters or (is_root and any(it.kind == it.VAR_KEYWORD for it in parameters.values()))
+    is_wrapper = is_root and any(it.kind == it.VAR_KEYWORD for it in parameters.values())
+    return is_wrapper or any(name in parameters for name in NAMES)
 
 
-def position_of_labels(module: nn.Module) -> int | None:
-    names = [name for name, it in _parameters(module).items() if it.kind <= it.POSITIONAL_OR_KEYWORD]
-    return names.index("labels") if "labels" in names else None
+def place_of_labels(module: nn.Module) -> tuple[str, int | None]:
+    """Their keyword, and their position if `forward` takes them by one."""
+    parameters = _parameters(module)
+    keyword = next((name for name in NAMES if name in parameters), NAMES[0])
+    names = [name for name, it in parameters.items() if it.kind <= it.POSITIONAL_OR_KEYWORD]
+    return keyword, names.index(keyword) if keyword in names else None
 
 
 def _parameters(module: nn.Module) -> Mapping[str, inspect.Parameter]:
@@ -59,24 +66,24 @@ def are_classes(labels: object) -> bool:
 
 
 def count(labels: torch.Tensor, skipped: int) -> torch.Tensor:
-    """The count by `transformers`' conventions. It stays on the labels' device."""
-    return ((labels[..., skipped:] if labels.ndim > 1 else labels) != IGNORED).sum()
+    """The count by convention, on the labels' device. Any negative token is padding, but a row's class may be -1."""
+    return (labels[..., skipped:] >= 0 if labels.ndim > 1 else labels != IGNORED).sum()
 
 
-def count_in_graph(loss: torch.Tensor, labels: torch.Tensor) -> torch.Tensor | None:
-    """The count that the model's cross-entropy really used, however it shifts, masks or weighs its labels.
+def count_in_graph(loss: torch.Tensor, labels: torch.Tensor, has_given_divisor: bool) -> torch.Tensor | None:
+    """The count that the model's loss really used, however it shifts, masks or weighs its labels.
 
-    `None` if autograd does not show that, as with a compiled model or a fused loss.
+    `None` if autograd does not show that, as with a compiled model or a fused loss. A model that was given its divisor,
+    as `num_items_in_batch`, has divided by more than this batch's count.
     """
-    if (terms := _terms_of_mean(loss)) is not None:
-        return torch.tensor(terms, device="cpu")
+    if (terms := _terms_of_mean(loss, has_given_divisor)) is not None:
+        return terms
     # A cross-entropy of another size is over a chunk of the labels, or over others.
     most = labels.numel()
     fewest = most - (most // max(labels.shape[-1], 1) if labels.ndim > 1 else 0)
     for node in _nodes_near(loss):
-        # To unpack a tensor that activation checkpointing has saved would compute the model again.
-        is_plain = getattr(getattr(node, "_raw_saved_target", None), "unpack_hook", True) is None
-        if node.name().startswith("NllLoss") and is_plain and fewest <= (target := node._saved_target).numel() <= most:
+        target = _saved(node, "target") if node.name().startswith("NllLoss") else None
+        if target is not None and fewest <= target.numel() <= most:
             is_mean = node._saved_reduction == _MEAN
             if is_mean and node._saved_weight is not None:
                 return torch.Tensor.detach(node._saved_total_weight)
@@ -85,18 +92,36 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor) -> torch.Tensor | N
     return None
 
 
-def _terms_of_mean(loss: torch.Tensor) -> int | None:
-    """How many values the model took the `mean()` of, if that is its loss. They may be one for each row."""
+def _terms_of_mean(loss: torch.Tensor, has_given_divisor: bool) -> torch.Tensor | None:
+    """How many values the loss is the plain mean of, or what the model has divided their sum by. It may count rows."""
     node: Any = loss.grad_fn
-    while node is not None and node.name().startswith(("Neg", "Mul", "Div", "ToCopy", "Mean")):
-        inputs = [after for after, _ in node.next_functions if after is not None]
-        if len(inputs) != 1:
-            break
-        # A mean of stacked losses is over objectives or heads.
-        if node.name() == "MeanBackward0" and node._saved_self_sym_sizes and "Stack" not in inputs[0].name():
-            return int(math.prod(node._saved_self_sym_sizes))
+    divisors: list[torch.Tensor | None] = []
+    while node is not None:
+        name, inputs = node.name(), [after for after, _ in node.next_functions if after is not None]
+        reduction = getattr(node, "_saved_reduction", None)
+        # Stacked losses are of several objectives or heads.
+        is_reduced = name in ("MeanBackward0", "SumBackward0") and "Stack" not in inputs[0].name()
+        sizes = node._saved_self_sym_sizes if is_reduced else ()
+        if sizes and name == "MeanBackward0":
+            return torch.tensor(math.prod(sizes), device="cpu")
+        if reduction == _MEAN and not name.startswith("NllLoss"):
+            return None if (target := _saved(node, "target")) is None else torch.tensor(target.numel(), device="cpu")
+        if sizes or reduction == _SUM:
+            known = [it.detach().reshape(()).abs() for it in divisors if it is not None]
+            is_known = 0 < len(known) == len(divisors) and not has_given_divisor
+            return functools.reduce(torch.mul, known) if is_known else None
+        if len(inputs) != 1 or not name.startswith(("Neg", "Mul", "Div", "ToCopy", "Mean", "Sum")):
+            return None
+        if name.startswith("Div"):
+            divisors.append(_saved(node, "other") if node.next_functions[0][0] is not None else None)
         node = inputs[0]
     return None
+
+
+def _saved(node: Any, name: str) -> torch.Tensor | None:
+    """To unpack a tensor that activation checkpointing has saved would compute the model again, so that is `None`."""
+    is_plain = getattr(getattr(node, f"_raw_saved_{name}", None), "unpack_hook", True) is None
+    return getattr(node, f"_saved_{name}") if is_plain else None
 
 
 def _nodes_near(loss: torch.Tensor) -> Iterator[Any]:

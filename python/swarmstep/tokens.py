@@ -180,7 +180,7 @@ class _Hook:
 
     def __init__(self, tokens: Tokens, name: str, module: nn.Module) -> None:
         self.tokens, self.name, self._key = tokens, name, next(_hook_keys)
-        self._position, self._skipped = labels.position_of_labels(module), labels.skipped_columns(module)
+        (self._keyword, self._position), self._skipped = labels.place_of_labels(module), labels.skipped_columns(module)
         _hooks[self._key] = self
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -203,7 +203,7 @@ class _Hook:
             return keywords["shift_labels"], 0
         if self._position is not None and self._position < len(arguments):
             return arguments[self._position], self._skipped
-        return keywords.get("labels"), self._skipped
+        return keywords.get(self._keyword), self._skipped
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _watch(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
@@ -212,7 +212,7 @@ class _Hook:
         if _is_under_vmap():
             return
         if labels.are_classes(given):
-            tokens = None if loss is None else labels.count_in_graph(loss, given)
+            tokens = None if loss is None else labels.count_in_graph(loss, given, items is not None)
             tokens = labels.count(given, skipped) if tokens is None else tokens
             rows = len(given) if given.ndim else 1
         elif given is None and items is not None:
@@ -263,8 +263,11 @@ def _divisor(tokens: Tensor, items: Tensor | int | None, loss: Tensor) -> Tensor
 def _loss_of(output: Any) -> Tensor | None:
     if isinstance(output, Mapping):
         loss = output.get("loss")
+    elif isinstance(output, tuple | list) and output:
+        # It comes first in `transformers`, and after the logits in nanoGPT.
+        loss = next((it for it in output if isinstance(it, Tensor) and it.requires_grad and it.ndim == 0), output[0])
     else:
-        loss = output[0] if isinstance(output, tuple | list) and output else getattr(output, "loss", output)
+        loss = getattr(output, "loss", output)
     return loss if isinstance(loss, Tensor) and loss.requires_grad and loss.numel() == 1 else None
 
 

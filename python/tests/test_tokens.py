@@ -50,6 +50,31 @@ class RowMean(OwnCausal):
         return ((losses.sum(1) / (labels != -100).sum(1)).mean(),)
 
 
+class RowSum(OwnCausal):
+    """Its loss is the sum over a row's tokens, and the mean over rows."""
+
+    def forward(self, input_ids, labels):
+        total = nn.functional.cross_entropy(self.table(input_ids).transpose(1, 2), labels, reduction="sum")
+        return (total / len(labels),)
+
+
+class OwnMask(OwnCausal):
+    """It leaves tokens out by a mask of its own."""
+
+    def forward(self, input_ids, labels):
+        losses = nn.functional.cross_entropy(self.table(input_ids).transpose(1, 2), input_ids, reduction="none")
+        mask = labels.cumsum(1) > 8
+        return ((losses * mask).sum() / (mask.sum() + 1e-9),)
+
+
+class NanoGpt(OwnCausal):
+    """Its labels are called targets, -1 pads them, and its loss comes after its logits."""
+
+    def forward(self, idx, targets=None):
+        logits = self.table(idx)
+        return logits, nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten(), ignore_index=-1)
+
+
 class Wrapper(nn.Module):
     def __init__(self, inner):
         super().__init__()
@@ -74,6 +99,8 @@ MODELS = {
     "decoder": lambda: transformers.BartForCausalLM(transformers.BartConfig(**BART)),
     "own": OwnCausal,
     "mean over rows": RowMean,
+    "sum for each row": RowSum,
+    "own mask": OwnMask,
     "wrapped": lambda: Wrapper(llama()),
 }
 
@@ -131,6 +158,27 @@ def test_a_model_that_is_called_with_labels_trains_as_in_one_process(office, kin
     model, reference, optimizer = begin(office, MODELS[kind])
     train(optimizer, lambda rows: loss_of(model, rows))
     assert_matches(model, reference, optimizer)
+
+
+@pytest.mark.parametrize("is_compiled", [False, True])
+def test_so_does_one_in_the_style_of_nanogpt(office, is_compiled):
+    def loss(model, rows):
+        return model(INPUTS[rows], LABELS[rows].clamp(min=-1))[1]
+
+    model, reference, optimizer = begin(office, NanoGpt)
+    called = torch.compile(model, backend="aot_eager", fullgraph=True) if is_compiled else model
+    train(optimizer, lambda rows: loss(called, rows))
+    assert_matches(model, reference, optimizer, loss)
+
+
+def test_so_does_one_whose_loss_is_no_cross_entropy_and_follows_its_attention_mask(office):
+    def loss(model, rows):
+        return model(INPUTS[rows], attention_mask=LABELS[rows] != -100, labels=INPUTS[rows] % 2).loss
+
+    config = transformers.ElectraConfig(**SMALL, **NO_DROPOUT, intermediate_size=8, embedding_size=8)
+    model, reference, optimizer = begin(office, lambda: transformers.ElectraForPreTraining(config))
+    train(optimizer, lambda rows: loss(model, rows))
+    assert_matches(model, reference, optimizer, loss)
 
 
 @pytest.mark.parametrize("kind", ["causal", "masked", "seq2seq", "decoder", "wrapped"])
