@@ -1,9 +1,11 @@
 """The buffers that a run averages, such as BatchNorm's statistics. crates/tensor/src/buffers.rs has the run's side."""
 
+from typing import NamedTuple
+
 import numpy as np
 import torch
 from numpy.typing import NDArray
-from torch.nn.modules.batchnorm import _BatchNorm
+from torch.nn.modules.batchnorm import _NormBase
 
 from . import _core
 from .errors import ModelMismatchError
@@ -14,14 +16,23 @@ FACTOR = 2.0**-40
 """Multiplies what is handed in, and cancels in the step. So a variance of 1e15 is still within `gradient_limit`."""
 
 
+class Changes(NamedTuple):
+    """What a batch has made of the averaged buffers."""
+
+    parts: list[tuple[int, Values]]
+    """Parts of a gradient, by their offsets. Each begins with its buffer's flag."""
+    growth: float
+    """How many times larger than the state's they are. Garbage here need not show in the gradient's norm."""
+
+
 class AveragedBuffers:
     """Every batch begins from the state's values, and hands in those that it has changed."""
 
     def __init__(self, pairs: list[tuple[Tensor, list[Slot]]]) -> None:
         self._buffers = [_Buffer(tensor, slot) for tensor, slots in pairs for slot in slots]
-        self._norms: dict[_BatchNorm, dict[str, _Buffer]] = {}
+        self._norms: dict[_NormBase, dict[str, _Buffer]] = {}
         for buffer in self._buffers:
-            if isinstance(buffer.slot.owner, _BatchNorm):
+            if isinstance(buffer.slot.owner, _NormBase):
                 self._norms.setdefault(buffer.slot.owner, {})[buffer.slot.key] = buffer
 
     def load(self, plane: _core.Plane) -> None:
@@ -41,16 +52,20 @@ class AveragedBuffers:
                     "it with persistent=False, or have the organiser list it under `unshared_buffers`"
                 )
 
-    def changes(self, scale: float, repeats: float) -> list[tuple[int, Values]]:
-        """The parts of a gradient that stand for the changed buffers, times `scale`. Each begins with its flag.
+    def changes(self, scale: float, repeats: float) -> Changes:
+        """The changed buffers, times `scale`.
 
         One process would see `repeats` such batches on its way from this state to the one that they count toward.
         """
         changed = self._read_changed()
+        # These do not depend on the batch's size, nor on the state, and so are alike on all sound peers.
+        measured = dict(changed)
         for norm, buffers in self._norms.items():
-            _repeat_batchnorm(norm, buffers, changed, max(repeats, 1.0))
+            measured |= _repeat_statistics(norm, buffers, changed, max(repeats, 1.0))
+        floats = [it for it in self._buffers if it.place.offset in changed and it.values().is_floating_point()]
         factor = FACTOR * scale
-        return [(offset - 1, (np.append(1.0, it) * factor).astype(np.float32)) for offset, it in changed.items()]
+        parts = [(offset - 1, (np.append(1.0, it) * factor).astype(np.float32)) for offset, it in changed.items()]
+        return Changes(parts, _growth([(it.state(), measured[it.place.offset]) for it in floats]))
 
     def _read_changed(self) -> dict[int, NDArray[np.float64]]:
         """The changed buffers' values, by their offsets. Only those leave a graphics card, and all in one copy."""
@@ -92,33 +107,48 @@ def _summary(slot: Slot) -> tuple[torch.dtype | None, int]:
     return tensor.dtype, _core.fingerprint(values.numpy())
 
 
-def _repeat_batchnorm(
-    norm: _BatchNorm, buffers: dict[str, "_Buffer"], changed: dict[int, NDArray[np.float64]], repeats: float
-) -> None:
-    """Moves a BatchNorm's statistics as far as `repeats` such batches would.
+def _growth(pairs: list[tuple[NDArray[np.float64], NDArray[np.float64]]]) -> float:
+    """How much larger the second of each pair of buffers are than the first. Values below 1 count for little.
+
+    The largest ratio shows garbage in any one buffer. The smallest is a factor too: if the state has some of that
+    garbage already, a faulty peer's values hardly grow, but the sound peers' shrink.
+    """
+    ratios = [float((1 + np.abs(new).mean()) / (1 + np.abs(old).mean())) for old, new in pairs]
+    return max([1.0, *ratios]) * min([1.0, *ratios])
+
+
+def _repeat_statistics(
+    norm: _NormBase, buffers: dict[str, "_Buffer"], changed: dict[int, NDArray[np.float64]], repeats: float
+) -> dict[int, NDArray[np.float64]]:
+    """Moves a layer's running statistics as far as `repeats` such batches would, and gives the batch's own.
 
     One process updates them with each batch. With one update for a whole epoch they would lag far behind the weights.
     """
-    counter = buffers.get("num_batches_tracked")
-    if counter is None or counter.place.offset not in changed:
-        return
-    before = counter.state().item()
-    calls = changed[counter.place.offset].item() - before
+    counter, before, calls = buffers.get("num_batches_tracked"), 0.0, 1.0
+    # InstanceNorm does not count its calls.
+    if counter is not None and counter.place.offset in changed:
+        before = counter.state().item()
+        calls = changed[counter.place.offset].item() - before
+    elif norm.momentum is None:
+        return {}
     if calls <= 0 or before < 0 or not 0 < (1.0 if norm.momentum is None else norm.momentum) <= 1:
-        return
+        return {}
 
     def kept(updates: float) -> float:
         """The share of the old statistics that is left after so many."""
         return float(before / (before + updates) if norm.momentum is None else (1 - norm.momentum) ** updates)
 
-    changed[counter.place.offset][:] = before + calls * repeats
+    if counter is not None and counter.place.offset in changed:
+        changed[counter.place.offset][:] = before + calls * repeats
+    own = {}
     for key in ("running_mean", "running_var"):
         if key in buffers and (values := changed.get(buffers[key].place.offset)) is not None:
             old = buffers[key].state()
-            of_batch = (values - kept(calls) * old) / (1 - kept(calls))
+            own[buffers[key].place.offset] = of_batch = (values - kept(calls) * old) / (1 - kept(calls))
             # Rounding can take a variance that is far below the old one under zero.
             of_batch = np.maximum(of_batch, 0) if key == "running_var" else of_batch
             values[:] = kept(calls * repeats) * old + (1 - kept(calls * repeats)) * of_batch
+    return own
 
 
 class _Buffer:

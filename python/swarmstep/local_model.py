@@ -6,7 +6,7 @@ import torch
 from torch import nn
 
 from . import _core, matching, memory
-from .buffers import AveragedBuffers, UnsharedBuffers
+from .buffers import AveragedBuffers, Changes, UnsharedBuffers
 from .errors import ModelMismatchError
 from .inventory import Inventory, Slot, real_view
 from .records import Run, Values
@@ -102,13 +102,13 @@ class LocalModel:
         """The batch's gradient as flat parts, each with its offset. Empty if no parameter has a gradient."""
         return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
 
-    def changed_buffers(self, scale: float, samples: int, steps: int) -> list[tuple[int, Values]]:
+    def changed_buffers(self, scale: float, samples: int, steps: int) -> Changes:
         """More parts, for the averaged buffers, which undo the `scale` that all parts will be multiplied by.
 
         The batch has so many `samples`, and counts toward the state that is `steps` after the one that is loaded.
         """
         repeats = min(steps, 1 + self._run.staleness) * self._run.target / samples
-        return self._averaged.changes(1.0 / scale, repeats) if scale else []
+        return self._averaged.changes(1.0 / scale, repeats) if scale else Changes([], 1.0)
 
     def clear_frozen_gradients(self) -> None:
         """They are in no parameter group, so PyTorch's `zero_grad` would let them pile up."""

@@ -104,7 +104,7 @@ class Member:
             if multiprocessing.util.is_exiting():
                 # Its target has returned, so its finalizers may have run already.
                 _Closer(node).start()
-        signals.leave_on_signals(lambda: (it := node()) is not None and it.is_open())
+        signals.leave_on_signals(self._node)
         forks.guard(self._node)
         self.run = _run(self._node.run())
         self.seed = secrets.randbits(32)
@@ -159,6 +159,7 @@ class Member:
         batches: Sequence[Batch] | int,
         loss: float | None,
         weight: float | None,
+        buffer_growth: float = 1.0,
     ) -> None:
         """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
         self._check_count(samples := count_samples(batches))
@@ -169,7 +170,7 @@ class Member:
             weight = self._estimate_weight(samples)
         self._turn = None
         ids = batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
-        if reason := self._node.hand_in(parts, scale, ids, loss, weight):
+        if reason := self._node.hand_in(parts, scale, ids, loss, weight, buffer_growth):
             self._tell_of_drop(reason)
 
     def _note_weight(self, weight: float, samples: int) -> None:

@@ -228,9 +228,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         parts = self._local.gradient() if self._gradients.collect() else []
         edited = self._local.is_edited()
         if edited:
-            warnings.warn(
-                "the loop changed the run's parameters: they are restored, and the batch dropped", stacklevel=4
-            )
+            advice = "if a layer sets itself from its first batch, the organiser must run one before save_weights"
+            message = f"the loop changed the run's parameters: they are restored, and the batch dropped ({advice})"
+            warnings.warn(message, stacklevel=4)
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
         flaw = None if batch_weight == 0 else _flaw(bool(parts), mean_loss, bool(overflowed))
         flaw = self._doubt_the_scaler() or flaw
@@ -248,8 +248,8 @@ class Optimizer(Member, torch.optim.Optimizer):
             elif edited or flaw or not used:
                 self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                parts += self._local.changed_buffers(scale, count_samples(used), self.tag - self.epoch)
-                self._hand_in(parts, scale, used, mean_loss, batch_weight)
+                buffers = self._local.changed_buffers(scale, count_samples(used), self.tag - self.epoch)
+                self._hand_in(parts + buffers.parts, scale, used, mean_loss, batch_weight, buffers.growth)
         finally:
             del parts
             self.zero_grad(set_to_none=False)

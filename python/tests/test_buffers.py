@@ -107,8 +107,8 @@ def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_r
     alone = network()
     office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
     states, batches, first, seals = train_three(office, 16, epochs=12)
-    # An epoch moves BatchNorm's statistics as far as its 12 batches would, and counts them all.
-    alone[2].momentum = 1 - 0.9**12
+    # An epoch moves running statistics as far as its 12 batches would, and BatchNorm counts them all.
+    alone[2].momentum = alone[4].momentum = 1 - 0.9**12
     counts = ["0.num_batches_tracked", "2.num_batches_tracked"]
     reference, compared = torch.optim.SGD(alone.parameters(), lr=0.05, weight_decay=0.01), 0
     for seal in seals:
@@ -247,6 +247,52 @@ def test_batchnorm_forgets_its_old_statistics_as_fast_as_in_one_process(office, 
     assert model[0].running_mean.item() == pytest.approx(1 - 0.99**batches, rel=1e-4)
     # A count beyond 2^24 is only as exact as a float32 mean.
     assert model[0].num_batches_tracked.item() == pytest.approx(count + batches, abs=count * 1e-5)
+
+
+def test_instancenorm_forgets_its_old_statistics_as_fast_as_in_one_process(office):
+    model = nn.Sequential(nn.InstanceNorm1d(1, momentum=0.01, track_running_stats=True), nn.Linear(2, 1))
+    office.init(model, SLOW_SGD)
+    optimizer = office.first(model)
+    while optimizer.epoch < 10:
+        (model(torch.tensor([[[0.0, 2.0]]] * 2)).sum() * torch.rand(())).backward()
+        optimizer.step(samples=2)
+    assert model[0].running_mean.item() == pytest.approx(1 - 0.99 ** (8 * optimizer.epoch), rel=1e-4)
+
+
+@pytest.mark.parametrize("first_mean", [0.0, 300.0], ids=["sound state", "state that it has spoiled already"])
+def test_a_peer_with_sound_gradients_and_garbage_in_its_statistics_is_left_out(office, first_mean):
+    # The garbage is in the second layer, and is no larger than the first layer's true variance.
+    models = [nn.Sequential(nn.BatchNorm1d(9), nn.Linear(9, 3), nn.BatchNorm1d(3)) for _ in range(3)]
+    models[0][0].running_var.fill_(1e3)
+    models[0][2].running_mean.fill_(first_mean)
+    office.init(models[0], SLOW_SGD, target_samples=96)
+    first = office.first(models[0])
+    peers = [first, *(office.join(name, first.address, model) for name, model in zip("ab", models[1:], strict=True))]
+    done, seals = threading.Event(), []
+
+    def step(index):
+        (models[index](torch.randn(BATCH, 9) * 30) - torch.randn(BATCH, 3)).square().mean().backward()
+        if index == 2:
+            models[index][2].running_mean.fill_(1e3)
+        peers[index].step(samples=BATCH)
+
+    def work(index):
+        while not done.is_set():
+            step(index)
+
+    with ThreadPoolExecutor() as pool:
+        jobs = [pool.submit(work, index) for index in (1, 2)]
+        try:
+            while first.epoch < 15:
+                step(0)
+                seals += first.seals()
+        finally:
+            done.set()
+        [job.result(PATIENCE_S) for job in jobs]
+    counted = {it.peer for seal in seals if seal.epoch > 5 for it in seal.contributions}
+    assert counted == {peer.key for peer in peers[:2]}
+    assert "outlying_gradients" in [it["kind"] for it in peers[2].status()["warnings"]]
+    assert models[0][2].running_mean.abs().max() < 1
 
 
 def test_a_buffer_that_is_not_averaged_can_still_be_resized_in_place(office):

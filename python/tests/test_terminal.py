@@ -18,9 +18,16 @@ with swarmstep.Peer(sys.argv[1], folder=sys.argv[2], listen="127.0.0.1:0") as pe
         peer.skip()
         {each_step}
 """
+IN_A_THREAD = f"""
+import threading
+thread = threading.Thread(target=exec, args=[{LOOP.format(each_step="import time; time.sleep(0.01)")!r}, {{}}])
+thread.start()
+thread.join()
+"""
 PROGRAMS = {
     "join": lambda invitation, folder: [COMMAND, "join", invitation, "--dir", folder, "--listen", "127.0.0.1:0"],
     "python": lambda *words: [sys.executable, "-c", LOOP.format(each_step="import time; time.sleep(0.01)"), *words],
+    "thread": lambda *words: [sys.executable, "-c", IN_A_THREAD, *words],
     "printing": lambda *words: [sys.executable, "-c", LOOP.format(each_step="print('x' * 99, flush=True)"), *words],
 }
 
@@ -70,7 +77,7 @@ def test_a_peer_whose_terminal_closes_hands_over_its_vote(office, program):
     wait_until(lambda: (first.status()["backed_epoch"] or 0) > left_at + 2)
 
 
-@pytest.mark.parametrize("program", ["join", "python"])
+@pytest.mark.parametrize("program", ["join", "python", "thread"])
 def test_a_peer_under_nohup_outlives_its_terminal(office, program):
     first, process, window = three_voters(office, program, "nohup")
     os.close(window)
@@ -96,3 +103,27 @@ def test_a_hangup_beside_another_signal_does_not_cut_the_leaving_short(office, s
     process = office.script(code)
     assert process.communicate(timeout=PATIENCE_S)[0] == "went on\n"
     assert process.returncode == 128 + signal.Signals[signals[0]]
+
+
+@pytest.mark.parametrize("name", ["SIGHUP", "SIGTERM"])
+def test_a_peer_that_a_thread_has_made_stores_its_state_and_the_signal_still_ends_the_program(office, name):
+    office.init(1)
+    code = f"""
+        import os
+        from concurrent.futures import ThreadPoolExecutor
+
+        peer = ThreadPoolExecutor().submit(swarmstep.Peer, **first).result()
+        if (child := os.fork()) == 0:
+            signal.raise_signal(signal.{name})
+            os._exit(0)
+        print(os.waitpid(child, 0)[1], end=" ")
+        while peer.epoch < 3:
+            peer.step([1], 16)
+        print("trained")
+        os.kill(os.getpid(), signal.{name})
+        time.sleep({PATIENCE_S})
+    """
+    process = office.script(code)
+    assert process.communicate(timeout=PATIENCE_S)[0] == f"{signal.Signals[name].value} trained\n"
+    assert process.returncode == -signal.Signals[name]
+    assert list((office.first_folder / "states").glob(f"{3:012}-*"))

@@ -35,6 +35,12 @@ pub trait Gradient: Send + 'static {
     /// Adds a later batch's gradient to this one.
     fn absorb(&mut self, other: Self);
 
+    /// How many times larger than the state's its batches made the averaged buffers. It multiplies the norm by which
+    /// outliers are found, since garbage in BatchNorm's statistics need not show in a gradient.
+    fn buffer_growth(&self) -> f32 {
+        1.0
+    }
+
     /// The sum, cut as the model cuts gradients.
     fn into_chunks(self) -> Vec<Chunk>;
 }

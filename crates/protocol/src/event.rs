@@ -41,7 +41,7 @@ pub enum Event {
     Measured {
         /// Which.
         job: JobId,
-        /// The Euclidean length of the summed gradient, before it is encoded.
+        /// The Euclidean length of the summed gradient, before it is encoded, times the growth of any averaged buffers.
         length: f32,
     },
     /// A job has ended.

@@ -13,6 +13,7 @@ mod loan;
 mod node;
 mod patience;
 mod row_hashes;
+mod signals;
 mod survey;
 mod turn;
 
@@ -67,6 +68,8 @@ mod _core {
     use crate::node::PyNode;
     #[pymodule_export]
     use crate::row_hashes::{hash_rows, sketch_rows};
+    #[pymodule_export]
+    use crate::signals::SignalWatch;
     #[pymodule_export]
     use crate::turn::{Plane, Turn};
 }

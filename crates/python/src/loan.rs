@@ -26,8 +26,13 @@ pub enum Share {
         charter: Arc<Charter>,
         ask: Sender<Sum>,
         answer: Receiver<Sum>,
+        buffer_growth: f32,
     },
-    Own(Sum),
+    Own {
+        sum: Sum,
+        /// One for each batch.
+        buffer_growths: Vec<f32>,
+    },
 }
 
 /// The caller's side.
@@ -39,10 +44,10 @@ pub struct Lender {
 }
 
 /// A loan of values that are to be multiplied by `scale`.
-pub fn open(charter: &Arc<Charter>, scale: f32) -> (Lender, Share) {
+pub fn open(charter: &Arc<Charter>, scale: f32, buffer_growth: f32) -> (Lender, Share) {
     let ((ask, asked), (answer, answered)) = (mpsc::channel(), mpsc::channel());
     let lender = Lender { chunk_len: charter.model.chunk_len(), scale, asked, answer };
-    (lender, Share::Lent { charter: charter.clone(), ask, answer: answered })
+    (lender, Share::Lent { charter: charter.clone(), ask, answer: answered, buffer_growth })
 }
 
 impl Lender {
@@ -75,9 +80,11 @@ impl Lender {
 }
 
 impl Share {
-    fn added_to(&self, sum: Sum) -> Self {
-        let Self::Lent { ask, answer, .. } = self else { return Self::Nothing };
-        ask.send(sum).ok().and_then(|()| answer.recv().ok()).map_or(Self::Nothing, Self::Own)
+    fn added_to(&self, sum: Sum, mut buffer_growths: Vec<f32>) -> Self {
+        let Self::Lent { ask, answer, buffer_growth, .. } = self else { return Self::Nothing };
+        buffer_growths.push(*buffer_growth);
+        let sum = ask.send(sum).ok().and_then(|()| answer.recv().ok());
+        sum.map_or(Self::Nothing, |sum| Self::Own { sum, buffer_growths })
     }
 }
 
@@ -86,19 +93,26 @@ impl Gradient for Share {
         if let Self::Lent { charter, .. } = self {
             let zeros = |index| vec![0.0; charter.model.gradient_chunk_len(index)];
             let sum = (0..charter.model.gradient_chunks()).map(zeros).collect();
-            *self = self.added_to(sum);
+            *self = self.added_to(sum, Vec::new());
         }
     }
 
     fn absorb(&mut self, other: Self) {
-        if let Self::Own(sum) = std::mem::take(self) {
-            *self = other.added_to(sum);
+        if let Self::Own { sum, buffer_growths } = std::mem::take(self) {
+            *self = other.added_to(sum, buffer_growths);
+        }
+    }
+
+    fn buffer_growth(&self) -> f32 {
+        match self {
+            Self::Own { buffer_growths, .. } => buffer_growths.iter().sum::<f32>() / buffer_growths.len() as f32,
+            Self::Nothing | Self::Lent { .. } => 1.0,
         }
     }
 
     fn into_chunks(self) -> Vec<Chunk> {
         match self {
-            Self::Own(sum) => sum.into_iter().map(Chunk::from_values).collect(),
+            Self::Own { sum, .. } => sum.into_iter().map(Chunk::from_values).collect(),
             Self::Nothing | Self::Lent { .. } => Vec::new(),
         }
     }

@@ -162,7 +162,9 @@ impl PyNode {
 
     /// Answers the turn with a mean gradient: `scale` times the parts, each at its offset, and zero elsewhere.
     /// It weighs `weight`, or else as much as it has samples. If it is unsound the batch is dropped, and it says why.
-    #[pyo3(signature = (parts, scale, ids, loss, weight=None))]
+    /// For `buffer_growth`, see [`Gradient::buffer_growth`](swarmstep_node::Gradient::buffer_growth).
+    #[pyo3(signature = (parts, scale, ids, loss, weight=None, buffer_growth=1.0))]
+    #[expect(clippy::too_many_arguments, reason = "they are Python's")]
     fn hand_in(
         &self,
         py: Python<'_>,
@@ -171,6 +173,7 @@ impl PyNode {
         ids: Ids,
         loss: Option<f32>,
         weight: Option<f64>,
+        buffer_growth: f32,
     ) -> PyResult<Option<&'static str>> {
         let desk = &self.running()?.desk;
         let weight = weight.map(Weight::of_batch).transpose().map_err(bad_value)?;
@@ -202,7 +205,9 @@ impl PyNode {
                 return Default::default();
             }
             (computed.loss, computed.weight) = (loss.map(Loss::new), weight);
-            let (ours, share) = loan::open(&desk.charter, scale * computed.amount().weight().get() as f32);
+            let weight = computed.amount().weight().get() as f32;
+            let (ours, share) =
+                loan::open(&desk.charter, scale * weight, if is_weightless { 1.0 } else { buffer_growth });
             lender = Some(ours);
             (computed, share)
         });

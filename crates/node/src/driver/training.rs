@@ -68,10 +68,10 @@ pub(super) fn spawn<T: Trainer>(
         }
         Task::Discard(pile) => _ = piles.remove(&pile),
         Task::Gather(job, pile, contribution) => {
-            let chunks = match piles.remove(&pile).map(Gradient::into_chunks) {
-                Some(chunks) if charter.model.fits_gradient(&chunks) => {
+            let chunks = match piles.remove(&pile).map(|sum| (sum.buffer_growth(), sum.into_chunks())) {
+                Some((buffer_growth, chunks)) if charter.model.fits_gradient(&chunks) => {
                     let (chunks, length) = encode(&charter, &counters, &contribution, chunks);
-                    reports.send(Ok(Event::Measured { job, length }));
+                    reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
                     Ok(chunks)
                 }
                 Some(_) => Err(GatherError::Shape),
