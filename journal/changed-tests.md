@@ -507,3 +507,4 @@ Each change was reviewed by somebody who did not write it. Where a reviewer made
 | `test_the_commands_lab_launches_its_peers` goes (Leave the lab out of the Python package) | No, but the package no longer has the lab | It now demands that. `crates/cli/tests/lab_run` and `faults` launch peers with the checkout's program |
 | `a_helper_holds_checkpoints_leaves_on_ctrl_c...` takes a stored state that is later than the last epoch told (Let a leaving helper store a later epoch than it told) | Yes: a voter that is handing its vote on follows seals without telling them. One run under load told 5, and stored 4 and 6 | It still fails if the last epoch told is on no stored state's history |
 | The set-up of `left_branches.rs` plays one more epoch until its situation arises (Let the left branches' set-up wait for its situation) | Yes: epochs are backed on a deaf holder's word only if the others anchor before it leaves their round. With seed 0 they no longer did, and the set-up failed | Yes: the same seeds and assertions, and it fails if no play gets there |
+| The reference in `test_three_peers_train_a_batchnorm_network_…` moves InstanceNorm's statistics as far as BatchNorm's (Leave out garbage in running statistics…) | It expected one update an epoch, which left the exported statistics far behind one process's | Yes: the same comparison and tolerance |

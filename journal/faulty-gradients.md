@@ -33,10 +33,23 @@ ten epochs. With one giving noise, it was under 0.05 after sixty. One run each. 
 
 The factor of ten and the 256 samples are judgements. They were not tuned, and no real model's norms were measured for them.
 
+## Running statistics
+
+One peer of six with sound gradients and garbage in `running_mean` counted in all 30 epochs, and took the exported model's loss to 104,000. It now counts in none, and the loss is 0.6, as with no fault.
+
+For each changed buffer a batch takes the ratio of its own values' size to the state's. The largest ratio times the smallest multiplies the contribution's norm. With sound peers both are near 1.
+
+| option | verdict |
+| --- | --- |
+| A second norm, and an outlier by either | Each of two trainers could be out by one of them, and the run would stall. Not built |
+| The largest value in any buffer | A layer with a large variance hides garbage in the others. Not built |
+| The largest ratio, and that of the largest values | Failed the test in which the state has some garbage already: the faulty peer's values then hardly grow |
+| **The largest ratio and the smallest** | Built. In such a state the sound peers' values shrink |
+
 ## What is left
 
 - A peer measures and reports its own norm, so this stops faults and not lies.
 - Noise within ten times the others' norm counts. So does a faulty peer while it trains alone, or while it and its like are most of the trainers.
 - Of two trainers the one with the larger gradients is left out, even if the other's are wrongly small.
-- Averaged buffers are not compared.
+- So does a peer whose gradients are zero. A quick one then fills most of each epoch.
 - The simulator's gradients have no norms, so the fuzzer does not play this rule.

@@ -43,7 +43,7 @@ it looks the same as a loop that moves the weights, computes a gradient there, a
 
 ## What is left
 
-Only a main thread can set a signal's handler. If a thread makes the peer after the child's target has returned, the main thread is already in its last wait, so Ctrl-C or SIGTERM ends the child as a crash would.
+Only a main thread can set a signal's handler. If a thread makes the peer after the child's target has returned, the main thread is already in its last wait, so Ctrl-C ends the child as a crash would.
 Nothing saved is lost. The expected failure is the late case of `test_a_child_that_waits_for_its_thread_leaves_in_good_order_on_ctrl_c`.
 
 The waiting thread is counted by `threading.active_count()`. A child's thread that waits for that count to fall, with its peer open, waits for ever. Only Python's private tables could hide it.
