@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Args;
+use swarmstep_node::disk::{OldState, read_old_folder};
 use swarmstep_node::find_invitation;
 use swarmstep_node::trust::Place;
 use swarmstep_node::visit::{self, FetchError, Fetched, Visit};
@@ -114,6 +115,11 @@ impl Command {
         };
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));
         let wish = self.seal.map_or(wish, Wish::Seal);
+        if let Some(dir) = self.dir.as_ref().filter(|_| self.offline)
+            && let Some(old) = read_old_folder(dir, self.seal)?
+        {
+            return self.export_old(destination, &old, slots);
+        }
         let fetched = match &self.dir {
             Some(dir) if self.offline => visit::read_stored(dir, self.seal)?,
             _ => self.fetch(&destination, wish, slots)?,
@@ -133,6 +139,35 @@ impl Command {
         }
         destination.write(&fetched, slots)?;
         self.describe(wish, fetched);
+        Ok(ExitCode::SUCCESS)
+    }
+
+    /// Writes a state from a folder of a release whose runs this one cannot join.
+    fn export_old(self, destination: Destination, old: &OldState, slots: Slots) -> Result<ExitCode, Failure> {
+        let OldState { epoch, name, seal, replayed, .. } = old;
+        for path in &old.damaged {
+            eprintln!("Skipped {}, which is damaged. Another peer's folder may give a later epoch.", path.display());
+        }
+        self.may_replace(&destination, Some(old.run))?;
+        if let Some(theirs) = destination.epoch().filter(|&it| it > epoch.0 && self.seal.is_none() && !self.force) {
+            return Err(Problem::Later { file: self.file, theirs, ours: *epoch }.into());
+        }
+        destination.write_old(old, slots)?;
+        let file = self.file.display();
+        println!("Wrote {file}: epoch {epoch} of {name:?}, from an old folder, verified against seal {seal:.8}.");
+        if *replayed > 0 {
+            println!("That took a stored state and the updates after it, {replayed} in all.");
+        }
+        if let Some((epoch, seal)) = old.ruled_out {
+            println!(
+                "This disk also has epoch {epoch}, which the run has undone or left behind: --seal {seal} takes it."
+            );
+        }
+        println!("The swarm was not asked, so another peer's folder may have a later epoch, or know of a rollback.");
+        let advice = if self.optimizer { "" } else { "export with --optimizer, and " };
+        println!(
+            "To go on from this epoch, {advice}give the file to `swarmstep init` as `weights` in the old run.toml."
+        );
         Ok(ExitCode::SUCCESS)
     }
 

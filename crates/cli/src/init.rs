@@ -60,14 +60,22 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
     writeln!(out, "  warm-up   {} epochs", model.schedule().warmup_steps)?;
     let skipped = model.steps_before().schedule;
-    if let Some(steps) = resumed {
-        writeln!(out, "  optimizer goes on with the file's state, after its {} steps", steps.optimizer)?;
+    let first_epoch = charter.clauses.first_epoch.0;
+    if first_epoch > 0 {
+        writeln!(out, "  resumes   at epoch {first_epoch}, where the file's run left off")?;
+    }
+    match resumed {
+        Some(steps) => writeln!(out, "  optimizer goes on with the file's state, after its {} steps", steps.optimizer)?,
+        None if first_epoch > 0 => {
+            writeln!(out, "  optimizer begins afresh (a file from `export --optimizer` has the state to go on with)")?
+        }
+        None => {}
     }
     match schedule_reached.filter(|&reached| reached != skipped) {
         Some(reached) => writeln!(
             out,
             "  schedule  begins at its epoch {}, though the file's run had come to {reached} (`skip_epochs = {reached}` \
-             under [schedule] goes on from there)",
+             under [schedule] goes on from there, and `resume = true` with its epochs too)",
             skipped + 1
         )?,
         None if skipped > 0 => writeln!(out, "  schedule  begins at its epoch {}", skipped + 1)?,

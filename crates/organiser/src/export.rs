@@ -4,12 +4,15 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use swarmstep_node::disk::IDENTITY_FILE;
+use swarmstep_node::disk::{IDENTITY_FILE, OldState};
 use swarmstep_node::office::KEY_FILE;
 use swarmstep_node::visit::Fetched;
-use swarmstep_tensor::Hash;
+use swarmstep_protocol::Epoch;
 use swarmstep_tensor::checkpoint::{self, Metadata};
-use swarmstep_tensor::weights::{self, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, SCHEDULE_STEPS_KEY, Slots};
+use swarmstep_tensor::weights::{
+    self, EPOCH_KEY, OPTIMIZER_STEPS_KEY, PUBLISHED_KEY, RESUME_KEY, SCHEDULE_STEPS_KEY, STEPS_KEY, Slots,
+};
+use swarmstep_tensor::{Chunk, Hash, Model};
 use tempfile::NamedTempFile;
 
 /// The key of the metadata that names an export's run, as it begins in the file's header.
@@ -90,25 +93,26 @@ impl Destination {
     /// Writes the weights. The metadata says which run, epoch, seal and state they are.
     pub fn write(self, fetched: &Fetched, slots: Slots) -> Result<(), ExportError> {
         let Fetched { charter, seal, state, first, .. } = fetched;
-        let facts = [
-            ("run", charter.id().to_string()),
-            ("epoch", seal.epoch.to_string()),
-            ("era", first.body.id.era.to_string()),
-            ("steps", seal.closed.to_string()),
-            ("seal_hash", seal.hash().to_string()),
-            ("state_root", seal.state_root().to_string()),
-        ];
-        let mut metadata = Metadata::from(facts.map(|(key, value)| (format!("swarmstep.{key}"), value)));
-        let before = charter.model.steps_before();
-        for (key, before) in [(OPTIMIZER_STEPS_KEY, before.optimizer), (SCHEDULE_STEPS_KEY, before.schedule)] {
-            metadata.insert(key.into(), before.saturating_add(seal.closed).to_string());
-        }
+        let epoch = seal.epoch.max(charter.clauses.first_epoch);
+        let mut metadata = facts(charter.id(), &charter.model, (epoch, seal.closed), seal.hash(), seal.state_root());
+        metadata.insert("swarmstep.era".into(), first.body.id.era.to_string());
         if charter.clauses.published_weights {
             metadata.insert(PUBLISHED_KEY.into(), "true".into());
         }
+        self.write_state(&charter.model, state, slots, metadata)
+    }
+
+    /// The same for a state from an old folder. Its run cannot go on, so the file says that `init` should resume it.
+    pub fn write_old(self, old: &OldState, slots: Slots) -> Result<(), ExportError> {
+        let mut metadata = facts(old.run, &old.model, (old.epoch, old.steps), old.seal, Chunk::root(&old.state));
+        metadata.insert(RESUME_KEY.into(), "true".into());
+        self.write_state(&old.model, &old.state, slots, metadata)
+    }
+
+    fn write_state(self, model: &Model, state: &[Chunk], slots: Slots, metadata: Metadata) -> Result<(), ExportError> {
         let attempt = || {
             let mut draft = self.draft()?;
-            weights::write(draft.as_file_mut(), &charter.model, state, slots, metadata)?;
+            weights::write(draft.as_file_mut(), model, state, slots, metadata)?;
             draft.as_file().sync_all()?;
             draft.persist(&self.path).map_err(io::Error::from)?;
             Ok(swarmstep_node::disk::sync_name(&self.path)?)
@@ -126,4 +130,18 @@ impl Destination {
     fn error(&self, cause: checkpoint::Error) -> ExportError {
         ExportError { path: self.path.clone(), cause }
     }
+}
+
+fn facts(run: Hash, model: &Model, (epoch, steps): (Epoch, u64), seal: Hash, state: Hash) -> Metadata {
+    let before = model.steps_before();
+    let facts = [
+        ("swarmstep.run", run.to_string()),
+        (EPOCH_KEY, epoch.to_string()),
+        (STEPS_KEY, steps.to_string()),
+        ("swarmstep.seal_hash", seal.to_string()),
+        ("swarmstep.state_root", state.to_string()),
+        (OPTIMIZER_STEPS_KEY, before.optimizer.saturating_add(steps).to_string()),
+        (SCHEDULE_STEPS_KEY, before.schedule.saturating_add(steps).to_string()),
+    ];
+    Metadata::from(facts.map(|(key, value)| (key.into(), value)))
 }

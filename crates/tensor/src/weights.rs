@@ -28,7 +28,13 @@ pub const OPTIMIZER_STEPS_KEY: &str = "swarmstep.optimizer_steps";
 /// How far the schedule had come.
 pub const SCHEDULE_STEPS_KEY: &str = "swarmstep.schedule_steps";
 /// The steps of the run that it is from. A file that has neither of the two above has no steps but these.
-const STEPS_KEY: &str = "swarmstep.steps";
+pub const STEPS_KEY: &str = "swarmstep.steps";
+/// The epoch of the run that it is from.
+pub const EPOCH_KEY: &str = "swarmstep.epoch";
+/// `true` if a run that begins from it goes on at that epoch, unless its organiser says otherwise.
+pub const RESUME_KEY: &str = "swarmstep.resume";
+/// The rule that made the slots, with its settings.
+const RULE_KEY: &str = "swarmstep.rule";
 /// `[[beta1, beta2]]`: those of each parameter group that has them.
 const BETAS_KEY: &str = "swarmstep.betas";
 
@@ -48,6 +54,10 @@ pub struct Weights<'a> {
     pub optimizer: Option<OptimizerState<'a>>,
     /// What its metadata says under [`SCHEDULE_STEPS_KEY`].
     pub schedule_steps: Option<u64>,
+    /// What its metadata says under [`EPOCH_KEY`].
+    pub epoch: Option<u64>,
+    /// What its metadata says under [`RESUME_KEY`].
+    pub resumes: bool,
 }
 
 /// An optimizer's state as it is in a file.
@@ -58,6 +68,7 @@ pub struct OptimizerState<'a> {
     /// Whether the file says how many steps that were, or the slots show that there were none.
     knows_steps: bool,
     betas: Option<Vec<[f64; 2]>>,
+    rule: Option<String>,
 }
 
 /// Why a run cannot go on with a file's optimizer state.
@@ -72,6 +83,8 @@ pub enum Mismatch {
     Betas([f64; 2]),
     #[error("it does not say how many steps it has been through")]
     NoSteps,
+    #[error("it was made by {theirs}, and this run has {ours}")]
+    Rule { theirs: String, ours: String },
 }
 
 impl OptimizerState<'_> {
@@ -95,6 +108,17 @@ impl OptimizerState<'_> {
         }
         self.knows_steps.then_some(()).ok_or(Mismatch::NoSteps)
     }
+
+    /// Checks that `model` has the very same rule, if the file names one. AdamW and LAMB, for one, keep the same slots.
+    pub fn check_rule(&self, model: &Model) -> Result<(), Mismatch> {
+        let ours = rule(model);
+        self.rule.clone().filter(|theirs| *theirs != ours).map_or(Ok(()), |theirs| Err(Mismatch::Rule { theirs, ours }))
+    }
+}
+
+/// A run's trained groups all have one rule, and come first.
+fn rule(model: &Model) -> String {
+    serde_json::to_string(&model.groups().first().map(|group| group.optimizer)).expect("plain data encodes")
 }
 
 fn betas(model: &Model) -> Vec<[f64; 2]> {
@@ -148,11 +172,13 @@ impl<'a> Weights<'a> {
             (count(OPTIMIZER_STEPS_KEY)?, count(SCHEDULE_STEPS_KEY)?, entry(&metadata, BETAS_KEY)?);
         let steps = StepsBefore { optimizer: optimizer.unwrap_or(0), schedule: schedule.unwrap_or(0) };
         let knows_steps = steps.optimizer > 0 || slots.values().all(|slot| slot.bytes.iter().all(|&byte| byte == 0));
-        let optimizer = (!slots.is_empty()).then_some(OptimizerState { steps, slots, knows_steps, betas });
+        let rule = metadata.get(RULE_KEY).cloned();
+        let optimizer = (!slots.is_empty()).then_some(OptimizerState { steps, slots, knows_steps, betas, rule });
+        let (epoch, resumes) = (entry(&metadata, EPOCH_KEY)?, entry(&metadata, RESUME_KEY)?);
         let (tied, fixed) = (entry(&metadata, TIED_KEY)?, entry(&metadata, FIXED_KEY)?);
         let averaged = entry(&metadata, AVERAGED_KEY)?;
         let is_published = !metadata.contains_key(FIXED_KEY) || entry(&metadata, PUBLISHED_KEY)?;
-        Ok(Self { tensors, tied, fixed, averaged, is_published, optimizer, schedule_steps: schedule })
+        Ok(Self { tensors, tied, fixed, averaged, is_published, optimizer, schedule_steps: schedule, epoch, resumes })
     }
 
     /// The state in which `model` begins with these weights, and with the optimizer's slots or else zeros. No value is
@@ -261,6 +287,7 @@ pub fn write(
     }
     if slots == Slots::With {
         metadata.insert(BETAS_KEY.into(), serde_json::json!(betas(model)).to_string());
+        metadata.insert(RULE_KEY.into(), rule(model));
     }
     // `transformers` refuses a file that does not say this.
     metadata.insert("format".into(), "pt".into());

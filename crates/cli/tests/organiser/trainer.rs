@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use swarmstep_node::disk::read_charter;
 use swarmstep_node::{Batch, Computed, Config, Gradient, Node, Observer, Trainer, find_invitation};
 use swarmstep_protocol::{Assurance, Seal};
 use swarmstep_tensor::Chunk;
@@ -16,6 +17,7 @@ const BATCH_TIME: Duration = Duration::from_millis(50);
 
 /// Every sample's gradient is 1. It waits in the first batch of any epoch beyond its limit.
 struct Ones {
+    gradient_chunks: usize,
     last_epoch: Arc<AtomicU64>,
 }
 
@@ -30,8 +32,7 @@ impl Trainer for Ones {
         while batch.epoch.0 > self.last_epoch.load(Relaxed) && Arc::strong_count(&self.last_epoch) > 1 {
             std::thread::sleep(BATCH_TIME);
         }
-        // The state is the parameters, as many chunks of momentum, and one chunk of fixed tensors.
-        let lens = batch.state[..batch.state.len() / 2].iter().map(Chunk::len).collect();
+        let lens = batch.state[..self.gradient_chunks].iter().map(Chunk::len).collect();
         (Computed::consecutive(batch.first_sample, BATCH_SAMPLES), Sum(BATCH_SAMPLES, lens))
     }
 }
@@ -67,7 +68,9 @@ impl Training {
         let invitation = find_invitation(run.path(&run.invite("trainer", contact)).to_str()).unwrap();
         let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(run.path("trainer"), invitation) };
         let (last_epoch, seals) = (Arc::<AtomicU64>::default(), Arc::<Mutex<_>>::default());
-        let node = Node::start(config, Some(Ones { last_epoch: last_epoch.clone() }), Diary(seals.clone())).unwrap();
+        let gradient_chunks = read_charter(&run.path("office")).unwrap().unwrap().model.gradient_chunks() as usize;
+        let ones = Ones { gradient_chunks, last_epoch: last_epoch.clone() };
+        let node = Node::start(config, Some(ones), Diary(seals.clone())).unwrap();
         Self { node: Some(node), last_epoch, seals }
     }
 

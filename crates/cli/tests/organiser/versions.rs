@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use crate::run::{RECIPE, Run};
 
-fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|it| if it.is_dir() { files(&it) } else { [(it.clone(), fs::read(it).unwrap())].into() }).collect()
 }

@@ -22,6 +22,12 @@ pub enum FolderError {
          been changed: go on with that version, or export the model with it and begin a new run from those weights"
     )]
     AnotherVersion(PathBuf),
+    #[error(
+        "the folder {0} was made by another version of swarmstep, whose runs this one cannot join. Nothing in it has \
+         been changed. Take the state out of a peer's folder with `swarmstep export state.safetensors --dir FOLDER \
+         --offline --optimizer`, and give that file to `swarmstep init` as `weights`: the new run goes on at its epoch"
+    )]
+    OldFormat(PathBuf),
     #[error("{0} is damaged: restore it, or use a new folder")]
     Damaged(PathBuf),
     #[error("both copies of the epoch mark in {0} are damaged: use a new folder")]

@@ -14,6 +14,7 @@ use super::file::{self, CHARTER_FILE};
 use super::first_weights;
 use super::last_epoch;
 use super::mark::Mark;
+use super::old_folder::is_old_charter;
 use super::place::NEWEST_FILE;
 use super::seal_log::SealLog;
 use super::states::States;
@@ -83,18 +84,21 @@ pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
 /// As [`read_charter`], with the organiser's signature.
 pub(crate) fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
     let path = folder.join(CHARTER_FILE);
-    let refusal = |error| match error {
+    let refusal = |error, bytes: &[u8]| match error {
+        _ if is_old_charter(bytes) => FolderError::OldFormat(folder.into()),
         CharterError::Format => FolderError::AnotherVersion(folder.into()),
         CharterError::Unsigned => FolderError::Damaged(path.clone()),
     };
-    file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(refusal)).transpose()
+    file::read(&path)?.map(|bytes| SignedCharter::decode(&bytes).map_err(|error| refusal(error, &bytes))).transpose()
 }
 
 /// The invitation that the peer in `folder` was last started with.
 pub(crate) fn read_invitation(folder: &Path) -> Result<Option<Invitation>, FolderError> {
     let path = folder.join(INVITATION_FILE);
     let parse = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).parse();
-    file::read(&path)?.map(|bytes| parse(bytes).map_err(|_| FolderError::Damaged(path))).transpose()
+    // Another version's invitation is not damaged, and the charter says whether it is one.
+    let refusal = |_| read_signed_charter(folder).err().unwrap_or(FolderError::Damaged(path.clone()));
+    file::read(&path)?.map(|bytes| parse(bytes).map_err(refusal)).transpose()
 }
 
 /// A folder that was found fit for a run, and is as yet untouched.

@@ -32,6 +32,7 @@ mod home;
 mod jotting;
 pub(crate) mod last_epoch;
 mod mark;
+mod old_folder;
 mod original;
 mod page;
 mod place;
@@ -56,6 +57,7 @@ pub use folder::{IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from,
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;
+pub use old_folder::{OldFolderError, OldState, read_old_folder};
 pub(crate) use original::{Certainty, ORIGINAL_FILE};
 pub(crate) use page::{Page, Shelf, WeakPage};
 pub(crate) use room::Room;

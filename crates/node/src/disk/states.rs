@@ -53,7 +53,7 @@ pub(crate) fn read_state(folder: &Path, charter: &Charter, seal: &Seal) -> Resul
 }
 
 /// `None` for a file that is gone or damaged, and an error for one that could not be read.
-fn if_sound<T>(path: &Path, read: Result<T, checkpoint::Error>) -> Result<Option<T>, FolderError> {
+pub(super) fn if_sound<T>(path: &Path, read: Result<T, checkpoint::Error>) -> Result<Option<T>, FolderError> {
     match read {
         Err(checkpoint::Error::Io(error)) if error.kind() != io::ErrorKind::NotFound => {
             Err(FolderError::at(path)(error))

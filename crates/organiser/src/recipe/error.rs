@@ -49,6 +49,17 @@ pub enum Flaw {
          afresh with `reset = true` under [optimizer]"
     )]
     OptimizerState { path: PathBuf, cause: weights::Mismatch },
+    #[error(
+        "`resume` needs weights from `swarmstep export`, which say what epoch and step they are of, and these do not"
+    )]
+    NotAnExport,
+    #[error("the weights say that they are of epoch {0}, which no run can have reached")]
+    EpochTooHigh(u64),
+    #[error(
+        "this run resumes the one that the weights are from, whose schedule had come to {0}: leave `skip_epochs` out, \
+         or say `resume = false` to count from epoch 0"
+    )]
+    SkipsAndResumes(u64),
     #[error("{pattern:?} matches no tensor; their names are like {example:?}, and `*` stands for anything")]
     NoMatch { pattern: String, example: String },
     #[error("{0:?} matches only tensors that are fixed, or that an earlier group has taken")]

@@ -3,6 +3,7 @@
 mod error;
 mod fingerprint;
 mod published;
+mod resume;
 mod settings;
 mod tensors;
 
@@ -44,6 +45,10 @@ pub struct Recipe {
 struct File {
     name: Spanned<String>,
     weights: Spanned<PathBuf>,
+    // Gains: the epochs and the schedule go on where the export's run was. Off because an export is often the start of
+    // another training, unless the export is from a folder whose run cannot go on. Turn it on to move a run to a new
+    // charter. See journal/old-folders.md.
+    resume: Option<Spanned<bool>>,
     target_samples: Spanned<u64>,
     rows: Option<Spanned<u64>>,
     // Gains: a peer whose data set has other rows, or another order, is refused. Off unless it is given, because only
@@ -129,12 +134,17 @@ impl Recipe {
         }
         weights.optimizer.take_if(|_| file.optimizer.reset);
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
-        let before = StepsBefore { schedule: file.schedule.skip_epochs, ..resumed.unwrap_or_default() };
+        let start = resume::start(&file, &weights)?;
+        let before = StepsBefore { schedule: start.schedule_steps, ..resumed.unwrap_or_default() };
         let model =
             Model::new(trained, groups, schedule).with_fixed(fixed).with_aliases(aliases).with_steps_before(before);
         model.validate().map_err(|cause| in_weights(Flaw::Model(cause)))?;
         if let Some(state) = &weights.optimizer {
-            state.check(&model).map_err(|cause| in_weights(Flaw::OptimizerState { path: path.clone(), cause }))?;
+            let has_rule = if start.resumes { state.check_rule(&model) } else { Ok(()) };
+            state
+                .check(&model)
+                .and(has_rule)
+                .map_err(|cause| in_weights(Flaw::OptimizerState { path: path.clone(), cause }))?;
         }
         let initial_state = weights.initial_state(&model).map_err(unusable)?;
 
@@ -154,7 +164,13 @@ impl Recipe {
             codec,
             founder,
             go_on_alone: file.go_on_alone,
-            clauses: Clauses { fingerprint, steward, clip_norm, published_weights: weights.is_published },
+            clauses: Clauses {
+                fingerprint,
+                steward,
+                clip_norm,
+                published_weights: weights.is_published,
+                first_epoch: start.epoch,
+            },
         };
         if !charter.lets_newcomers_catch_up() {
             let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));

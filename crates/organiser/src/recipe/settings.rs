@@ -52,8 +52,7 @@ pub(super) struct ScheduleTable {
     decay: Option<Spanned<Curve>>,
     decay_epochs: Option<Spanned<u64>>,
     final_lr: Option<Spanned<f64>>,
-    #[serde(default)]
-    pub skip_epochs: u64,
+    pub skip_epochs: Option<Spanned<u64>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize)]

@@ -149,7 +149,7 @@ impl AnchorBody {
             past: Vec::new(),
             trail: Trail::default(),
             rollback: 0,
-            reached: Epoch(0),
+            reached: charter.clauses.first_epoch,
             nonces: Vec::new(),
             voters: Some(Voters::new([founder])),
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::ids::PeerKey;
+use crate::ids::{Epoch, PeerKey};
 
 /// The rules that a run may leave out. The default of each is what a charter without it means.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct Clauses {
     pub published_weights: bool,
     /// Each update is [clipped](swarmstep_tensor::Clip) to this global norm before the optimizer sees it.
     pub clip_norm: Option<f64>,
+    /// The epoch of the first state, in a run that goes on from another. Its seal is still epoch 0's, but the first
+    /// anchor counts this epoch as reached, so the swarm skips here before any peer answers or trains.
+    pub first_epoch: Epoch,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -25,6 +28,7 @@ enum Clause {
     Steward(PeerKey),
     PublishedWeights,
     ClipNorm(f64),
+    FirstEpoch(Epoch),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -54,12 +58,13 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward, published_weights, clip_norm } = clauses;
+        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
         list.extend(published_weights.then_some(Clause::PublishedWeights));
         list.extend(clip_norm.map(Clause::ClipNorm));
+        list.extend((first_epoch > Epoch(0)).then_some(Clause::FirstEpoch(first_epoch)));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -82,6 +87,7 @@ impl From<Stored> for Clauses {
                 Clause::Steward(peer) => clauses.steward = Some(peer),
                 Clause::PublishedWeights => clauses.published_weights = true,
                 Clause::ClipNorm(norm) => clauses.clip_norm = Some(norm),
+                Clause::FirstEpoch(epoch) => clauses.first_epoch = epoch,
             }
         }
         clauses

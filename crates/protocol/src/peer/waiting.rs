@@ -201,7 +201,7 @@ impl Peer {
         let may_tell = cleared && has_joined || self.cx.charter.go_on_alone && !self.replica.is_held_back;
         self.hearsay.is_closed |= may_tell;
         // Without a quorum a swarm skips only so far, and `go_on_alone` must not wait for one.
-        let lowest = if cleared { self.hearsay.epoch(anchor) } else { Epoch(0) };
+        let lowest = if cleared { self.hearsay.epoch(anchor) } else { self.cx.charter.clauses.first_epoch };
         self.replica.is_held_back |= !may_tell || self.replica.position().is_none_or(|seal| seal.epoch < lowest);
         let is_too_far = matches!(waits, Some(Wait::Mark { .. } | Wait::Unanchored { .. }));
         if !(self.replica.is_held_back && has_joined && self.is_ready()) || is_too_far {
