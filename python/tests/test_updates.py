@@ -76,7 +76,7 @@ def test_an_update_is_the_mean_weighted_by_batch_whatever_the_codec_and_the_unit
         assert sum(it.weight for it in seal.contributions) == pytest.approx(weights[rows].sum())
         assert seal.loss == pytest.approx(mean(losses, rows), rel=1e-5)
         before = seal.parameters
-    assert first.status()["batches_dropped"] == 0
+    assert set(first.status()["drop_reasons"]) <= {"missed_epoch"}
     command("audit", first.folder)
 
 

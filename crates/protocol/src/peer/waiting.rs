@@ -223,6 +223,8 @@ impl Peer {
         let others_may_wait = self.clearance.astray_since.is_some()
             && self.clearance.quorum_listed_since.is_some_and(|at| self.cx.since(at) < GRACE);
         Some(match round.seat {
+            // A seat would not help while the voters wait for the anchored head.
+            None if self.is_newly_astray() => Wait::NewerState { epoch: anchor.head.epoch },
             None => Wait::Seat,
             Some(_) if present < needed => Wait::Quorum { present, needed, voters },
             Some(_) if self.awaits_backed() => Wait::Backed { epoch: anchor.lasting.epoch },
