@@ -6,6 +6,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::time::Duration;
 use std::{fs, io, thread};
 
+use swarmstep_node::disk::{FolderError, read_charter};
 use swarmstep_node::status::Phase;
 use swarmstep_node::{Handle, Status};
 
@@ -64,12 +65,18 @@ impl Drop for Published {
 
 /// A folder with nothing to show.
 #[derive(Debug, thiserror::Error)]
-#[error("no peer has run in {0}: start one there, or name its folder with --dir")]
-pub struct NoPeer(PathBuf);
+#[allow(missing_docs)] // The messages say it.
+pub enum NoPeer {
+    #[error("no peer has run in {0}: start one there, or name its folder with --dir")]
+    Empty(PathBuf),
+    #[error(transparent)]
+    Refused(FolderError),
+}
 
 /// The status of the peer in `folder`: its own word if it answers, and otherwise what it last wrote down.
 pub fn find(folder: &Path) -> Result<Status, NoPeer> {
-    ask(folder).or_else(|| Status::from_folder(folder)).ok_or_else(|| NoPeer(folder.into()))
+    let why = || read_charter(folder).err().map_or_else(|| NoPeer::Empty(folder.into()), NoPeer::Refused);
+    ask(folder).or_else(|| Status::from_folder(folder)).ok_or_else(why)
 }
 
 fn ask(folder: &Path) -> Option<Status> {

@@ -151,6 +151,7 @@ fn other_commands_refuse_an_old_folder_and_say_how_to_get_the_state_out() {
         for command in [
             "join --dir ada --no-upnp",
             "export --dir ada model.safetensors",
+            "status --dir ada",
             "audit ada",
             "claim --dir ada",
             "invite --dir office cleo",
