@@ -63,6 +63,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [averaged-buffers](averaged-buffers.md) | BatchNorm's statistics as a mean that is never negative, whatever the codec or staleness |
 | [real-tensors](real-tensors.md) | following a module past its hooks and wrappers, and taking published files |
 | [first-weights-and-export](first-weights-and-export.md) | how a model gets into a swarm, and out again |
+| [old-folders](old-folders.md) | reading two older formats, and beginning a run at their epoch |
 
 ## Large models
 
