@@ -202,7 +202,7 @@ fn nor_if_it_starts_together_with_a_peer_that_has_its_mark() {
 fn an_empty_disk_whose_unbacked_branch_nobody_remembers_tells_no_lower_epoch_than_a_quorum_has_anchored() {
     let events =
         "{ at_s = 140, do = 'wipe', class = 'wiped', for_s = 20 }, { at_s = 140, do = 'kill', class = 'witness' }";
-    for played in ahead_behind_a_cut(events).take(8) {
+    for played in ahead_behind_a_cut(events) {
         let history = History::of(&played.lines);
         let anchored = history.anchors(f64::MIN..=160.0).last().expect("the slow ones are a quorum").1.head;
         let (_, _, first) = told(&played, "wiped").find(|told| told.0 > 140.0).expect("it answers again");

@@ -10,6 +10,19 @@ fn three_hundred_storms_break_no_promise_and_every_swarm_recovers() {
     weather(0..300, false);
 }
 
+/// No run that began before there were stewards has one.
+#[test]
+fn the_same_holds_for_those_storms_of_up_to_twelve_peers_with_no_steward() {
+    let failures = Mutex::new(Vec::new());
+    fuzz::for_each_seed(0..300, jobs(), |seed| {
+        let mut case = Case::draw(seed);
+        case.scenario.run.steward = false;
+        let failure = (case.scenario.enrol().len() <= 12).then(|| case.play().1).flatten();
+        failures.lock().unwrap().extend(failure.map(|failure| format!("seed {seed}: {failure}")));
+    });
+    assert_eq!(failures.into_inner().unwrap(), [""; 0]);
+}
+
 #[test]
 fn the_same_holds_for_forty_storms_with_codecs() {
     weather(FIRST_CODED_SEED..FIRST_CODED_SEED + 40, false);
@@ -57,10 +70,13 @@ fn a_peer_whose_own_wait_for_a_newer_state_is_over_still_says_what_the_swarm_wai
     }
 }
 
+fn jobs() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+}
+
 fn weather(seeds: Range<u64>, one_state: bool) {
     let failures = Mutex::new(Vec::new());
-    let jobs = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    fuzz::for_each_seed(seeds, jobs, |seed| {
+    fuzz::for_each_seed(seeds, jobs(), |seed| {
         let mut case = Case::draw(seed);
         case.options.one_state = one_state;
         if let (_, Some(failure)) = case.play() {

@@ -71,6 +71,19 @@ fn after_a_recovery_a_swarm_in_which_nobody_trains_is_backed() {
 }
 
 #[test]
+fn so_it_is_after_a_recovery_that_takes_an_order() {
+    let classes = [idle("kept", 3), idle("lost", 4), class("trainer", 1, 0)];
+    let events = "{ at_s = 100, do = 'kill', class = 'trainer' },
+                  { at_s = 100, do = 'kill', class = 'lost', share = 1.0 },
+                  { at_s = 100, do = 'kill', class = 'kept', share = 1.0, for_s = 5 }";
+    let options = Options { interventions: vec![(140.0, Intervention::Recovery)], ..Options::default() };
+    for played in plays_with(RUN, &classes, events, 300, options) {
+        assert_eq!((backed(&played, "kept", 99.0), History::of(&played.lines).orders(f64::MAX).count()), (3, 1));
+        assert_eq!(backed(&played, "kept", 299.0), 3, "over two minutes after the order");
+    }
+}
+
+#[test]
 fn a_peer_that_has_paused_in_a_swarm_in_which_nobody_trains_is_backed_again() {
     let classes = [idle("awake", 7), idle("paused", 1), class("trainer", 1, 0)];
     let events = "{ at_s = 100, do = 'slow', class = 'trainer', factor = 1000 },

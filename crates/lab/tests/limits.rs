@@ -36,6 +36,7 @@ fn once_every_copy_is_destroyed_all_peers_say_that_they_wait_for_a_state_and_non
             _ => None,
         });
         assert_eq!(Vec::from_iter(BTreeMap::from_iter(waits).into_values()), [Some(Wait::State); 15]);
+        assert!(played.report.passed(), "{}", played.report);
     }
 }
 

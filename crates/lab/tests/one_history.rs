@@ -218,6 +218,12 @@ fn a_swarm_without_over_a_hundred_backed_epochs_says_so_until_the_organiser_reco
 }
 
 #[test]
+fn a_swarm_without_fewer_backed_epochs_goes_on_a_minute_after_its_quorum_is_back() {
+    let answer_s = first_answer_s(&blackout_without_holders(0, 4, &[]), "few", 100.02);
+    assert!((200.0..245.0).contains(&answer_s), "{answer_s}");
+}
+
+#[test]
 fn a_peer_says_that_it_waits_for_as_long_as_a_quorum_that_came_back_later_does() {
     let played = blackout_without_holders(1, 4, &[]);
     let answer_s = first_answer_s(&played, "few", 100.02);

@@ -10,6 +10,16 @@ const SEEDS: std::ops::Range<u64> = 1..4;
 
 /// Each class has its name, its count and its peers' samples per second. The first has the founder.
 fn play(classes: &[(&str, usize, f64)], events: &str, duration_s: u32, orders: &[(f64, Intervention)]) -> Vec<Played> {
+    play_under(true, classes, events, duration_s, orders)
+}
+
+fn play_under(
+    steward: bool,
+    classes: &[(&str, usize, f64)],
+    events: &str,
+    duration_s: u32,
+    orders: &[(f64, Intervention)],
+) -> Vec<Played> {
     let class = |(name, count, speed): &(_, _, _)| {
         format!("{{ name = '{name}', count = {count}, samples_per_s = {speed}, up_mbit = 50, latency_ms = 10 }}")
     };
@@ -17,7 +27,7 @@ fn play(classes: &[(&str, usize, f64)], events: &str, duration_s: u32, orders: &
     let play = |seed| {
         let text = format!(
             "seed = {seed}\nduration_s = {duration_s}\nclass = [{classes}]\nevent = [{events}]\n\
-             run = {{ target_samples = 240, padding_mb = 0.1, checkpoint_every = 2 }}"
+             run = {{ target_samples = 240, padding_mb = 0.1, checkpoint_every = 2, steward = {steward} }}"
         );
         let options = Options { interventions: orders.into(), ..Options::default() };
         let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &options);
@@ -130,7 +140,10 @@ fn musters_cuts_absences_and_a_rollback_set_nothing_aside_and_pile_nothing_up() 
                   { at_s = 30, do = 'kill', class = 'b', for_s = 3, every_s = 11, until_s = 280 },
                   { at_s = 290, do = 'kill', share = 1.0, for_s = 5 }";
     let orders = &[(340.0, Intervention::Rollback { back: 2 })];
-    for played in play(&[("a", 9, 10.0), ("b", 4, 16.0)], events, 400, orders) {
+    let plays = |steward| play_under(steward, &[("a", 9, 10.0), ("b", 4, 16.0)], events, 400, orders);
+    let with_no_steward = plays(false);
+    with_no_steward.iter().for_each(|played| assert_eq!(set_aside(played), BTreeSet::new()));
+    for played in with_no_steward.into_iter().chain(plays(true)) {
         let has_record =
             |&(peer, checkpoint): &(&str, Checkpoint)| !was_stopped_as_it_stored(&played, peer, checkpoint);
         assert_eq!(Vec::from_iter(set_aside(&played).into_iter().filter(has_record)), []);

@@ -182,7 +182,8 @@ impl<'a> Log<'a> {
         let is_old = |voter: &Voter| voter.restores_s.iter().any(|(at_s, to_s)| *at_s >= from_s && *to_s <= first_s);
         let have_all_voted = rivals.iter().any(|rival| rival.signers.len() == voters.len());
         let is_empty = |voter: &Voter| have_all_voted && voter.was_wiped;
-        let disks = || voters.iter().filter_map(|name| self.voters.get(name));
+        let has_signed = |name: &&&Name| rivals.iter().any(|rival| rival.signers.contains(name));
+        let disks = || voters.iter().filter(has_signed).filter_map(|name| self.voters.get(name));
         // Fewer than a quorum can sign under a warrant, and then share fewer with the rival.
         let signed = rivals.map(|rival| rival.signers.len().min(quorum(voters.len())));
         let shared = (signed[0] + signed[1]).saturating_sub(voters.len());

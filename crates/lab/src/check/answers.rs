@@ -60,7 +60,8 @@ pub(super) fn check(lines: &[Line], history: &History, gaps: &Gaps, saves: &Save
         };
         let epoch = history.seal(seal).map_or(0, |known| known.sealed.epoch);
         let Some(evidence) = answers.judge(name, line.t, seal, is_backed) else { continue };
-        if !is_backed && confirmations.could_not_know(name) {
+        let has_all_until = |by_s| answers.lacks_saved(seal, Known { by_s, era: u64::MAX }, line.t).is_none();
+        if !is_backed && confirmations.unaware_from_s(name).is_some_and(has_all_until) {
             findings.let_off(Excuse::ConfirmedUnaware, line, epoch, || evidence);
         } else {
             findings.blame(FreshAnswers, line, epoch, evidence);

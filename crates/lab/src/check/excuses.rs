@@ -34,8 +34,8 @@ pub enum Excuse {
     Forked,
     /// An empty or old disk tells a lower epoch than its peer once did, and all who know better are away or only just back.
     EpochForgotten,
-    /// An unbacked first answer lacks a saved checkpoint. Two of the voters who confirmed it were on old disks, or the
-    /// organiser had let others save without them.
+    /// An unbacked first answer lacks a saved checkpoint. Two of the voters who confirmed it were on snapshots from before
+    /// that, or the organiser had let others save it without them.
     ConfirmedUnaware,
     /// A newcomer stays out of a running swarm, since the peers that its invitation names are gone.
     NewcomerShutOut,

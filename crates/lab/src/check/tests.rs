@@ -1,5 +1,6 @@
 //! Each promise's planted violations are caught, and what the design allows is let through.
 
+mod confirmations;
 mod convergence;
 mod excuses;
 mod first_answers;

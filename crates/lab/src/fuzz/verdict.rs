@@ -117,7 +117,7 @@ fn judge_recovery(played: &Played, history: &History) -> Result<(), Failure> {
     let order = history
         .orders(f64::MAX)
         .last()
-        .filter(|_| history.warrants(f64::MAX).next().is_none())
+        .filter(|(ordered_s, _)| history.warrants(f64::MAX).all(|(at_s, _)| at_s <= *ordered_s))
         .filter(|_| matches!(played.limit, Some(Limit::NoQuorum | Limit::NoBackedState)));
     let Some((ordered_s, _)) = order else { return Ok(()) };
     let (Some(before), Some(last)) = (newest(history, ordered_s.next_down()), history.last().pop()) else {

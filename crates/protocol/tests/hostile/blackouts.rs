@@ -446,7 +446,7 @@ fn restarted_without_the_holders(seed: u64, hands_over: bool, epochs: u64) -> (S
     const PEERS: usize = 8;
     let mut swarm = settled_with(seed, PEERS);
     let first_states = swarm.disk(0).states.clone();
-    assert!(swarm.closes(epochs, 10 * RECOVERY));
+    assert!(swarm.closes(epochs, RECOVERY));
     let told = swarm.history[&swarm.peer(0).snapshot().assurance.backed.expect("it has a quorum").seal].clone();
     let is_holder = |index: &usize| swarm.disk(*index).updates.values().any(|(seal, _)| seal.closed == told.closed);
     let cut = Vec::from_iter((0..PEERS).rev().filter(is_holder).take(3));
@@ -497,7 +497,8 @@ fn restarted_voters_go_on_without_a_few_backed_epochs_after_a_minute() {
         let (mut swarm, _, cut) = restarted_without_the_holders(seed, hands_over, 10);
         let rest = Vec::from_iter((0..8).filter(|index| !cut.contains(index)));
         let is_backed = |swarm: &Swarm| rest.iter().all(|&index| swarm.peer(index).snapshot().is_backed());
-        assert!(swarm.run(Duration::from_secs(80), is_backed, |_, _| {}), "seed {seed}: they still wait");
+        assert!(!swarm.run(LATE, is_backed, |_, _| {}), "seed {seed}: they have not waited");
+        assert!(swarm.run(Duration::from_secs(80) - LATE, is_backed, |_, _| {}), "seed {seed}: they still wait");
     }
 }
 
@@ -574,6 +575,8 @@ fn lost_to_damaged_disks(epochs: u64) -> usize {
 #[test]
 fn damage_to_every_holders_disk_costs_at_most_a_hundred_backed_epochs_and_more_are_waited_for() {
     assert!((2..=100).contains(&lost_to_damaged_disks(20)));
+    let lost = Vec::from_iter((98..=104).map(lost_to_damaged_disks));
+    assert!(lost[0] > 90 && lost.iter().all(|&lost| lost <= 100), "{lost:?}");
     assert_eq!(lost_to_damaged_disks(120), 0);
 }
 

@@ -222,9 +222,14 @@ fn an_update_that_cannot_be_read_for_under_a_minute_is_replayed() {
 #[test]
 fn the_run_goes_on_without_an_update_that_never_reads_again() {
     let (mut swarm, saved, closed) = blackout_with_an_unreadable_update();
+    let last = swarm.disk(0).unreadable[0];
+    let keepers =
+        |swarm: &mut Swarm| Vec::from_iter((0..PEERS).filter(|&it| swarm.disk(it).updates.contains_key(&last)));
+    let before = keepers(&mut swarm);
     let is_backed = |swarm: &Swarm| swarm.closed() > 0 && swarm.peers().all(|peer| peer.snapshot().is_backed());
     assert!(swarm.run(Duration::from_secs(100), is_backed, |_, _| {}), "they still wait");
     assert_eq!((swarm.closed(), sound_copies(&mut swarm, saved)), (closed - 1, PEERS));
+    assert!(!before.is_empty() && keepers(&mut swarm) == before, "an unreadable file is deleted");
 }
 
 #[test]

@@ -39,6 +39,9 @@ fn blackout_beside_a_sleeper(swarm: &mut Swarm, before_head: u64) -> Seal {
     swarm.unlist(HOLDER, head.closed - before_head);
     swarm.reboot(HOLDER);
     swarm.tamper = Box::new(|it| (it.from == it.to).then_some(it));
+    let blames_its_disk =
+        |swarm: &Swarm| matches!(swarm.peer(HOLDER).snapshot().assurance.waits, Some(Wait::Disk { .. }));
+    assert!(swarm.run(NAP, blames_its_disk, |_, _| {}), "the holder does not say that it waits for its disk");
     assert!(swarm.run(RECOVERY, |swarm| swarm.peer(SLEEPER).snapshot().tip.closed >= head.closed, |_, _| {}));
     head
 }
@@ -54,7 +57,7 @@ fn a_holder_waits_for_an_update_that_it_cannot_open_though_a_sleepers_branch_has
         swarm.relist(HOLDER);
         assert!(go_on(&mut swarm), "seed {seed}");
         assert_eq!(lost_of(&swarm, &head), 0, "seed {seed}: backed epochs are lost");
-        assert!(matches!(waits, Some(Wait::Disk { .. } | Wait::NewerState { .. })), "seed {seed}: {waits:?}");
+        assert!(matches!(waits, Some(Wait::NewerState { .. })), "seed {seed}: {waits:?}");
     }
 }
 

@@ -2,9 +2,9 @@
 
 use super::history::{FIVE, add_anchor, anchor, assert_only, blackout, end, five, signed_by, skip};
 use super::*;
-use crate::record::{Wait, Warranted};
+use crate::record::{Anchored, Wait, Warranted};
 
-fn add_warrant(script: &mut Script, t: f64, signers: &[&str]) {
+pub(super) fn add_warrant(script: &mut Script, t: f64, signers: &[&str]) {
     let voters = anchor(0, "a0", "a0", FIVE).voters;
     let warrant = Warranted { era: 0, voters, signers: signers.iter().map(|name| (*name).into()).collect() };
     script.lines.push(Line { t, entry: Entry::Warranted(Box::new(warrant)), peer: None });
@@ -39,6 +39,18 @@ fn the_steward_and_a_blocking_set_count_as_a_quorum_so_a_warrant_must_meet_those
     let mut script = anchored_by(&["q", "r"], true);
     add_warrant(&mut script, 52.0, &["q", "r"]);
     assert_only(&script, Checkpoints, "only 2 of 5");
+}
+
+#[test]
+fn a_fork_between_two_of_the_stewards_sets_is_excused_only_by_an_old_disk_among_their_signers() {
+    for (old, is_excused) in [("p", true), ("s", false)] {
+        let mut script = anchored_by(&["p", "q"], true);
+        script.add(54.0, old, Entry::Offline { how: Exit::Restore });
+        script.add(54.0, old, Entry::Restored { age_s: 2.0 });
+        let rival = Anchored { anchor: seal("rival"), ..anchor(4, "a6", "a2", FIVE) };
+        add_anchor(&mut script, 56.0, signed_by(&["p", "r"], rival));
+        if is_excused { assert_kept(&script) } else { assert_only(&script, Checkpoints, "conflicts with") }
+    }
 }
 
 #[test]
