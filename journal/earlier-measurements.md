@@ -228,7 +228,11 @@ after the holders were back.
 ## The 400M model
 
 The project's owner simulated 88 epochs an hour and about 590 MB a volunteer and epoch at 5a969e5. That was on lexicon-400m, a scenario that is not in this repository:
-open-lexicon's classes with 1,600 MB of padding and `init`'s choices, on seed 13, for 1,200 s with churn in the first 600. All runs below are of open-lexicon itself, with churn for all or nearly all of their length:
+open-lexicon's classes with 1,600 MB of padding and `init`'s choices, on seed 13, for 1,200 s with churn in the first 600.
+We repeated that once at 5a969e5, with the command below and `--set seed=13 --set duration_s=1200 --set event.0.at_s=600`: 91.0 epochs an hour, a median epoch of 38.4 s, a longest of 58.8 s, and no violation.
+The median peer moved 325 MB an epoch, and the busiest 2,126 MB. We did not trace the difference from 88.
+
+All other runs below are of open-lexicon itself, with churn for all or nearly all of their length:
 
     swarmstep lab sim scenarios/open-lexicon.toml --out DIR --set run.codec=rot2-4 --set run.padding_mb=1600 --set run.padding_optimizer=adamw
 
