@@ -43,7 +43,8 @@ We had not foreseen the last two. The first trial had neither rule and passed it
 That is why `recover` names every voter that is there. A backup from before the warrant counts as an old disk here, although the
 peer notices that it is a copy: it has lost the warrant with its votes. It forks only if every signer is restored, and every old
 voter then votes, and none has heard of the later log. To close that we would have had to stop counting marked votes among three
-voters or fewer, so that every lost vote file there needed the organiser.
+voters or fewer, so that every lost vote file there needed the organiser. We left it open at first. It then
+[forked a run on real peers](bugs/lost-29-restored-signer-votes-again.md), with one backup and the default settings, so it is closed now, at that price.
 
 ## What we changed from the trial
 

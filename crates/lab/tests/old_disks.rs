@@ -55,12 +55,16 @@ fn assert_keeps_all_and_saves_again(played: &Played, after_s: f64) {
     assert!(played.lines.iter().any(|line| line.t > after_s && matches!(line.entry, Entry::Saved { .. })));
 }
 
+/// Two of four could have gone on under a warrant. So it takes the organiser too, but no force.
 #[test]
 fn voters_whose_files_were_copied_back_wait_for_one_that_knows_better_however_long_it_is_away() {
+    let options = Options { interventions: vec![(345.0, Intervention::Recovery)], ..Options::default() };
     for seed in SEEDS {
-        let played = play_under(false, &Options::default(), seed, &two_go_back(true, 200));
-        assert_keeps_all_and_saves_again(&played, 280.0);
-        assert!(History::of(&played.lines).anchors(81.0..=280.0).is_empty());
+        let played = play_under(false, &options, seed, &two_go_back(true, 200));
+        assert_keeps_all_and_saves_again(&played, 345.0);
+        let history = History::of(&played.lines);
+        assert!(history.anchors(81.0..=344.0).is_empty());
+        assert!(!played.lines.iter().any(|line| matches!(&line.entry, Entry::Anchored(anchor) if anchor.era > 0)));
     }
 }
 

@@ -64,10 +64,11 @@ fn first_answer_s(played: &Played, class: &str, after_s: f64) -> f64 {
 
 #[test]
 fn three_voters_go_on_saving_after_one_is_wiped() {
-    for events in
-        ["{ at_s = 30, do = 'wipe', class = 'a', for_s = 5 }", "{ at_s = 30, do = 'wipe', class = 'b', for_s = 5 }"]
-    {
-        Story { classes: &[("a", 1, 20.0), ("b", 2, 20.0)], events, interventions: &[], calm_s: 36.0 }.play(None);
+    let story = |events| Story { classes: &[("a", 1, 20.0), ("b", 2, 20.0)], events, interventions: &[], calm_s: 36.0 };
+    story("{ at_s = 30, do = 'wipe', class = 'b', for_s = 5 }").play(None);
+    // The steward could have gone on alone under a warrant. So it takes the organiser, but no force.
+    for played in story("{ at_s = 30, do = 'wipe', class = 'a', for_s = 5 }").play(Some(Limit::NoQuorum)) {
+        assert!(!played.lines.iter().any(|line| matches!(&line.entry, Entry::Anchored(anchor) if anchor.era > 0)));
     }
 }
 

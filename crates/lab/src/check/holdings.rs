@@ -272,14 +272,14 @@ impl<'a> Holdings<'a> {
     }
 
     /// An anchor takes a quorum with the vote files that are listed, or those who count as one, or everybody if those
-    /// who have their files are blocking.
+    /// who have lost their files are not blocking.
     fn can_vote(&self, peers: &[&Name], anchor: &'a Anchored) -> bool {
         let present = self.present_voters(peers, anchor);
         let remembers = |name: &Name| present.get(name) == Some(&true);
         let quorums = Quorums::after(anchor, self.history, &self.keys, self.t);
         // A steward that has had no quorum since its start may be on an old disk, and one that is alone has nobody to name.
         let can_sign = |steward: &Name| self.peers[steward].has_had_quorum && peers.len() > 1;
-        (present.len() == anchor.voters.len() && quorums.are_blocked_by(remembers))
+        (present.len() == anchor.voters.len() && !quorums.are_blocked_by(|name| !remembers(name)))
             || quorums.with_steward_if(can_sign).suffice(remembers)
     }
 

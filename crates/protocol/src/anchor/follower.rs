@@ -260,7 +260,8 @@ fn choose_leader(
 
 /// Whether a lock is on the next anchor, and has enough prevotes. An honest peer's may rest on a warrant that this one lacks.
 pub(super) fn is_for_next(cx: &Context, lock: &Lock) -> bool {
-    cx.anchors.is_next(&lock.body) && cx.anchors.suffice(lock.certificate.marks(cx.anchors.voters()))
+    let (log, votes) = (&cx.anchors, &lock.certificate);
+    log.is_next(&lock.body) && (log.accepts_as_quorum(log.voters(), votes) || log.suffice(votes.marks(log.voters())))
 }
 
 /// Whether the present voters have signed a lock's prevotes.

@@ -186,7 +186,7 @@ impl AnchorLog {
         let are_genuine = |votes: &Certificate| votes.is_signed(Phase::Precommit, anchor.body.hash(), voters, verifier);
         let signed = match (&anchor.proof, anchor.body.is_order()) {
             (_, true) => self.is_by_organiser(anchor, verifier),
-            (Proof::Votes(votes), false) => self.is_quorum(voters, votes.marks(voters)) && are_genuine(votes),
+            (Proof::Votes(votes), false) => self.accepts_as_quorum(voters, votes) && are_genuine(votes),
             (Proof::Warranted(votes, warrant), false) => {
                 warrant.handover == anchor.body.handover
                     && warrant.is_met(voters, votes.marks(voters))

@@ -86,6 +86,15 @@ fn a_steward_that_has_had_no_quorum_since_it_started_signs_nothing() {
     assert_all_rejoin(&mut swarm);
 }
 
+/// Among three voters, only the organiser knows that a first peer without its vote file has not gone on alone.
+fn assert_all_rejoin_with_a_warrant_for(swarm: &mut Swarm, others: &[usize; 2]) {
+    swarm.tamper = Box::new(Some);
+    wait(swarm, STALE);
+    let warrant = warrant(swarm, others, &[others[0], others[1], STEWARD]);
+    give(swarm, others[0], &warrant);
+    assert_all_rejoin(swarm);
+}
+
 #[test]
 fn a_steward_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_it_has_replaced() {
     for keeps_log in [true, false] {
@@ -99,18 +108,45 @@ fn a_steward_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_i
         swarm.reboot(STEWARD);
         wait(&mut swarm, RECOVERY);
         assert_one_history(&swarm);
-        assert_all_rejoin(&mut swarm);
+        assert_all_rejoin_with_a_warrant_for(&mut swarm, &[3, 4]);
+    }
+}
+
+/// The organiser's warrant can have one signer among three, and nobody in reach knows of it afterwards.
+#[test]
+fn a_sole_signer_that_is_restored_from_a_backup_does_not_vote_with_the_voters_whom_it_has_replaced() {
+    for charter in [stewarded(), charter()] {
+        let mut swarm = Swarm::of(2, charter, 5, |_| Box::new(crate::swarm::Steady));
+        cut_off(&mut swarm, &[STEWARD, 1, 2]);
+        assert!(save(&mut swarm, &[STEWARD, 1, 2]));
+        strand(&mut swarm, &[STEWARD]);
+        let backup = (swarm.disk(STEWARD).votes.clone(), swarm.disk(STEWARD).handovers.clone());
+        let warrant = warrant(&swarm, &[STEWARD], &[STEWARD]);
+        give(&mut swarm, STEWARD, &warrant);
+        let_newcomers_in(&mut swarm);
+        assert!(save(&mut swarm, &[STEWARD, 3, 4]));
+        (swarm.disk(STEWARD).votes, swarm.disk(STEWARD).handovers) = (backup.0.map(|file| file.copied()), backup.1);
+        cut_off(&mut swarm, &[3, 4]);
+        [STEWARD, 1, 2].into_iter().for_each(|index| swarm.reboot(index));
+        wait(&mut swarm, 2 * RECOVERY);
+        assert_one_history(&swarm);
+        assert_all_rejoin_with_a_warrant_for(&mut swarm, &[3, 4]);
     }
 }
 
 #[test]
-fn a_lost_vote_file_is_borne_as_without_a_steward_unless_that_could_have_decided_alone() {
-    for (peers, loser) in [(4, STEWARD), (3, STEWARD), (3, 1)] {
+fn a_lost_vote_file_is_borne_unless_its_voter_could_have_decided_alone() {
+    let without_file = |peers, loser| {
         let mut swarm = settled(3, peers);
         swarm.disk(loser).votes = None;
         swarm.reboot(loser);
-        assert_all_rejoin(&mut swarm);
-    }
+        swarm
+    };
+    assert_all_rejoin(&mut without_file(4, STEWARD));
+    assert_all_rejoin(&mut without_file(3, 1));
+    let mut swarm = without_file(3, STEWARD);
+    assert!(!save(&mut swarm, &[1, 2]));
+    assert_all_rejoin_with_a_warrant_for(&mut swarm, &[1, 2]);
 }
 
 #[test]

@@ -60,6 +60,17 @@ pub(super) fn five() -> Script {
     script
 }
 
+/// With `p` as the steward, two of the others are not blocking. It has just restarted, so it signs no warrant.
+fn five_with_a_steward() -> Script {
+    let mut script = five();
+    script.sealed("a0").has_steward = true;
+    // The founder is known by its first vote file.
+    script.add(-11.0, "p", Entry::VoteFile { id: 0 });
+    restart(&mut script, 49.8, "p", Exit::Kill);
+    script.add(50.9, "p", Entry::VoteFile { id: 1 });
+    script
+}
+
 /// Everybody is killed at t = 51, when p has journaled epoch 6, and these are back at t = 52.
 pub(super) fn blackout(back: &[&str]) -> Script {
     let mut script = five();
@@ -145,7 +156,7 @@ fn a_sound_disk_deletes_a_saved_checkpoint_only_for_a_saved_descendant_or_after_
 #[test]
 fn a_voter_whose_folder_was_emptied_is_gone_though_its_peer_is_back() {
     for (how, limit) in [(Exit::Wipe, None), (Exit::Empty, Some(Limit::NoQuorum))] {
-        let mut script = five();
+        let mut script = five_with_a_steward();
         FIVE[3..].iter().for_each(|peer| restart(&mut script, 51.0, peer, how));
         script.all(53.0, &FIVE[3..], Entry::VoteFile { id: 2 });
         assert_eq!(limit_reached(&script.record()), limit);
@@ -155,7 +166,7 @@ fn a_voter_whose_folder_was_emptied_is_gone_though_its_peer_is_back() {
 #[test]
 fn a_vote_file_that_is_reported_before_an_emptied_peer_is_back_does_not_bring_its_key_back() {
     for (reported_at_s, limit) in [(51.0, Some(Limit::NoQuorum)), (52.5, None)] {
-        let mut script = five();
+        let mut script = five_with_a_steward();
         FIVE[3..].iter().for_each(|peer| restart(&mut script, 51.0, peer, Exit::Empty));
         script.all(reported_at_s, &FIVE[3..], Entry::VoteFile { id: 1 });
         script.all(53.0, &FIVE[3..], Entry::VoteFile { id: 2 });
@@ -935,15 +946,16 @@ fn voters_whose_disks_are_all_from_before_the_newest_anchor_have_no_quorum() {
 }
 
 #[test]
-fn a_quorum_is_lost_with_its_vote_files_unless_all_voters_are_there_and_most_have_theirs() {
+fn a_quorum_is_lost_with_its_vote_files_unless_all_voters_are_there_and_those_who_lost_theirs_are_not_blocking() {
     for (wiped, away, limit) in [
         (&FIVE[3..], &[][..], None),
+        (&FIVE[..2], &[], Some(Limit::NoQuorum)),
         (&FIVE[3..4], &FIVE[4..], Some(Limit::NoQuorum)),
         (&FIVE[1..], &[], Some(Limit::NoQuorum)),
         (&[], &FIVE[4..], None),
         (FIVE, &[], Some(Limit::NoState)),
     ] {
-        let mut script = five();
+        let mut script = five_with_a_steward();
         wiped.iter().for_each(|peer| restart(&mut script, 51.0, peer, Exit::Wipe));
         script.all(53.0, wiped, Entry::VoteFile { id: 2 });
         script.all(53.0, away, Entry::Offline { how: Exit::Kill });

@@ -81,15 +81,15 @@ impl Voters {
         self.blocking().max(if self.list().len() > 2 { 2 } else { 1 })
     }
 
-    /// Those who have lost their vote files count only if everybody votes, and the rest are blocking: whoever has decided
-    /// before, one of them still remembers. So a steward that could have decided alone must keep its file.
+    /// Those who have lost their vote files count only if everybody votes, and they are not blocking. Otherwise they could
+    /// have decided by themselves, under a warrant that they have forgotten too.
     pub(in crate::anchor) fn have_quorum(
         &self,
         steward: Option<PeerKey>,
         forgot: impl Fn(&Voter) -> Option<bool>,
     ) -> bool {
-        let remembers = |peer: &PeerKey| self.get(peer).and_then(&forgot) == Some(false);
-        self.suffice(self.list().iter().filter_map(&forgot)) && self.are_blocked_by(steward, remembers)
+        let is_marked = |peer: &PeerKey| self.get(peer).and_then(&forgot) == Some(true);
+        self.suffice(self.list().iter().filter_map(&forgot)) && !self.are_blocked_by(steward, is_marked)
     }
 
     /// Whether the voters who are not `included` could make no anchor, as a quorum or under a warrant of the `steward`.
@@ -108,6 +108,15 @@ impl AnchorLog {
     /// Whether some of `voters` can make an anchor with no warrant. See [`suffice`](Self::suffice) for `forgot`.
     pub(in crate::anchor) fn is_quorum(&self, voters: &Voters, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
         voters.have_quorum(self.steward, forgot)
+    }
+
+    /// Whether a certificate has enough of the `voters` with no warrant. The stored ones of a run that has no steward may be
+    /// from before warrants, with the marked votes of a blocking set. No leader gathers those now.
+    pub(in crate::anchor) fn accepts_as_quorum(&self, voters: &Voters, votes: &Certificate) -> bool {
+        match self.steward {
+            Some(_) => self.is_quorum(voters, votes.marks(voters)),
+            None => voters.suffice(voters.list().iter().filter_map(votes.marks(voters))),
+        }
     }
 
     /// The known warrants for the present voters, oldest first.

@@ -98,7 +98,7 @@ pub(super) enum Rules {
     MarkedSigners,
     CountsUnwrittenWarrants,
     MarkedVotesDespiteAWarrant,
-    MarksIgnoreTheSteward,
+    BlockingSetMayBeMarked,
     RestartedStewardCounts,
 }
 
@@ -173,8 +173,12 @@ impl Voting {
                 }
             })
         };
-        let steward = self.steward.filter(|_| self.rules != Rules::MarksIgnoreTheSteward).map(|it| voter(it).peer);
+        // A run with no steward still accepts the certificates of before warrants, so the other rules are tried against those.
+        let is_strict =
+            !self.warrants.is_empty() && self.rules == Rules::Real || self.rules == Rules::RestartedStewardCounts;
+        let steward = self.steward.map(|it| voter(it).peer);
         self.voters.have_quorum(steward, |voter| mark(machine(voter)))
+            || !is_strict && self.voters.suffice(marks())
             || self.warrants.iter().any(is_met)
             || self.rules == Rules::AnyNumberMarked && marks().count() == state.0.len()
     }

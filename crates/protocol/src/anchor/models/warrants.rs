@@ -104,18 +104,22 @@ fn each_rule_on_a_signers_lost_vote_file_is_needed() {
     for rules in [Rules::MarkedSigners, Rules::CountsUnwrittenWarrants, Rules::MarkedVotesDespiteAWarrant] {
         Case::new(3, &[Organiser(&[0])]).forks(&[0], Kind::MayForget, rules);
     }
+    explore(Case::new(3, &[Organiser(&[0])]).model(&[0], Kind::MayForget, Rules::BlockingSetMayBeMarked));
 }
 
 #[test]
 fn a_warrant_bears_one_old_disk_among_its_signers_for_each_signer_that_it_has_to_spare() {
     Case::new(4, &[Organiser(&[0, 1])]).bears(&[2], Kind::OldDisk).forks(&[1], Kind::OldDisk, Rules::Real);
     Case::new(5, &[Organiser(&[0, 1, 2])]).bears(&[0], Kind::OldDisk).forks(&[0, 1], Kind::OldDisk, Rules::Real);
-    // A backup from before the warrant is an old disk too, though it is known for a copy: every voter may sign together.
-    Case::new(3, &[Organiser(&[0, 1])]).bears(&[0], Kind::MayBeRestored).forks(
-        &[0, 1],
-        Kind::MayBeRestored,
-        Rules::Real,
-    );
+}
+
+#[test]
+fn a_warrant_bears_the_backups_of_all_its_signers_unless_their_marked_votes_count() {
+    for (size, signers) in [(2, &[0][..]), (3, &[0]), (3, &[0, 1]), (4, &[0, 1])] {
+        let case = Case::new(size, &[Organiser(signers)]);
+        case.bears(signers, Kind::MayBeRestored).forks(signers, Kind::MayBeRestored, Rules::BlockingSetMayBeMarked);
+    }
+    Case::new(3, &[Steward(&[0, 1]), Organiser(&[0])]).bears(&[STEWARD], Kind::MayBeRestored);
 }
 
 #[test]
@@ -130,9 +134,9 @@ fn one_anchor_is_decided_under_the_stewards_warrants_beside_the_organisers() {
 #[test]
 fn marked_votes_must_not_count_if_their_voters_could_have_decided_with_the_steward() {
     let with_one = Case::new(4, &[Steward(&[0, 1])]);
-    with_one.bears(&[0, 1], Kind::MayBeRestored).forks(&[0, 1], Kind::MayBeRestored, Rules::MarksIgnoreTheSteward);
+    with_one.bears(&[0, 1], Kind::MayBeRestored).forks(&[0, 1], Kind::MayBeRestored, Rules::BlockingSetMayBeMarked);
     let alone = Case::new(2, &[Steward(&[0])]);
-    alone.bears(&[STEWARD], Kind::MayBeRestored).forks(&[STEWARD], Kind::MayBeRestored, Rules::MarksIgnoreTheSteward);
+    alone.bears(&[STEWARD], Kind::MayBeRestored).forks(&[STEWARD], Kind::MayBeRestored, Rules::BlockingSetMayBeMarked);
 }
 
 #[test]
