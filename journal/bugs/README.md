@@ -35,6 +35,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [LOST 26](lost-26-unopened-update-beside-a-sleeper.md) | a holder that could not open one update took a sleeper's branch and deleted its journal | fixed |
 | [LOST 27](lost-27-holder-leaves-the-backed-branch.md) | a holder that had missed the last anchors took a longer branch, and deleted the only journal with the backed epochs | a limit |
 | [LOST 28](lost-28-older-program-erases-an-order.md) | an older program erased a folder's order, and every anchor since | fixed |
+| [LOST 29](lost-29-restored-signer-votes-again.md) | a warrant's only signer was restored from a backup, and forked the log with the old voters | fixed |
 
 ## Wrong answers
 
@@ -75,6 +76,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 45](wrong-45-export-advises-waiting.md) | with fewer than three voters, `export` advised waiting for a save that cannot come | fixed |
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |
 | [WRONG 48](wrong-48-three-silent-mistakes-of-a-loop.md) | a replaced sampler drew rows, extra state was not loaded, and an interrupt left a batch without its gradient | fixed |
+| [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | **open** |
 
 ## Security holes
 

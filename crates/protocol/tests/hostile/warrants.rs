@@ -319,3 +319,29 @@ fn storms_with_a_warrant_that_is_drafted_early_and_given_late_keep_one_history()
     println!("{warranted} needed the warrant");
     assert!(warranted > 0);
 }
+
+/// Five voters of twelve can be given a warrant, and six can confirm a round, so the two sets need not meet.
+#[test]
+#[should_panic(expected = "known issue WRONG 49")]
+fn a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed() {
+    let mut swarm = settled(0, 12);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().voters().list().len() == 12, |_, _| {}));
+    let mut peers = Vec::from_iter(0..12);
+    // Each shift has a holder.
+    peers.sort_by_key(|&index| std::cmp::Reverse(swarm.disk(index).updates.len()));
+    peers.rotate_left(2);
+    let (five, seven) = peers.split_at(5);
+    strand(&mut swarm, five);
+    let warrant = warrant(&swarm, five, five);
+    give(&mut swarm, five[0], &warrant);
+    assert!(save(&mut swarm, five));
+    let checkpoint = saved(&swarm).pop().expect("they have saved").clone();
+
+    cut_off(&mut swarm, five);
+    seven.iter().for_each(|&index| swarm.reboot(index));
+    wait(&mut swarm, 4 * STALE);
+    let mut answering = seven.iter().map(|&index| swarm.peer(index).snapshot()).filter(|it| !it.is_held_back);
+    let has_it = answering.all(|it| descends(&swarm, &it.tip, &checkpoint));
+    assert_all_rejoin(&mut swarm);
+    assert!(has_it, "known issue WRONG 49: a first answer lacks the saved checkpoint");
+}

@@ -1,0 +1,38 @@
+# WRONG 49: voters who have missed a warrant confirm a state that lacks the saved checkpoint
+
+**Open.** It follows from two things that the design wants at once.
+
+## How it showed
+
+`shifts-with-a-warrant` in [the check from outside](../../outside/history_cases.py), on real peers, with the default settings and sound disks:
+
+1. Twelve peers go off at epoch 22. Five come back, and `recover --yes` runs from a timer.
+2. The five save epoch 30, and go off.
+3. The other seven come back. After their minute they confirm each other, tell epoch 22 with 20 as saved, and train.
+
+None of those answers was backed. `recover` refused to sign for the seven, and `export` said that a newer checkpoint may exist. When the five were back,
+the seven's 30 epochs were discarded, and nothing saved was lost. At 5a969e5 the seven would have waited.
+
+## Cause
+
+A [confirmation](../nights.md) takes voters who meet every quorum, with one to spare: six of twelve. A [warrant](../warrants.md) takes five. So the two sets need not meet,
+and the seven have the same disks and messages as in a run with no warrant, where they are meant to train.
+
+## What would mend it
+
+The voters who confirm and those who sign a warrant must together be more than all the voters.
+
+| option | price |
+| --- | --- |
+| Confirm with a quorum, as at 5a969e5 | Six or seven of twelve cannot train in the morning until `recover` has run |
+| Sign a warrant for seven of twelve or more | Five or six of twelve need `--force` |
+| `recover` keeps each signed warrant, and hands it to peers that have missed it | It only narrows the bug: the timer must fire within their first minute |
+| A rule of the run says whether it is recovered from a timer, and only the other kind confirms | One more setting, and a `recover` by hand would need `--force` in the other kind |
+
+None was tried. The steward's warrants are not affected, since a confirmation must meet those.
+
+## Test
+
+`a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed`, in `hostile/warrants.rs`, is expected to fail. Before that it demands that nothing saved is lost.
+
+The simulator cannot show it: its organiser goes on handing its last warrant to every peer that comes back, which `recover` does not do.
