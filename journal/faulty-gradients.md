@@ -21,6 +21,8 @@ figure, and with large ones the figure is that of the last two epochs. A contrib
 
 - **Sizes differ.** A sum grows with its weight where samples agree, and with the square root where they are noise. An outlier must be over by both measures.
 - **No stall.** The median counts the peer itself, so half of the trainers always pass. A trainer whose batch is overdue by 10 s gives no figure, so nobody is held to a peer that will not make up the target.
+- **A tie** went to the smaller norm at first. A checker then gave one of two trainers gradients 1,000 times too small, and the sound one was left out. The last epoch's median breaks ties now.
+- **Honest data can differ** by more than ten times, where volunteers bring their own. `outlier_factor` is for that.
 - **No verdict is final.** When all gradients jump, the first to arrive are outliers until half have reported.
 - **Zeros say nothing.** A contribution of zeros is no reference, or a sparse loss would have every real gradient left out.
 - **A group with few trainers** goes by the median of the groups' medians, which the swarm's host passes down.
@@ -50,6 +52,6 @@ For each changed buffer a batch takes the ratio of its own values' size to the s
 
 - A peer measures and reports its own norm, so this stops faults and not lies.
 - Noise within ten times the others' norm counts. So does a faulty peer while it trains alone, or while it and its like are most of the trainers.
-- Of two trainers the one with the larger gradients is left out, even if the other's are wrongly small.
+- Gradients that are zero or too small count. If one of two trainers has given those from the run's first epoch, the sound one is left out.
 - So does a peer whose gradients are zero. A quick one then fills most of each epoch.
 - The simulator's gradients have no norms, so the fuzzer does not play this rule.

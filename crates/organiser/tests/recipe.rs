@@ -112,6 +112,7 @@ fn every_setting_reaches_the_charter() {
     let charter = load(
         "rows = 100000\nstaleness = 1\ncheckpoint_every = 7\ngradient_limit = 50\ncodec = 'rot2-4'\nfrozen = ['head.*']
          clip_norm = 2
+         outlier_factor = inf
          tied = { 'twin.bias' = 'layer.bias' }
          optimizer = { kind = 'lamb', lr = 0.5, betas = [0.8, 0.95], eps = 1e-6, weight_decay = 0.1 }
          schedule = { warmup_epochs = 5, decay = 'cosine', decay_epochs = 90, final_lr = 0.125 }
@@ -122,6 +123,7 @@ fn every_setting_reaches_the_charter() {
     assert_eq!((charter.checkpoint_every, charter.gradient_limit), (7, 50.0));
     assert_eq!(charter.codec.to_string(), "rot2-4");
     assert_eq!(charter.clauses.clip_norm, Some(2.0));
+    assert_eq!(charter.clauses.outlier_factor, Some(f64::INFINITY));
     let decay = Decay::Cosine { steps: 90, final_share: 0.25 };
     assert_eq!(charter.model.schedule(), &Schedule { peak_rate: 0.5, warmup_steps: 5, decay });
     let optimizer = Optimizer::Lamb(Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-6 });
@@ -145,6 +147,8 @@ fn each_mistake_is_refused_by_its_line() {
         ("checkpoint_every = 0", 4, "at least 1"),
         ("gradient_limit = inf", 4, "above 0"),
         ("clip_norm = 0", 4, "`clip_norm` must be a finite number above 0, or left out"),
+        ("outlier_factor = 1", 4, "`outlier_factor` must be 2 or more, or inf"),
+        ("outlier_factor = nan", 4, "2 or more"),
         ("clip_norm = -1.0", 4, "above 0"),
         ("clip_norm = nan", 4, "above 0"),
         ("clip_norm = inf", 4, "above 0"),

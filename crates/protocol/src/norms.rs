@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::Samples;
 
-/// How many times the median an outlier is.
-const FACTOR: f32 = 10.0;
+/// How many times the median an outlier is, unless the charter says otherwise.
+pub(crate) const DEFAULT_FACTOR: f64 = 10.0;
 /// A peer's usual norm is the largest of its last contributions that have so many samples between them, and of two at
 /// least. Tiny batches differ greatly, and a hard example among easy ones must not be taken for a fault.
 const USUAL_SAMPLES: Samples = Samples(256);
@@ -65,17 +65,20 @@ impl MedianNorm {
         Self { norm: usual, trainers: 1 }
     }
 
-    /// The median of medians, each counted once for each of its trainers. A tie goes to the smaller, since a gradient
-    /// that is too large does more harm than one that is left out.
-    pub(crate) fn of(parts: impl Iterator<Item = Self>) -> Option<Self> {
+    /// The median of medians, each counted once for each of its trainers. The `last` epoch's breaks a tie, so that of
+    /// two trainers the one that has changed is doubted. Without it the smaller wins, which does less harm.
+    pub(crate) fn of(parts: impl Iterator<Item = Self>, last: Option<Self>) -> Option<Self> {
         let mut parts: Vec<Self> = parts.collect();
         let trainers: u64 = parts.iter().map(|part| u64::from(part.trainers)).sum();
+        let tie_breaker = last.filter(|_| trainers > 0 && trainers.is_multiple_of(2));
+        parts.extend(tie_breaker.map(|last| Self::single(last.norm)));
+        let votes = trainers + u64::from(tie_breaker.is_some());
         let mut median = |measure: fn(Norm) -> u32| {
             parts.sort_unstable_by_key(|part| measure(part.norm));
             let mut below = 0;
             let middle = parts.iter().find(|part| {
                 below += u64::from(part.trainers);
-                2 * below >= trainers
+                2 * below >= votes
             });
             middle.map(|part| measure(part.norm))
         };
@@ -88,9 +91,9 @@ impl MedianNorm {
         swarms.filter(|swarms| swarms.trainers / 2 >= own.map_or(0, |own| own.trainers)).or(own)
     }
 
-    /// Whether `norm` is far over this, by both measures.
-    pub(crate) fn rejects(self, norm: Norm) -> bool {
-        let is_far = |bits, median| f32::from_bits(bits) > FACTOR * f32::from_bits(median);
+    /// Whether `norm` is over `factor` times this, by both measures.
+    pub(crate) fn rejects(self, norm: Norm, factor: f64) -> bool {
+        let is_far = |bits, median| f64::from(f32::from_bits(bits)) > factor * f64::from(f32::from_bits(median));
         is_far(norm.per_weight, self.norm.per_weight) && is_far(norm.per_root_weight, self.norm.per_root_weight)
     }
 }
@@ -132,8 +135,8 @@ mod tests {
     }
 
     fn outliers(norms: &[Norm]) -> Vec<usize> {
-        let median = MedianNorm::of(norms.iter().copied().map(MedianNorm::single)).unwrap();
-        (0..norms.len()).filter(|&at| median.rejects(norms[at])).collect()
+        let median = MedianNorm::of(norms.iter().copied().map(MedianNorm::single), None).unwrap();
+        (0..norms.len()).filter(|&at| median.rejects(norms[at], DEFAULT_FACTOR)).collect()
     }
 
     #[test]
@@ -150,10 +153,11 @@ mod tests {
 
     #[test]
     fn a_group_with_few_trainers_goes_by_the_swarms_median() {
-        let median = |means: &[f32]| MedianNorm::of(means.iter().map(|&mean| MedianNorm::single(norm(mean, 1.0))));
+        let median =
+            |means: &[f32]| MedianNorm::of(means.iter().map(|&mean| MedianNorm::single(norm(mean, 1.0))), None);
         let (lonely, crowded) = (median(&[900.0]), median(&[1.0, 1.0, 2.0]));
-        let swarms = MedianNorm::of(lonely.into_iter().chain(crowded));
-        assert!(MedianNorm::for_group(lonely, swarms).unwrap().rejects(norm(900.0, 1.0)));
+        let swarms = MedianNorm::of(lonely.into_iter().chain(crowded), None);
+        assert!(MedianNorm::for_group(lonely, swarms).unwrap().rejects(norm(900.0, 1.0), DEFAULT_FACTOR));
         assert_eq!(MedianNorm::for_group(crowded, swarms), crowded);
     }
 

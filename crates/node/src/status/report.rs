@@ -313,12 +313,12 @@ impl fmt::Display for Warning {
                  loss is a mean and is not scaled",
             ),
             Self::OutlyingGradients => f.write_str(
-                "your samples were left out, as their gradient was over ten times the other trainers': if that goes on, \
+                "your samples were left out, as their gradient was far larger than the other trainers': if that goes on, \
                  check the graphics card, and that the loss and the data are the run's",
             ),
             Self::MemberLeftOut { name, others } => write!(
                 f,
-                "the samples of {name}{} were left out, as their gradient was over ten times the other trainers': if \
+                "the samples of {name}{} were left out, as their gradient was far larger than the other trainers': if \
                  that goes on, that machine or its training loop is faulty",
                 if others == 0 { String::new() } else { format!(" and {others} more") },
             ),

@@ -59,6 +59,7 @@ struct File {
     checkpoint_every: Option<Spanned<u64>>,
     gradient_limit: Option<Spanned<f64>>,
     clip_norm: Option<Spanned<f64>>,
+    outlier_factor: Option<Spanned<f64>>,
     codec: Option<Codec>,
     // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. The epochs that this
     // gains were not measured. Off because its first answer may then lack what is saved, and of the branches that peers
@@ -119,6 +120,8 @@ impl Recipe {
         let limit = checked(file.gradient_limit.as_ref(), "gradient_limit", "above 0", settings::is_positive)?;
         let rule = "a finite number above 0, or left out for no clipping";
         let clip_norm = checked(file.clip_norm.as_ref(), "clip_norm", rule, settings::is_positive)?;
+        let outlier_factor =
+            checked(file.outlier_factor.as_ref(), "outlier_factor", "2 or more, or inf", |it| *it >= 2.0)?;
         let (schedule, mut groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
@@ -168,6 +171,7 @@ impl Recipe {
                 fingerprint,
                 steward,
                 clip_norm,
+                outlier_factor,
                 published_weights: weights.is_published,
                 first_epoch: start.epoch,
             },

@@ -19,6 +19,8 @@ pub struct Clauses {
     /// The epoch of the first state, in a run that goes on from another. Its seal is still epoch 0's, but the first
     /// anchor counts this epoch as reached, so the swarm skips here before any peer answers or trains.
     pub first_epoch: Epoch,
+    /// How many times the trainers' median norm a contribution may be, if not ten. It may be infinite.
+    pub outlier_factor: Option<f64>,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -29,6 +31,7 @@ enum Clause {
     PublishedWeights,
     ClipNorm(f64),
     FirstEpoch(Epoch),
+    OutlierFactor(f64),
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -58,13 +61,14 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch } = clauses;
+        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch, outlier_factor } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
         list.extend(published_weights.then_some(Clause::PublishedWeights));
         list.extend(clip_norm.map(Clause::ClipNorm));
         list.extend((first_epoch > Epoch(0)).then_some(Clause::FirstEpoch(first_epoch)));
+        list.extend(outlier_factor.map(Clause::OutlierFactor));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -88,6 +92,7 @@ impl From<Stored> for Clauses {
                 Clause::PublishedWeights => clauses.published_weights = true,
                 Clause::ClipNorm(norm) => clauses.clip_norm = Some(norm),
                 Clause::FirstEpoch(epoch) => clauses.first_epoch = epoch,
+                Clause::OutlierFactor(factor) => clauses.outlier_factor = Some(factor),
             }
         }
         clauses

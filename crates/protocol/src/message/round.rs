@@ -174,11 +174,19 @@ pub struct Notice {
     pub mark: Epoch,
     /// See [`Brief::copies`].
     pub copies: Option<(Epoch, u32)>,
-    /// Some of the peers whose contributions were left out as outliers, once the epoch is closing. The receiver is
-    /// among them if it is one.
-    pub outliers: Vec<PeerKey>,
+    /// Once the epoch is closing, if the trainers report norms.
+    pub screening: Option<Screening>,
     /// Peers that are fetching a large state, and whom the receiver must dial if it is to serve them.
     pub newcomers: Vec<Contact>,
+}
+
+/// What a group's host has held the contributions to.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Screening {
+    /// Of the trainers' usual norms.
+    pub median: MedianNorm,
+    /// Some of the peers whose contributions were left out as outliers. The receiver is among them if it is one.
+    pub outliers: Vec<PeerKey>,
 }
 
 impl Notice {

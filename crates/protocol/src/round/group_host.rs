@@ -14,7 +14,7 @@ use crate::context::{Context, SILENCE};
 use crate::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
 use crate::ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, Samples, Seat};
 use crate::layout::Layout;
-use crate::message::{Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, View};
+use crate::message::{Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, Screening, View};
 use crate::norms::MedianNorm;
 use crate::note::{Note, Refusal};
 use crate::payload::Manifest;
@@ -59,6 +59,7 @@ pub(super) struct Word<'a> {
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
     pub median_norm: Option<MedianNorm>,
+    pub last_median_norm: Option<MedianNorm>,
     pub outliers: &'a [PeerKey],
     pub working: Option<(Time, u32)>,
     pub mark: Epoch,
@@ -96,7 +97,7 @@ impl GroupHost {
             samples: SampleSet::default(),
             allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
-            outliers: Outliers::default(),
+            outliers: Outliers::new(&cx.charter),
             complete: Vec::new(),
             excluded: Vec::new(),
             receipt: None,
@@ -199,7 +200,11 @@ impl GroupHost {
             cx.note(Note::Replaced { second_round: false, failing });
         }
         let seated = self.entries.values().filter(|entry| entry.seat.is_some());
-        self.outliers.judge(seated.filter_map(|entry| entry.check_in.entry.norms.usual), word.median_norm);
+        self.outliers.judge(
+            seated.filter_map(|entry| entry.check_in.entry.norms.usual),
+            word.median_norm,
+            word.last_median_norm,
+        );
         self.reduce(cx, word.ask, word.dropouts.churn);
         self.notify(cx, plan, view, word);
     }
@@ -369,7 +374,7 @@ impl GroupHost {
                     working,
                     mark: word.mark,
                     copies: word.copies,
-                    outliers,
+                    screening: self.outliers.median.filter(|_| is_closing).map(|median| Screening { median, outliers }),
                     newcomers,
                 };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));

@@ -62,7 +62,7 @@ pub(super) struct Member {
     pub matched: bool,
     /// See [`Notice::share`].
     pub share: Option<Samples>,
-    /// See [`Notice::outliers`].
+    /// See [`Screening::outliers`](crate::message::Screening::outliers).
     pub outliers: Vec<PeerKey>,
     /// Sends this peer's contributions to the group's owners.
     pub contributions: Feeder,
@@ -93,7 +93,8 @@ impl Member {
     pub fn on_notice(&mut self, now: Time, seat: Option<Seat>, notice: &Notice) {
         self.matched = true;
         self.share = notice.share.or(self.share);
-        self.outliers = notice.outliers.iter().copied().take(Notice::MAX_OUTLIERS).collect();
+        self.outliers =
+            notice.screening.iter().flat_map(|it| it.outliers.iter().copied()).take(Notice::MAX_OUTLIERS).collect();
         self.follower.outlook = Dated::new(now, notice.outlook);
         self.owner.obey(seat, &notice.orders);
         self.contributions.set_layout(now, &notice.orders.layout);

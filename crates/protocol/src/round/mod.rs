@@ -46,6 +46,7 @@ use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
 use crate::context::Context;
 use crate::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::message::{Lag, Turnout};
+use crate::norms::MedianNorm;
 use crate::note::{Activity, Note, Stage};
 use crate::payload::Manifest;
 use crate::plan::Plan;
@@ -78,6 +79,8 @@ pub(crate) enum Outcome {
 struct Past {
     forbearance: Forbearance,
     dropouts: Dropouts,
+    /// What the contributions were held to when an epoch last closed.
+    median_norm: Option<MedianNorm>,
     /// How many rounds for this same epoch stalled after long enough to have met their deadline.
     long_rounds: u32,
     /// How many rounds for this same epoch were begun again while they worked, and had uploads to lose.
@@ -214,7 +217,7 @@ impl Round {
         self.member.share
     }
 
-    /// See [`Notice::outliers`](crate::message::Notice::outliers).
+    /// See [`Screening::outliers`](crate::message::Screening::outliers).
     pub fn outliers(&self) -> &[PeerKey] {
         &self.member.outliers
     }
@@ -267,6 +270,7 @@ impl Round {
             swarm_layout: delegate.layout.as_ref(),
             outlook,
             median_norm: delegate.median_norm,
+            last_median_norm: self.past.median_norm,
             outliers: &delegate.outliers,
             working: self.working,
             mark: self.mark,

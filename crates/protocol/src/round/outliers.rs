@@ -7,26 +7,32 @@ use std::collections::BTreeMap;
 
 use swarmstep_tensor::Hash;
 
-use crate::norms::{MedianNorm, Norm, NormReport};
+use crate::charter::Charter;
+use crate::norms::{DEFAULT_FACTOR, MedianNorm, Norm, NormReport};
 
-#[derive(Default)]
 pub(super) struct Outliers {
+    factor: f64,
     /// By the contribution's id.
     norms: BTreeMap<Hash, Norm>,
     /// Of this group's members.
     pub own_median: Option<MedianNorm>,
     /// What the contributions are held to.
-    median: Option<MedianNorm>,
+    pub median: Option<MedianNorm>,
 }
 
 impl Outliers {
+    pub fn new(charter: &Charter) -> Self {
+        let factor = charter.clauses.outlier_factor.unwrap_or(DEFAULT_FACTOR);
+        Self { factor, norms: BTreeMap::new(), own_median: None, median: None }
+    }
+
     pub fn enter(&mut self, contribution: Hash, norm: Norm) {
         self.norms.entry(contribution).or_insert(norm);
     }
 
-    /// Takes the members' `usual` norms, and the swarm's median.
-    pub fn judge(&mut self, usual: impl Iterator<Item = Norm>, swarms: Option<MedianNorm>) {
-        self.own_median = MedianNorm::of(usual.map(MedianNorm::single));
+    /// Takes the members' `usual` norms, the swarm's median, and the `last` epoch's.
+    pub fn judge(&mut self, usual: impl Iterator<Item = Norm>, swarms: Option<MedianNorm>, last: Option<MedianNorm>) {
+        self.own_median = MedianNorm::of(usual.map(MedianNorm::single), last);
         self.median = MedianNorm::for_group(self.own_median, swarms);
     }
 
@@ -41,6 +47,6 @@ impl Outliers {
     }
 
     fn rejects(&self, norm: Norm) -> bool {
-        self.median.is_some_and(|median| median.rejects(norm))
+        self.median.is_some_and(|median| median.rejects(norm, self.factor))
     }
 }

@@ -36,6 +36,7 @@ impl Round {
             RoundMessage::Notice(notice) if fits(&notice.orders.layout) && notice.swarm_layout.iter().all(fits) => {
                 if self.member.follower.on_answer(cx, plan, from, notice.view) {
                     self.member.on_notice(cx.now, self.seat, &notice);
+                    self.past.median_norm = notice.screening.as_ref().map(|it| it.median).or(self.past.median_norm);
                     let working = notice.working.map(|(age, heads)| (cx.now - age.get(), heads));
                     self.working = self.working.max(working);
                     // A delegate has it at first hand, but its last brief may be older, and a first answer goes by the mark.

@@ -113,3 +113,28 @@ fn rare_hard_examples_in_tiny_batches_are_counted() {
     assert!(swarm.run(RECOVERY, |swarm| has_outliers(swarm) || swarm.closed() > before + 50, |_, _| {}));
     assert!(!has_outliers(&swarm) && swarm.offers[offers..].iter().any(is_hard));
 }
+
+fn counts_everybody(swarm: &Swarm, peers: usize) -> bool {
+    let last = swarm.seals.values().last().and_then(|seal| seal.update.as_ref()).expect("an epoch has closed");
+    (0..peers).all(|peer| last.contributions().any(|it| it.contributor == id(peer).key))
+}
+
+#[test]
+fn the_sound_one_of_two_trainers_still_counts_when_the_others_gradients_become_tiny() {
+    let mut swarm = steady(2, Staleness::Zero);
+    swarm.measure = Some(|it| samples(it) * if is_faulty(it) { 1e-3 } else { 1.0 });
+    assert!(swarm.closes(40, RECOVERY));
+    assert!(counts_everybody(&swarm, 2));
+}
+
+#[test]
+fn a_charter_can_allow_a_peer_larger_gradients() {
+    for (factor, is_counted) in [(500.0, false), (1000.0, true), (f64::INFINITY, true)] {
+        let mut charter = charter();
+        charter.clauses.outlier_factor = Some(factor);
+        let mut swarm = Swarm::of(1, charter, 4, |_| Box::new(Steady));
+        swarm.measure = Some(|it| samples(it) * if is_faulty(it) { FAULT } else { 1.0 });
+        assert!(swarm.closes(12, RECOVERY));
+        assert_eq!(counts_everybody(&swarm, 4), is_counted, "{factor}");
+    }
+}

@@ -77,6 +77,8 @@ pub(super) struct SwarmHost {
     deadline: Deadline,
     /// See [`Past::long_rounds`].
     long_rounds: u32,
+    /// See [`Past::median_norm`].
+    last_median_norm: Option<MedianNorm>,
     sum: Sum,
     /// The update that each decider last said it had rehearsed, and the state that it got.
     pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
@@ -117,6 +119,7 @@ impl SwarmHost {
             reserve: Reserve::new(cx.charter.target, plan.groups.len()),
             dropouts: past.dropouts,
             long_rounds: past.long_rounds,
+            last_median_norm: past.median_norm,
             deadline: delegate.deadline,
             sum: Sum::new(cx, seat, layout),
             rehearsals: BTreeMap::new(),
@@ -265,7 +268,8 @@ impl SwarmHost {
         let dropout = self.dropouts.recent(cx.now);
         let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
         let mark = self.mark(cx.anchors.newest().epoch_limit());
-        let median_norm = MedianNorm::of(self.entries.groups().filter_map(|group| group.median_norm));
+        let median_norm =
+            MedianNorm::of(self.entries.groups().filter_map(|group| group.median_norm), self.last_median_norm);
         let outliers = self.entries.counts().flat_map(|counts| &counts.outliers).take(Notice::MAX_OUTLIERS);
         let outliers: Vec<_> = outliers.copied().collect();
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
