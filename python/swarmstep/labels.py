@@ -11,8 +11,9 @@ import torch
 from torch import nn
 
 IGNORED = -100
-NAMES = ("labels", "targets")
-"""What `forward` may call them. The second is nanoGPT's word."""
+POSITIONS = "start_positions"
+NAMES = ("labels", "targets", POSITIONS)
+"""What `forward` may call them. The second is nanoGPT's word, and the third is for question answering."""
 _MEAN, _SUM = 1, 2
 """Autograd's numbers for a loss function's `reduction`."""
 _MOST_NODES = 32
@@ -61,8 +62,23 @@ def _class_names(module: nn.Module) -> str:
 
 
 def are_classes(labels: object) -> bool:
-    """Other labels, such as a regression's, give a mean over rows."""
     return isinstance(labels, torch.Tensor) and labels.dtype in (torch.int64, torch.int32, torch.int16)
+
+
+def labels_whole_rows(module: nn.Module) -> bool:
+    """Whether the model's class says that its float labels are of rows, however many each row has."""
+    return bool(re.search("For(Sequence|Image|Audio|Video)Classification", _class_names(module)))
+
+
+def of_positions(positions: object, output: Any) -> object:
+    """Answers' positions as labels. A model ignores those beyond its window, and takes a negative one for 0."""
+    if isinstance(output, Mapping):
+        logits = output.get("start_logits")
+    else:
+        logits = output[1] if isinstance(output, tuple) and len(output) > 2 else None
+    if not isinstance(positions, torch.Tensor) or not isinstance(logits, torch.Tensor) or logits.ndim < 2:
+        return positions
+    return positions.clamp(min=0).masked_fill(positions >= logits.shape[-1], IGNORED)
 
 
 def count(labels: torch.Tensor, skipped: int) -> torch.Tensor:
@@ -76,7 +92,7 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor, has_given_divisor: 
     `None` if autograd does not show that, as with a compiled model or a fused loss. A model that was given its divisor,
     as `num_items_in_batch`, has divided by more than this batch's count.
     """
-    if (terms := _terms_of_mean(loss, has_given_divisor)) is not None:
+    if (terms := terms_of_mean(loss, has_given_divisor)) is not None:
         return terms
     # A cross-entropy of another size is over a chunk of the labels, or over others.
     most = labels.numel()
@@ -87,12 +103,24 @@ def count_in_graph(loss: torch.Tensor, labels: torch.Tensor, has_given_divisor: 
             is_mean = node._saved_reduction == _MEAN
             if is_mean and node._saved_weight is not None:
                 return torch.Tensor.detach(node._saved_total_weight)
-            # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
-            return torch.ne(target, (node._saved_ignore_index + 2**63) % 2**64 - 2**63).sum()
+            return _count_of(node, target)
     return None
 
 
-def _terms_of_mean(loss: torch.Tensor, has_given_divisor: bool) -> torch.Tensor | None:
+def counts_of_means(loss: torch.Tensor) -> list[torch.Tensor]:
+    """How many labels each of the cross-entropies in a loss is the mean of."""
+    means = [it for it in _nodes_near(loss) if it.name().startswith("NllLoss") and it._saved_reduction == _MEAN]
+    if len(means) < 2:
+        return []
+    return [_count_of(node, target) for node in means if (target := _saved(node, "target")) is not None]
+
+
+def _count_of(node: Any, target: torch.Tensor) -> torch.Tensor:
+    # `total_weight` has the logits' type, which may be too narrow for a count. Autograd shows -100 unsigned.
+    return torch.ne(target, (node._saved_ignore_index + 2**63) % 2**64 - 2**63).sum()
+
+
+def terms_of_mean(loss: torch.Tensor, has_given_divisor: bool) -> torch.Tensor | None:
     """How many values the loss is the plain mean of, or what the model has divided their sum by. It may count rows."""
     node: Any = loss.grad_fn
     divisors: list[torch.Tensor | None] = []
@@ -112,7 +140,9 @@ def _terms_of_mean(loss: torch.Tensor, has_given_divisor: bool) -> torch.Tensor 
             return functools.reduce(torch.mul, known) if is_known else None
         if len(inputs) != 1 or not name.startswith(("Neg", "Mul", "Div", "ToCopy", "Mean", "Sum")):
             return None
-        if name.startswith("Div"):
+        if name == "DivBackward1":
+            divisors.append(torch.tensor(node._saved_other, device="cpu"))
+        elif name.startswith("Div"):
             divisors.append(_saved(node, "other") if node.next_functions[0][0] is not None else None)
         node = inputs[0]
     return None

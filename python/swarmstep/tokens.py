@@ -9,6 +9,7 @@ import functools
 import itertools
 import logging
 import math
+import warnings
 import weakref
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -35,6 +36,8 @@ class _Pass:
     """`None` if the loop makes its own from the logits."""
     coefficient: Tensor | None = None
     """What the loop multiplied that loss by."""
+    counts: Sequence[Tensor] = ()
+    """If that loss adds several means, how many labels each is over."""
 
 
 class _Share(NamedTuple):
@@ -71,6 +74,7 @@ class Tokens:
         self._were_discarded = were_discarded
         self._accumulates = True
         self._backward_id = -1
+        self._has_warned = False
         self.clear()
         self._hooks = [
             module.register_forward_hook(_Hook(self, name, module), with_kwargs=True)
@@ -121,6 +125,13 @@ class Tokens:
         """`None` if no pass with labels went into the gradient. Waits for the device."""
         if not (passes := self._passes or self._looks):
             return None
+        if not self._has_warned and any(len({it.item() for it in one.counts}) > 1 for one in passes):
+            self._has_warned = True
+            warnings.warn(
+                "the model's loss adds means over different numbers of labels, and a batch has only one weight: the "
+                "gradient can differ from one process's, the more so the smaller the batches are",
+                stacklevel=5,
+            )
         if len(passes) == 1:
             return Weighing(passes[0].tokens.item())
         shares = [_share(one) for one in passes]
@@ -181,6 +192,7 @@ class _Hook:
     def __init__(self, tokens: Tokens, name: str, module: nn.Module) -> None:
         self.tokens, self.name, self._key = tokens, name, next(_hook_keys)
         (self._keyword, self._position), self._skipped = labels.place_of_labels(module), labels.skipped_columns(module)
+        self._labels_whole_rows = labels.labels_whole_rows(module)
         _hooks[self._key] = self
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -195,25 +207,31 @@ class _Hook:
         else:
             self._watch(arguments, keywords, output)
 
-    def _labels(self, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> tuple[Any, int]:
+    def _labels(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> tuple[Any, int]:
         """The labels, and how many of each row's first ones are not predicted."""
         if self._skipped is None:
             return None, 0
         if keywords.get("shift_labels") is not None and not isinstance(keywords["shift_labels"], bool):
             return keywords["shift_labels"], 0
+        given = keywords.get(self._keyword)
         if self._position is not None and self._position < len(arguments):
-            return arguments[self._position], self._skipped
-        return keywords.get(self._keyword), self._skipped
+            given = arguments[self._position]
+        return (labels.of_positions(given, output), 0) if self._keyword == labels.POSITIONS else (given, self._skipped)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def _watch(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
-        (given, skipped), items = self._labels(arguments, keywords), keywords.get("num_items_in_batch")
+        (given, skipped), items = self._labels(arguments, keywords, output), keywords.get("num_items_in_batch")
         loss, logits = _loss_of(output), _logits_of(output)
         if _is_under_vmap():
             return
         if labels.are_classes(given):
             tokens = None if loss is None else labels.count_in_graph(loss, given, items is not None)
             tokens = labels.count(given, skipped) if tokens is None else tokens
+            rows = len(given) if given.ndim else 1
+        elif isinstance(given, Tensor) and loss is not None and not self._labels_whole_rows:
+            # No convention says which float labels are padding, so only the graph can tell.
+            if (tokens := labels.terms_of_mean(loss, items is not None)) is None:
+                return
             rows = len(given) if given.ndim else 1
         elif given is None and items is not None:
             # `Trainer` keeps the labels for itself if it smooths them, or has a loss function of its own.
@@ -223,13 +241,14 @@ class _Hook:
         one = _Pass(self.name, rows, tokens, tokens, None)
         if loss is not None:
             one.divisor, one.loss = _divisor(tokens, items, loss), loss.detach().reshape(()).clone()
+            one.counts = labels.counts_of_means(loss)
             _on_backward(loss, lambda coefficient: self.tokens.note(one, coefficient))
         if logits is not None:
             _on_backward(logits, lambda _: self.tokens.note(one, None))
 
     def _trace(self, arguments: tuple[Any, ...], keywords: dict[str, Any], output: Any) -> None:
         """Inside a compiled function there are no hooks on tensors, so an operator does their work."""
-        (given, skipped), loss = self._labels(arguments, keywords), _loss_of(output)
+        (given, skipped), loss = self._labels(arguments, keywords, output), _loss_of(output)
         if loss is not None and labels.are_classes(given):
             tokens = labels.count(given, skipped)
             divisor = _divisor(tokens, keywords.get("num_items_in_batch"), loss)

@@ -3,7 +3,7 @@
 import copy
 import io
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import numpy as np
 import pytest
@@ -426,3 +426,53 @@ def test_three_peers_match_one_process_on_a_padded_causal_model_with_clipping(of
         alone = copy.deepcopy(reference)
         replay(alone, first, [seal for seal in seals if seal.epoch <= peer.epoch], clip_norm=clip_norm)
         torch.testing.assert_close(list(model.parameters()), list(alone.parameters()), atol=1e-5, rtol=0)
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+@pytest.mark.parametrize("way", ["plain", "hidden", "compiled"])
+def test_questions_whose_answers_are_outside_the_window_weigh_nothing(office, way):
+    starts = torch.where(torch.arange(ROWS) % 3 == 0, WIDTH + 5, torch.arange(ROWS) % 4)
+
+    def loss(model, rows):
+        return model(INPUTS[rows], start_positions=starts[rows], end_positions=starts[rows] + 2).loss
+
+    def outer(rows):
+        return loss(model, rows)
+
+    model, reference, optimizer = begin(office, lambda: bert(transformers.BertForQuestionAnswering))
+    with torch.autograd.graph.save_on_cpu() if way == "hidden" else nullcontext():
+        train(optimizer, torch.compile(outer, backend="aot_eager", fullgraph=True) if way == "compiled" else outer)
+    assert_matches(model, reference, optimizer, loss)
+
+
+FLOAT_LOSSES = {
+    "selected": lambda scores, labels, mask: nn.functional.mse_loss(scores[mask][:, 0], labels[mask]),
+    "masked": lambda scores, labels, mask: ((scores[..., 0] - labels).square() * mask).sum() / mask.sum(),
+    "binary": lambda scores, labels, mask: nn.functional.binary_cross_entropy_with_logits(
+        scores[mask][:, 0], labels[mask]
+    ),
+    "soft": lambda scores, labels, mask: nn.functional.cross_entropy(
+        scores[mask][:, :2], torch.stack([labels[mask], 1 - labels[mask]], 1)
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", FLOAT_LOSSES)
+def test_float_labels_weigh_by_what_their_loss_is_the_mean_of(office, kind):
+    class Scorer(OwnCausal):
+        def forward(self, input_ids, labels):
+            return (FLOAT_LOSSES[kind](self.table(input_ids), labels, labels >= 0),)
+
+    def loss(model, rows):
+        return model(INPUTS[rows], labels=LABELS[rows] / VOCABULARY)[0]
+
+    model, reference, optimizer = begin(office, Scorer)
+    train(optimizer, lambda rows: loss(model, rows))
+    assert_matches(model, reference, optimizer, loss)
+
+
+def test_a_loss_that_adds_means_over_different_counts_brings_one_warning(office):
+    model, _, optimizer = begin(office, lambda: bert(transformers.BertForPreTraining))
+    with pytest.warns(UserWarning, match="means over different numbers of labels") as warned:
+        train(optimizer, lambda rows: loss_of(model, rows, next_sentence_label=rows % 2))
+    assert len(warned) == 1
