@@ -7,7 +7,7 @@ import torch
 from numpy.typing import NDArray
 from torch.nn.modules.batchnorm import _NormBase
 
-from . import _core
+from . import _core, queues
 from .errors import ModelMismatchError
 from .inventory import Slot, real_view
 from .records import Tensor, Values
@@ -52,6 +52,20 @@ class AveragedBuffers:
                     "it with persistent=False, or have the organiser list it under `unshared_buffers`"
                 )
 
+    def release_queues(self) -> list[str]:
+        """Leaves each queue of samples that this batch has written to as it is, from now on. Gives their names."""
+        modules: dict[int, dict[str, _Buffer]] = {}
+        for it in self._buffers:
+            if it.slot.kind != "parameter" and not isinstance(it.slot.owner, _NormBase):
+                modules.setdefault(id(it.slot.owner), {})[it.slot.key] = it
+        names = [
+            buffers[key].place.name
+            for buffers in modules.values()
+            for key in queues.find({key: it.change() for key, it in buffers.items()})
+        ]
+        self._buffers = [it for it in self._buffers if it.place.name not in names]
+        return names
+
     def changes(self, scale: float, repeats: float) -> Changes:
         """The changed buffers, times `scale`.
 
@@ -79,32 +93,6 @@ class AveragedBuffers:
         flat = torch.cat([it.encode().to(device, torch.float32).reshape(-1) for it in changed]).cpu().numpy()
         pieces = np.split(flat, np.cumsum([it.place.size for it in changed[:-1]], dtype=np.int64))
         return {it.place.offset: it.decode(piece) for it, piece in zip(changed, pieces, strict=True)}
-
-
-class UnsharedBuffers:
-    """Notices if a saved buffer that the run takes for a constant changes after all."""
-
-    def __init__(self, pairs: list[tuple[Tensor, Slot]]) -> None:
-        self._first = {tensor.name: (slot, _summary(slot)) for tensor, slot in pairs if slot.kind == "buffer"}
-        self._calls = 0
-
-    def newly_changed(self) -> list[str]:
-        """Looks at the 1st, 2nd, 4th call and so on, since masks can be large. It names each buffer once."""
-        self._calls += 1
-        if self._calls & (self._calls - 1):
-            return []
-        now = {name: (first, _summary(slot)) for name, (slot, first) in self._first.items()}
-        # A cast is no change of the module's.
-        changed = [name for name, (first, it) in now.items() if first[0] == it[0] and first[1] != it[1]]
-        self._first = {name: it for name, it in self._first.items() if name not in changed}
-        return changed
-
-
-def _summary(slot: Slot) -> tuple[torch.dtype | None, int]:
-    if (tensor := getattr(slot.owner, slot.key, None)) is None:
-        return None, 0
-    values = tensor.detach().to("cpu", torch.float32, copy=True).reshape(-1)
-    return tensor.dtype, _core.fingerprint(values.numpy())
 
 
 def _growth(pairs: list[tuple[NDArray[np.float64], NDArray[np.float64]]]) -> float:
@@ -178,6 +166,9 @@ class _Buffer:
         plane.read(self.place.offset, self._state.view(-1).numpy())
         self._cast = self._state
         self.restore()
+
+    def change(self) -> queues.Change:
+        return queues.Change(self._expected(), self.values())
 
     def has_changed(self) -> torch.Tensor:
         return (self.values() != self._expected()).any()

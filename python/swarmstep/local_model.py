@@ -6,10 +6,11 @@ import torch
 from torch import nn
 
 from . import _core, matching, memory
-from .buffers import AveragedBuffers, Changes, UnsharedBuffers
+from .buffers import AveragedBuffers, Changes
 from .errors import ModelMismatchError
 from .inventory import Inventory, Slot, real_view
 from .records import Run, Values
+from .unshared import UnsharedBuffers, unsaved_places
 
 
 class LocalModel:
@@ -32,7 +33,8 @@ class LocalModel:
             _make_loadable(slots)
         memory.make_writable(slot.tensor for slot in self._inventory.slots.values())
         self._averaged = AveragedBuffers(averaged)
-        self._unshared = UnsharedBuffers([])
+        self._averaged_places = [(slot.owner, slot.key) for _, slots in averaged for slot in slots]
+        self._unshared = self._unsaved = UnsharedBuffers({})
         self._places = self._current_places()
         self._hashes: list[int] | None = None
         idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
@@ -59,7 +61,9 @@ class LocalModel:
                 _copy_staged(fixed, tensor.offset, real_view(slot.tensor))
             # A module may read its parameters here, or write to them. So they are loaded before and after.
             self._inventory.set_extra_states()
-            self._unshared = UnsharedBuffers(self._loaded_once)
+            saved = {tensor.name: (slot.owner, slot.key) for tensor, slot in self._loaded_once if slot.kind == "buffer"}
+            self._unshared = UnsharedBuffers(saved)
+            self._unsaved = UnsharedBuffers(unsaved_places(self._inventory, self._averaged_places))
         self._load_parameters(parameters, fixed if self.is_edited() else None)
         self._hashes = self._current_hashes()
 
@@ -93,6 +97,12 @@ class LocalModel:
         if changed := self._unshared.newly_changed():
             cause = "but the run does not average it: each peer has its own, and an export has the first values"
             warnings.warn(f"{_first_of(changed)} changes here, {cause}", stacklevel=5)
+        if changed := self._unsaved.newly_changed():
+            warnings.warn(
+                f"{_first_of(changed)} changes here, but has persistent=False, so each peer has its own. Unless it is "
+                "a cache, peers compute with different models: the organiser must make it persistent, to average it",
+                stacklevel=5,
+            )
 
     def is_edited(self) -> bool:
         """Whether the loop has changed a parameter's values since the last `load`."""
@@ -107,6 +117,12 @@ class LocalModel:
 
         The batch has so many `samples`, and counts toward the state that is `steps` after the one that is loaded.
         """
+        if queued := self._averaged.release_queues():
+            warnings.warn(
+                f"{', '.join(queued)} hold a queue of samples, and are not averaged: each peer queues only its own, "
+                "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
+                stacklevel=5,
+            )
         repeats = min(steps, 1 + self._run.staleness) * self._run.target / samples
         return self._averaged.changes(1.0 / scale, repeats) if scale else Changes([], 1.0)
 

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import swarmstep
 import torch
+import transformers
 from runs import PATIENCE_S, command
 from safetensors.torch import load_file
 from torch import nn
@@ -301,3 +302,91 @@ def test_a_buffer_that_is_not_averaged_can_still_be_resized_in_place(office):
     office.init(model)
     office.first(model)
     assert model.lowest.resize_(5).shape == (5,)
+
+
+class Centred(nn.Linear):
+    """Keeps a moving average out of its `state_dict`, and a view that follows its weight."""
+
+    def __init__(self, first):
+        super().__init__(2, 1)
+        self.register_buffer("centre", first, persistent=False)
+        self.register_buffer("row", self.weight.detach()[0], persistent=False)
+
+    def forward(self, rows):
+        self.centre = (rows.mean(0) + (0 if self.centre is None else self.centre)) / 2
+        return super().forward(rows - self.centre)
+
+
+@pytest.mark.filterwarnings("ignore:row is not in the run")
+@pytest.mark.parametrize("first", [torch.zeros(2), None], ids=["zeros", "none"])
+def test_an_unsaved_buffer_that_a_forward_pass_changes_brings_one_warning(office, first):
+    office.init(model := Centred(first))
+    optimizer = office.first(model)
+    with pytest.warns(UserWarning, match="centre changes here.*persistent=False") as warned:
+        while optimizer.epoch < 4:
+            model(torch.rand(4, 2)).sum().backward()
+            optimizer.step(samples=16)
+    assert len(warned) == 1
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_a_rotary_table_that_transformers_rebuilds_brings_none(office):
+    sizes = {"hidden_size": 8, "intermediate_size": 8, "num_hidden_layers": 1, "num_attention_heads": 2}
+    rope = {"rope_type": "dynamic", "factor": 2.0, "rope_theta": 1e4}
+    config = transformers.LlamaConfig(vocab_size=8, max_position_embeddings=4, rope_parameters=rope, **sizes)
+    office.init(model := transformers.LlamaForCausalLM(config))
+    optimizer, first = office.first(model), model.model.rotary_emb.inv_freq.clone()
+    rows = torch.arange(8)[None]
+    model(rows, labels=rows).loss.backward()
+    optimizer.step(samples=16)
+    assert optimizer.epoch == 1 and not torch.equal(model.model.rotary_emb.inv_freq, first)
+
+
+class Contrastive(nn.Linear):
+    """Keeps its last keys and their labels, as MoCo does, beside a moving average."""
+
+    def __init__(self, start):
+        super().__init__(3, 1)
+        self.register_buffer("keys", torch.randn(3, 10))
+        self.register_buffer("classes", torch.zeros(10, dtype=torch.int64))
+        self.register_buffer("ptr", torch.tensor([start]))
+        self.register_buffer("centre", torch.zeros(3))
+
+    def forward(self, rows):
+        loss = super().forward((rows @ self.keys.clone())[:, :3]).square().mean()
+        places = (self.ptr + torch.arange(len(rows))) % 10
+        self.keys[:, places], self.classes[places] = rows.T, (rows[:, 0] > 1).long()
+        self.ptr[0] = (self.ptr[0] + len(rows)) % 10
+        self.centre.lerp_(rows.mean(0), 0.5)
+        return loss
+
+
+@pytest.mark.parametrize(("size", "start"), [(4, 0), (4, 8), (1, 0)])
+def test_a_queue_of_samples_is_not_averaged_but_fills_as_in_one_process(office, size, start):
+    office.init(model := Contrastive(start), SLOW_SGD)
+    alone, optimizer = copy.deepcopy(model), office.first(model)
+    with pytest.warns(UserWarning, match="keys.*queue") as warned:
+        for step in range(7):
+            rows = torch.rand(size, 3) + step % 2
+            alone(rows)
+            model(rows).backward()
+            optimizer.step(samples=8)
+    assert optimizer.epoch == 3 and len(warned) == 1
+    for name in ("keys", "classes", "ptr"):
+        assert torch.equal(model.get_buffer(name), alone.get_buffer(name))
+    assert not torch.equal(model.centre, alone.centre)
+
+
+@pytest.mark.filterwarnings("error::UserWarning")
+def test_a_codebook_of_which_a_batch_changes_one_row_is_no_queue(office):
+    model = nn.Linear(1, 1)
+    model.register_buffer("codes", torch.zeros(4, 2))
+    model.register_buffer("steps", torch.tensor(0))
+    office.init(model)
+    optimizer = office.first(model)
+    for value in (1.0, 3.0):
+        model.codes[0] = value
+        model.steps += 1
+        model(torch.tensor([value])).backward()
+        optimizer.step(samples=8)
+    assert (optimizer.epoch, model.codes[0].tolist()) == (1, [2, 2])

@@ -1,0 +1,73 @@
+"""Notices if a buffer that the run takes for a constant changes after all, and so differs between peers."""
+
+from collections.abc import Iterable
+
+import torch
+from torch import nn
+
+from . import _core
+from .inventory import Inventory, is_attention_mask, real_view
+
+Place = tuple[nn.Module, str]
+"""A module, and its name for a buffer. It may hold `None` there."""
+
+
+class UnsharedBuffers:
+    def __init__(self, places: dict[str, Place]) -> None:
+        self._first = {name: (place, _summary(place)) for name, place in places.items()}
+        self._calls = 0
+
+    def newly_changed(self) -> list[str]:
+        """Looks at the 1st, 2nd, 4th call and so on, since masks can be large. It names each buffer once."""
+        self._calls += 1
+        if self._calls & (self._calls - 1):
+            return []
+        changed = []
+        for name, (place, before) in list(self._first.items()):
+            self._first[name] = place, (now := _summary(place))
+            # A cast is no change of the module's.
+            is_cast = before is not None and now is not None and before[0] != now[0]
+            if now != before and not is_cast and not _is_unsaved_mask(place):
+                changed.append(name)
+                del self._first[name]
+        return changed
+
+
+def unsaved_places(inventory: Inventory, averaged: Iterable[Place]) -> dict[str, Place]:
+    """The buffers with `persistent=False` that may hold what batches leave in them.
+
+    Those of transformers' models are caches that follow from their configuration, and a view follows its parameter.
+    """
+    storages = {_storage(slot.tensor) for slot in inventory.slots.values() if slot.kind == "parameter"} - {0}
+    shared = {(id(module), key) for module, key in averaged}
+    return {
+        prefix + key: (module, key)
+        for prefix, module in inventory.modules.items()
+        if not type(module).__module__.startswith("transformers.")
+        for key, buffer in module._buffers.items()
+        if key in module._non_persistent_buffers_set and (id(module), key) not in shared
+        if _storage(buffer) not in storages
+    }
+
+
+def _storage(tensor: torch.Tensor | None) -> int:
+    is_plain = type(tensor) in (torch.Tensor, nn.Parameter)
+    return tensor.untyped_storage().data_ptr() if tensor is not None and is_plain and _is_dense(tensor) else 0
+
+
+def _is_dense(tensor: torch.Tensor) -> bool:
+    return tensor.layout == torch.strided and not tensor.is_quantized and not tensor.is_nested
+
+
+def _is_unsaved_mask(place: Place) -> bool:
+    module, key = place
+    tensor = getattr(module, key, None)
+    return key in module._non_persistent_buffers_set and isinstance(tensor, torch.Tensor) and is_attention_mask(tensor)
+
+
+def _summary(place: Place) -> tuple[torch.dtype, int] | None:
+    tensor = getattr(*place, None)
+    if not isinstance(tensor, torch.Tensor) or not _is_dense(tensor):
+        return None
+    values = real_view(tensor.detach().resolve_conj()).to("cpu", torch.float32, copy=True).reshape(-1)
+    return tensor.dtype, _core.fingerprint(values.contiguous().numpy())
