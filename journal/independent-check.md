@@ -496,3 +496,49 @@ On 2027-01-06, on release builds, by two more who wrote none of the code, and wh
 | 2d15504 | 7801 | 29 | 87,091 | 520 | 4,484 | `blinks`, `home-storm` | the same two |
 
 The stale answers came after pauses of 0.46 to 1.30 s, and all are in the final history.
+
+## Warrants and the steward, at 3986557
+
+On 2027-01-08, by somebody who wrote none of that code, on optimised development builds and a busy machine. The aim was to lose a saved checkpoint or get a wrong answer
+with the default settings. The cases came from reading the code for weak spots, and are in [history_cases.py](../outside/history_cases.py). No check was changed.
+**It found one fork, [LOST 29](bugs/lost-29-restored-signer-votes-again.md), which is fixed, and one wrong answer, [WRONG 49](bugs/wrong-49-confirmed-by-voters-who-missed-a-warrant.md), which is open.**
+The designs had admitted both. Whoever ran the check also wrote the fix, so the runs after it are not independent of that.
+
+| build | cases | seeds | held | answers | saved checkpoints | updates, all recomputed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 23b0c62 | the new ones, with eight storms and three upgrades | 7101 to 7108 | 16 of 18 | 43,469 | 640 | 5,033 |
+| 91c4bb6, with the fix | 34 older cases on the history, and that of LOST 29 | 7201 | 33 of 35 | 64,868 | 376 | 4,095 |
+| the same | storms in which the steward is restored again and again | 7301 to 7308 | 4 of 8 | 13,186 | 237 | 1,678 |
+| 3986557 | the new ones, an upgrade, and nine older cases | 7402, 7403 | 15 of 18 | 35,059 | 321 | 2,254 |
+
+| failed | bug | what the record shows |
+| --- | --- | --- |
+| `steward-restored-after-a-warrant`, before the fix | LOST 29 | Two saved histories. It held twice after the fix |
+| `shifts-with-a-warrant`, twice | WRONG 49 | Seven first answers lack the saved checkpoint. None is backed |
+| four storms with a restored steward | HANG 4 | It was restored while there were one or two voters, as there are after any bedtime. Nobody trains again, and `recover` asks for `--force`. Nothing saved is lost |
+| `two-old-disks-of-four` | HANG 4, WRONG 9 | The steward and one other are restored. With all four online nobody trains. **Before there was a steward, the swarm went on.** One answer was stale after a pause |
+| `storm`, twice | LIMIT 11 | The first answers came within 62 s of the calm, after the minute for a voter whose folder had been emptied |
+| `blinks` | WRONG 9 | Eight backed answers lack a checkpoint that was saved during a short pause |
+
+`one-empty-disk-of-three` and `early-quitter` held, which had always failed.
+
+**Did each case test anything?** A swarm *trained* in each five seconds in which a client saw an update.
+
+| cases | trained | what happened in them |
+| --- | --- | --- |
+| `steward-cut-off` | 99% or more | The steward saved with one voter and two newcomers. The other side got no first answer, and `recover` refused them throughout |
+| `bedtime`, `steward-restored-after-bedtime` | 34% to 43% | The steward saved with newcomers. The old voters then waited, as they must, and all went on once the others were back |
+| `two-organiser-folders` | 99% or more | A warrant for five. The folder and its backup both refused the seven |
+| `revoked-down-to-two` | 100% | Two revocations, and saving with newcomers afterwards |
+| upgrades | 98% or more | Peers of 5a969e5, plain, after a recovery and after a rollback. A minority was upgraded and saved under a warrant beside the rest, who then followed. The case needs the old package, and is not in the repository |
+| `nights-storm` | 85% to 98% in seven, 28% and 59% in two | 15 replaced folders, and 7 warrants from the timer. Seed 7107 tested little but waiting |
+| storms with a restored steward | 6% to 97% | Seeds 7306 and 7307 stalled early, and tested little after that. The case is `nights-storm` with the timer and with the steward's folder replaced, and is not in the repository |
+| `storm`, `small-storm`, `home-storm`, `exports-in-a-storm` | 36% to 100% | Kills, pauses and, in most, cuts or blackouts. There were 15 exports in the last. None runs `recover` |
+| older cases with a blackout and a minority that is back first | 20% to 76% | The rest of the time is the wait that they test |
+| `fork-recovered`, `fork-holds-up-the-quorum`, `first-peer-twice` | 38% to 100% | **They test less than their names say:** a copy has no vote, so there is no fork. No case on real peers now ends a fork |
+| `idle-turnover` | 11% | It is idle by design |
+| the other older cases | 92% or more | Each played its fault, and saved or sealed afterwards |
+
+**Also seen.** With `recover` on a timer, a steward that is left alone becomes the only voter, which its own rules avoid. One snapshot of its disk could then fork the log. That was not played.
+
+**Not tried:** snapshots of whole disks, more than 13 peers, power cuts, and warrants with voters that cannot be dialled or with an offline key.
