@@ -503,7 +503,7 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed | As strict |
 | The swarm of `organiser/revocations.rs` waits until every peer has stored the voters and an anchor, where it waited for the first peer alone ("Sign another warrant…") | `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind` kills the first peer at once. In one run of four it then waited in vain for a stored anchor, before `revoke` was run. That the kill came too early is inferred, not traced | No assertion or input has changed | As strict. Only the set-up waits longer |
 | `a_fork_excuses_a_blackouts_loss_only_if…` has a `confirmed` line before its unbacked first answer ("Check that a first answer rests on…") | Its answer rested on nothing, which the checker now refuses | The same assertions | As strict |
-| `a_peer_that_starts_beside_a_minority_says_…` and `voters_whose_files_were_copied_back_wait_…` say `steward = false` ("Give the lab's runs a steward by default") | They were right, for runs with no steward. With one, the first swarm need not wait. In the second the steward and another are restored from backups, and could have gone on under a warrant, so all four voters may no longer go on by themselves | The same charters, seeds and assertions as before. Each has a new twin with a steward. The second twin needs a forced recovery, which is a loss against 5a969e5: see [the steward](steward.md#what-it-costs) | The first is as strict. **The second was right, failed under the new default, and had its run changed.** By default, four voters of whom the steward and one other are restored from backups now wait for `recover --force`. They used to go on once all were back. Nothing saved is lost |
+| `a_peer_that_starts_beside_a_minority_says_…` and `voters_whose_files_were_copied_back_wait_…` say `steward = false` ("Give the lab's runs a steward by default") | They were right, for runs with no steward. With one, the first swarm need not wait. In the second the steward and another are restored from backups, and could have gone on under a warrant, so all four voters may no longer go on by themselves | The same charters, seeds and assertions as before. Each has a new twin with a steward. The second twin needs a forced recovery, which is a loss against 5a969e5: see [the steward](steward.md#what-it-costs) | The first is as strict. **The second was right, failed under the new default, and had its run changed.** By default, four voters of whom the steward and one other are restored from backups now wait for `recover --force`. They used to go on once all were back. Nothing saved is lost. It was changed again later: see the last rows |
 | Two expected failures of HANG 4 and the one of HANG 24 are tests, those of HANG 4 on four seeds. HANG 24 has a new expected failure, in which the steward is among those who leave (the same commit) | The steward mends them | The same scenarios and assertions | Stricter |
 | `a_swarm_stops_at_the_limit_…` says `steward = false` (the same commit) | It needs a swarm with no quorum, and the steward now makes one | The same charter, seed and assertions as before | As strict |
 | `musters_cuts_absences_and_a_rollback_set_nothing_aside_…` allows a checkpoint to be set aside by a peer that was killed within 10 ms of storing it (the same commit) | A checkpoint with no record is set aside by design, and the test passed only because no kill fell between the two writes. With the run's new id, one falls 2.6 ms after the first. No warrant is signed in that run | Yes, for every other checkpoint | It was looser by that exception. Tightened: the old charter is played too, and may set nothing aside |
@@ -521,66 +521,5 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `faults` and `lab_run` no longer take turns by a lock of their own ("Run the tests, the linters and Python side by side…") | Each test now has its own process, and the runner gives it two cores | Not listed by its author | As strict: the same limits, under more load. The two profiles of `make test` cover every test |
 | `test_documents.py` counts a page marked as a limit as closed ("State the limits of any system…") | A limit has a passing test, and no expected failure | Not listed by its author | Looser: nothing checks that such a test exists |
 | The model in `ballots.rs` calls `have_quorum`, and the tests of `carry.rs`, `frame.rs`, `progress.rs` and many others take new arguments or fields | The interfaces changed | Not listed by its author | As strict: the same cases and assertions |
-| change | why was the old test wrong? | is the new one as strict? |
-| --- | --- | --- |
-| `restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off` becomes three tests on the same seeds, and a fourth with everybody back ("Wait a minute for up to 100 backed updates…") | It demanded an endless wait for ten epochs that can be computed again | Ten epochs are kept if the holders are back after 50 s. The run goes on within 80 s if not. 110 are kept through the old 200 s cut, with the old assertions |
-| `two_backed_updates_on_a_disk_that_hangs_are_awaited_…` demands a wait at 50 s and progress by 90 s, where it demanded a wait at 180 s (the same commit) | The same | It also demands that no third update is lost |
-| `an_update_that_cannot_be_read_is_waited_for_and_replayed` becomes two tests (the same commit) | It demanded a wait of five minutes for one update | The update is replayed after 15 s and 50 s. If it never reads, the run goes on without just that one, and every copy of the checkpoint stays. The test of an unreadable checkpoint is unchanged |
-| In `unlisted.rs`, files open again after 50 s, where they did after 90 s or 200 s, and the holder's wait may be `NewerState`. LOST 26's expected failure is a test (the same commit) | They demanded waits of over a minute for under ten updates | The same seeds, and the same count of lost epochs. A new test demands progress within 90 s if the file never opens. LOST 26's test now also demands that the run goes on |
-| In `long_absences.rs` the sleeper wakes at 120 s and 144 s, where it woke at 144 s and 175 s, and the wait is `NewerState` (the same commit) | At 175 s it demanded a wait of 90 s for some 20 updates | The same assertions within the minute. A new test demands that the swarm goes on between 145 s and 175 s |
-| `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers` trains ten times as fast (the same commit) | It demanded an endless wait for 27 updates | The same assertions, with over 100 updates lost |
-| The five unit tests of `anchor/absent.rs` are gone (the same commit) | They tested rules on rosters that only the endless wait needed, and that are deleted | Nothing is left for them to test |
-| The tests of late floors are gone: `visit/tests/late_floor.rs`, seven in `in_time.rs`, two in `status/backing.rs`, the old model in `overruling.rs`, and five in `hostile/recoveries.rs`, with six expected failures of LOST 18 ("Remove late floors") | They tested a mechanism that is deleted. A forced order no longer promises to keep what is saved on its way | For `recover` without `--force` the promise is now stricter, and `hostile/warrants.rs` and `organiser/warrants.rs` test it. For a forced order it is weaker, on purpose: a new test in `recoveries.rs` demands that the checkpoint stays on every holder's disk and is no longer called saved |
-| `what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_…` becomes `what_is_saved_while_a_forced_recovery_is_on_its_way_stays_…` (the same commit) | The same | The same story. It demands that an export of that checkpoint is not replaced, and that `--seal` gets it from the swarm and from a disk |
-| `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_…` becomes `what_a_quorum_saves_while_the_prompt_waits_is_kept_…`, and three tests of renewed drafts in `in_time.rs` go ("Recover through warrants…") | `recover --force` signs no order beside a sound quorum, and drafts are not renewed | The same floor is demanded, and also that no order is signed. A draft must still go stale when the floor moves. It no longer must when only backed epochs move, as every draft beside a quorum now warns that its head is unverified |
-| The other two expected failures of LOST 18, in `in_time.rs` and `organiser/orders.rs`, are tests (the same commit) | They pass | The same assertions. Where a test needs a recovery's order beside a sound quorum, it now gives one through the library |
-| Tests in `organiser/orders.rs` and `backups.rs` that recover with one voter of four give `--force`, and the warning of a copied folder has new words (the same commit) | That is now refused without `--force` | They also demand that refusal, and that no warrant is signed |
-| The four expected failures of LOST 16, and the four tests of how eras follow clocks, become `orders_of_two_folders_that_know_nothing_of_each_other_…`, a test of the same in `hostile/forks.rs`, and the model in `overruling.rs` (the same commit) | They demanded that the later of two orders wins, which loses the other's saved work, or that a folder knows what its copy has done | Stricter: neither order may win, whichever era is higher, both sides must warn, and no file may go |
-| The two expected failures of HANG 32 are tests. `revoke_says_so_if_it_has_ended_the_saving` becomes `the_other_goes_on_when_one_of_two_voters_is_revoked` (the same commit) | It demanded that the saving ends | It demands a list without the revoked voter, and no order. The test of a copied folder also demands that no warrant is signed |
-| `a_draft_is_sure_of_what_is_saved_only_if_…` takes three voters of three, where it took one (the same commit) | One may have missed a warrant for the other two | Stricter: it demands that one is not sure |
-| Two tests in `disk/tests/votes.rs`, that a folder is raised to format 4 before or when it holds an overruled anchor, become one on format 5 and a warrant, and one that such a folder opens ("Let a warrant make a blocking set of voters a quorum") | No overruled anchor is written any more | The same obstacle and the same order of writes, from formats 3 and 4. The folder with an overruled anchor keeps its vote and its later handovers. It is no longer raised at a start, which 5a969e5 has done |
-| `a_folder_in_an_earlier_or_a_later_format_…` strips the line of format 5, where it stripped that of 3 ("Make the first peer the steward of a new run") | A charter with a steward is in format 5 | Yes: nothing else changes |
-| The expected failures of LOST 2 (three), 4, 7 (four) and 9, WRONG 3, 6 and 9, and LIMIT 1 and 8 become passing tests ("State the limits of any system, and test each statement") | Each demanded what no system can do, or that recomputable epochs be kept. An expected failure passes whatever else goes wrong | Each plays the same story, on the same seeds or the first few, and demands the statement in docs/limits.md. LOST 4's story loses its later quits, which would hit the holder that comes back. LOST 7's other two expected failures are fixed, and pass unchanged |
-| The checker's `a_wait_for_backed_epochs_has_cause_only_while…`, and CHECK 9's two tests ("Let the lab's organiser recover by warrant…") | They excused an endless wait for two epochs, and a loss three seconds after a restart | Stricter: the wait needs over 100 updates, and the loss a minute or harmed disks. CHECK 9's expected failure passes on its old record |
-| The checker takes an anchor from fewer than a quorum under a warrant or with the steward. It lets a forced recovery overrule a rollback (the same commit) | Neither was possible in the lab | `check/tests/warrants.rs` refuses a warrant that is late, not blocking or not met, and any loss of what is saved under one |
-| `after_a_recovery_a_swarm_in_which_nobody_trains_is_backed` counts a warrant, where it counted an order. LATE 53's expected failure is a test (the same commit) | Four of eight voters now need no order | The same story. LATE 53's seed must now pass altogether |
-| `every_planted_bug_and_ablation_still_applies` checks only the planted bugs ("Delete the ablations") | The ablations are gone. 5a969e5 has them | The same for what is left |
-| Four assertions in `test_inputs.py` and `test_optimizer.py` demand that a cleared `.grad` is all zeros, where they demanded `None` ("Train ordinary loops as one process would") | Setting it to `None` was the fault: a loop that kept those tensors lost every batch | They still fail if any of the old gradient is left. `test_gradients.py` adds that a step with only cleared gradients does not count |
-| The two stubs of `_hand_in` in `test_inputs.py` take further arguments (the same commit) | The method also takes the batch's weight now | No assertion changed |
-| `every_instruction_set_gives_the_recorded_bits` has new hashes, and small rows in its gradient ("Keep zeros zero…") | Its gradient has zeros, and it pinned bytes in which they took noise | It pins the gains too. A new test pins what stored bytes decode to, with hashes from before the change |
-| `sizes_are_known_beforehand` and `only_bytes_of_the_right_length_are_taken` allow for gains (the same commit) | A chunk may now be longer than its format's size | A dense contribution has exactly the old size, and a sum at most seven bytes more for each exact zero. Lengths outside the new range are refused |
-| `errors_cancel_over_seeds_whatever_the_values` takes its bound from the block with 1e-30 in place of its zeros (the same commit) | Its bound is a multiple of the noise, which for two spikes fell 250 times while the bias stayed as it was | The bound has the same value as before, and must hold with the zeros and without |
-| `lamb_goes_on_when_an_idle_tensor_gets_its_neighbours_noise_from_the_codec` has 1e-30 in place of zeros ("Give LAMB's idle tensor its noise again") | It asserted that zeros take noise | The tensor gets the same noise, for the same steps, under the same bound |
-| The outside checker's `_is_mean` and the hostile swarm's gradients use weights, and the checker `clip_norm` ("Clip each epoch's mean…") | They knew neither | The same where there are none. Two planted violations are new |
-| The expected failures of LOST 19 and 27 (four) become three passing tests ("State what backed epochs can lose, and test it") | They demanded that a few epochs which can be computed again be kept | The same stories and seeds, with at most 100 lost. LOST 19's is also played with 120 epochs, of which none may be lost |
-| Five expected failures that only played a fuzz seed are removed: LATE 52, one of LATE 47, and three of LATE 54. `test_documents.py` lets an open bug's page say that no test reproduces it (the same commit) | They had stopped failing, by a shift of timing and with no fix. A seed shows a bug only at one commit | **No.** The bugs stay open, and their pages name the seeds and 5a969e5. The fuzzer still fails any seed that shows them |
-| Outside, `recover`, `recovered-too-soon` and `most-disks-old` give `--force`. The strict check of backed epochs lets up to 100 go after a minute ("Hold real clients' records to the new promises") | Three voters of twelve are too few for a warrant. The endless wait for backed epochs is gone | `recovered-too-soon` now first demands a refusal without `--force`. The loss is allowed only if a peer that had answered was away for that minute |
-| `a_swarm_that_has_lost_its_quorum_says_so_and_saves_again_after_a_recovery` demands the wait for a quorum of four voters of ten, and only the minute's wait of five ("Let a peer start on the word of voters who meet every quorum") | Five of ten know all that was saved, so they need not wait | Both stories must need a recovery, save after it and keep their epochs, as the one did |
-| The newcomer in `unanchored.rs` must tell the last epoch as unbacked and say that the run is at its limit, where it had to tell none (the same commit) | The running voter of three knows all that was saved | It demands the exact seal. All assertions on the limit and on going on are unchanged |
-| The checker excuses an unbacked first answer below the saved checkpoint as `confirmed_unaware`, if two of its confirmers were on old disks or none is named by the organiser's last warrant or order (the same commit) | Seven of twelve on snapshots cannot be told from seven that return in the morning, who must train | **Looser.** `those_who_resigned_anchor_nothing_…` needs it. With one old disk it is still a violation, which `voters_who_meet_every_quorum_only_with_one_old_disk_tell_no_epoch` plays |
-| The checker blames voters for quitting without a handover only if three others have run since the last anchor (the same commit) | It took voters who had quit too, and come back, for ones who had stayed. Such peers did not train before, so it never showed | Unchanged for every swarm that it judged before, unless one of the three has restarted |
-| `an_anchor_that_arrives_a_minute_late...` also drops relayed envelopes (Keep epochs near their target) | Yes: a detour could carry the anchors past its cut, and its own precondition then failed | Yes: the same times, seed and assertions |
-| `so_they_are_if_the_last_two_anchored_updates_are_lost` deletes those two updates itself (the same) | Yes: it lost them only by the luck of one seed | Yes: still an expected failure, with the same seed and limit |
-| `a_host_that_says_for_ever_that_the_close_is_far_off...` plays 20 seeds (the same) | Yes: in some plays the liar's honest code resigns its key | Yes: still an expected failure, and seed 0 is among them |
-| `recoveries.rs` gives the order to peer 1 too (the same) | Yes: peer 0 does not send it back to its sender at once, and the set-up gave that one second | Yes: only the set-up changes |
-| WRONG 1's six expected failures are tests ("Check every row that is drawn…") | They were not | The same data and demands. The class of its own also runs with workers, the close numbers also with rounding, and the two disks also demand a warning, and a refusal if two files are swapped |
-| `test_masking_that_is_fixed_for_each_peer_is_only_warned_of` demands a refusal with advice (the same commit) | It demanded that integers pass with a quarter of their values changed, which lets other rows pass | Stricter. Such a loop must now give `sampler` its tokens before masking |
-| The two tests that `save_fingerprint` warns of more than 32 parts, and of rows whose order it cannot tell, go (the same commit) | They demanded warnings of gaps that are closed | Stricter: `test_every_part_of_a_wide_row_is_compared` and `test_shuffled_rows_of_nothing_but_large_and_close_numbers_are_refused` demand refusals, on the same data |
-| `test_a_huge_data_set_is_hardly_read` becomes `test_a_huge_range_stands_for_a_length_and_is_not_read` (the same commit) | Every row is now read, by design | **Looser** for real data, which is read once. 10^15 rows of a range are still answered at once, and `test_the_hashes_are_worked_out_once_…` counts the passes |
-| `test_a_fingerprint_of_rows_that_were_each_cut_short_still_passes_them` goes (the same commit) | Only drafts between 0e61a4b and c20566d wrote such fingerprints | A file that 5a969e5's code wrote is stored in `python/tests/fingerprints`, and must pass and refuse as it did |
-| `test_a_part_is_compared_though_it_is_none_in_the_first_row_that_is_read` empties all sampled rows, where it emptied one (the same commit) | It named a private function that is gone | Stricter |
-| `test_buffers_are_loaded_once_and_are_then_the_models_own` runs with and without `unshared_buffers` ("Follow a module's real tensors…") | It demanded that a counter be each peer's own, which is why BatchNorm's export was untrained | The old assertion holds under `unshared_buffers`. By default the counter must be the run's, and a constant buffer keep its bits |
-| In `organiser/tests/recipe.rs`, `num_batches_tracked` must be averaged and not fixed, and three assertions look at the trained tensors and groups only (the same commit) | The same | Yes. The export must still have each buffer as it came |
-| `test_inputs.py` patches `local_model`, where it patched `optimizer` ("Move the model's side of the Optimizer…") | It was not: the functions moved | Yes: no assertion changed |
-| The swarm of `organiser/revocations.rs` waits until every peer has stored the voters and an anchor, where it waited for the first peer alone ("Sign another warrant…") | `revoke_says_nothing_of_the_voters_on_the_word_of_one_peer_that_is_behind` kills the first peer at once. In one run of four it then waited in vain for a stored anchor, before `revoke` was run. That the kill came too early is inferred, not traced | No assertion or input has changed |
-| `a_fork_excuses_a_blackouts_loss_only_if…` has a `confirmed` line before its unbacked first answer ("Check that a first answer rests on…") | Its answer rested on nothing, which the checker now refuses | The same assertions |
-| `a_peer_that_starts_beside_a_minority_says_…` and `voters_whose_files_were_copied_back_wait_…` say `steward = false` ("Give the lab's runs a steward by default") | They were right, for runs with no steward. With one, the first swarm need not wait. In the second the steward and another are restored from backups, and could have gone on under a warrant, so all four voters may no longer go on by themselves | The same charters, seeds and assertions as before. Each has a new twin with a steward. The second twin needs a forced recovery, which is a loss against 5a969e5: see [the steward](steward.md#what-it-costs) |
-| Two expected failures of HANG 4 and the one of HANG 24 are tests, those of HANG 4 on four seeds. HANG 24 has a new expected failure, in which the steward is among those who leave (the same commit) | The steward mends them | The same scenarios and assertions |
-| `a_swarm_stops_at_the_limit_…` says `steward = false` (the same commit) | It needs a swarm with no quorum, and the steward now makes one | The same charter, seed and assertions as before |
-| `musters_cuts_absences_and_a_rollback_set_nothing_aside_…` allows a checkpoint to be set aside by a peer that was killed within 10 ms of storing it (the same commit) | A checkpoint with no record is set aside by design, and the test passed only because no kill fell between the two writes. With the run's new id, one falls 2.6 ms after the first. No warrant is signed in that run | Yes, for every other checkpoint |
-| `test_the_commands_lab_launches_its_peers` goes (Leave the lab out of the Python package) | No, but the package no longer has the lab | It now demands that. `crates/cli/tests/lab_run` and `faults` launch peers with the checkout's program |
-| `a_helper_holds_checkpoints_leaves_on_ctrl_c...` takes a stored state that is later than the last epoch told (Let a leaving helper store a later epoch than it told) | Yes: a voter that is handing its vote on follows seals without telling them. One run under load told 5, and stored 4 and 6 | It still fails if the last epoch told is on no stored state's history |
-| The set-up of `left_branches.rs` plays one more epoch until its situation arises (Let the left branches' set-up wait for its situation) | Yes: epochs are backed on a deaf holder's word only if the others anchor before it leaves their round. With seed 0 they no longer did, and the set-up failed | Yes: the same seeds and assertions, and it fails if no play gets there |
-| The reference in `test_three_peers_train_a_batchnorm_network_…` moves InstanceNorm's statistics as far as BatchNorm's (Leave out garbage in running statistics…) | It expected one update an epoch, which left the exported statistics far behind one process's | Yes: the same comparison and tolerance |
-| `three_voters_go_on_saving_after_one_is_wiped` (for the steward), `voters_whose_files_were_copied_back_wait_…`, `a_lost_vote_file_is_borne_…` (for the steward of three) and the end of `a_steward_that_is_restored_from_a_backup_…` now take a warrant before saving goes on ("Count no marked votes of a blocking set") | They demanded that the swarm goes on by itself in a state that its peers cannot tell from [LOST 29](bugs/lost-29-restored-signer-votes-again.md), where going on forks the log | **Weaker on going on: they allow the organiser.** The same faults and seeds. The first three also demand that the swarm stops until the warrant, and none allows an order |
-| Three tests of the lab's checker in which two of five lose their vote files have a steward, and one has a case more. The model's fork on restored signers, and `MarksIgnoreTheSteward`, become `BlockingSetMayBeMarked` (the same commit) | Without a steward those two are blocking, and their votes no longer count. The model's fork is the bug | The same verdicts are demanded. The model must now bear what it had to fork on, and still fork under the old rule |
+| `three_voters_go_on_saving_after_one_is_wiped` (for the steward), `voters_whose_files_were_copied_back_wait_…`, `a_lost_vote_file_is_borne_…` (for the steward of three) and the end of `a_steward_that_is_restored_from_a_backup_…` now take a warrant before saving goes on ("Count no marked votes of a blocking set") | They demanded that the swarm goes on by itself in a state that its peers cannot tell from [LOST 29](bugs/lost-29-restored-signer-votes-again.md), where going on forks the log | **Weaker on going on: they allow the organiser.** The same faults and seeds. The first three also demand that the swarm stops until the warrant, and none allows an order | **Looser, and a loss against 5a969e5:** the first two were right while there were no warrants. A wiped first peer among three voters, or two restored voters of four, now stop the saving until somebody runs `recover`. Warrants make that necessary, and nothing saved is lost |
+| Three tests of the lab's checker in which two of five lose their vote files have a steward, and one has a case more. The model's fork on restored signers, and `MarksIgnoreTheSteward`, become `BlockingSetMayBeMarked` (the same commit) | Without a steward those two are blocking, and their votes no longer count. The model's fork is the bug | The same verdicts are demanded. The model must now bear what it had to fork on, and still fork under the old rule | The checker is looser by that rule, and no more. The model is stricter with warrants. It leaves out the older certificates that a run with no steward still accepts from a leader who keeps the old rule |
