@@ -79,6 +79,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 
 | entry | about |
 | --- | --- |
+| [test-loop](test-loop.md) | `make test` from 54 minutes to 11 |
 | [link-emulation](link-emulation.md) | home links without root |
 | [simulator](simulator.md) | virtual time, and how close it comes to real processes |
 | [simulator-speed](simulator-speed.md) | machines side by side in spans of time, and what 10,000 peers cost |
