@@ -17,6 +17,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [warrants](warrants.md) | why a recovery goes through the log, and the forks that the model found |
 | [steward](steward.md) | the peer that signs warrants for a small swarm, and the slack that this costs |
 | [nights](nights.md) | how peers start with no quorum, and how the voters follow a small group down at bedtime |
+| [costs-of-the-fixes](costs-of-the-fixes.md) | the rates before and after the changes to the history and to what an epoch counts |
 | [baseline](baseline.md) | the first whole version, and its figures |
 
 ## Speed, and the three failures

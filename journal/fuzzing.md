@@ -335,6 +335,20 @@ These broke promise 4 at 3841ce3, and fail in the same way at 0e61a4b. They are 
 | 140001062 | none | waits for state, at 307.0 s | The lab's organiser rolled back to a checkpoint that was being deleted, and then named the first state, which nobody had: [LATE 53](bugs/late-53-labs-rollback-to-a-deleted-checkpoint.md) | open |
 | 140001355 | none | has not caught up, at 60.3 s | Three wiped peers shared a sole server's thin uplink, and a seal came just before the anchor: [LATE 47](bugs/late-47-first-answer-after-a-sole-servers-return.md) again | open |
 
+## With warrants and the steward
+
+| commit | seeds | failed | needed `recover` | needed a forced order |
+| --- | --- | --- | --- | --- |
+| ef37372, and a guest's reason for waiting | 180000000..180001500 | none | 11.3% | 8.8% |
+| 9029fd9 | 190000000..190002500 | 2 | 11.2% | 8.6% |
+
+The aim was to halve the tenth that needed `recover`, and it is missed. Most of those storms kill voters for good in swarms of over seven, where the steward does nothing.
+
+- **190000121 and 190000912 end at the limit `Forked`,** and so does 1204 with all five kinds of disk fault. A voter is back on a snapshot, and becomes the only signer of a warrant. It
+  then makes an anchor whose number it had already used. That is beyond what a warrant bears. Nothing had been saved, and no peer had the other log. The lab's organiser acts only once, so it gives no order.
+- **10000136** said that it waited for a seat, while the voters waited their minute for a newer state. A guest now gives the voters' reason.
+- **1276, with all five kinds of disk fault,** waits 100 s for a seat after a hung disk. Not traced.
+
 ## Wrong guesses
 
 - That the danger lay in the sums, the votes and the seal. The rules there were written first, are checked twice, and

@@ -1,0 +1,17 @@
+# What the fixes since 5a969e5 cost
+
+Warrants, the steward, confirmations, weights, quotas and the screening of norms were not meant to change the rate. Epochs an hour, one run of each seed:
+
+| | seed | 5a969e5 | after | the longest epoch, before and after |
+| --- | --- | --- | --- | --- |
+| village on real processes, the two commits in turn (after: cf7f2a9) | 701 | 169.3 | 161.1 | 22.3 s, 38.8 s |
+| | 702 | 171.3 | 167.4 | 24.8 s, 30.3 s |
+| | 703 | 182.2 | 182.9 | 21.7 s, 22.2 s |
+| village, simulated (after: ef37372) | 701 to 708, the mean | 172.8 | 174.4 | 31.4 s, 29.0 s |
+| open-lexicon, simulated | 1 | 171.4 | 177.0 | |
+| | 801 | 177.3 | 176.7 | |
+| 400M, simulated, as in docs/capacity.md | 13 | 91.0 | 91.4 | |
+
+**The real runs' median fell by 2.3%,** from 171.3 to 167.4. Their median epoch is the same (21.2 s and 21.1 s), and the loss is one long epoch in each of two runs.
+In the first, the largest peer also took 801 MB and not 611. The logs were not kept, so those epochs are not traced. In the simulator, two of eight seeds have an
+epoch of over 28 s on each commit, so it may be chance. The machine's host was busy during the last three real runs.
