@@ -340,12 +340,16 @@ These broke promise 4 at 3841ce3, and fail in the same way at 0e61a4b. They are 
 | commit | seeds | failed | needed `recover` | needed a forced order |
 | --- | --- | --- | --- | --- |
 | ef37372, and a guest's reason for waiting | 180000000..180001500 | none | 11.3% | 8.8% |
-| 9029fd9 | 190000000..190002500 | 2 | 11.2% | 8.6% |
+| 9029fd9 | 190000000..190012500 | 9 | 11.1% | 8.8% |
 
 The aim was to halve the tenth that needed `recover`, and it is missed. Most of those storms kill voters for good in swarms of over seven, where the steward does nothing.
 
-- **190000121 and 190000912 end at the limit `Forked`,** and so does 1204 with all five kinds of disk fault. A voter is back on a snapshot, and becomes the only signer of a warrant. It
+- **190000121, 190000912 and 190007276 end at the limit `Forked`,** and so does 1204 with all five kinds of disk fault. The third is not traced. In the others a voter is back on a snapshot, and becomes the only signer of a warrant. It
   then makes an anchor whose number it had already used. That is beyond what a warrant bears. Nothing had been saved, and no peer had the other log. The lab's organiser acts only once, so it gives no order.
+- **190009736 breaks promise 1.** A peer whose disk was replaced tells epoch 23 after 24, though a peer at 24 has been in reach for 9 s. Not traced. It looks like the race
+  that `nor_if_it_starts_together_with_a_peer_that_has_its_mark` passes only by its timing.
+- **190011860 fails the check on anchors' heads.** After a rollback the head goes from a skip back to the floor, which has the same updates. The cause is not traced.
+- **190007585 breaks promise 4 by five minutes,** and does not say why. **190004305, 190008931 and 190011855** are late by 1 to 10 s. None is traced.
 - **10000136** said that it waited for a seat, while the voters waited their minute for a newer state. A guest now gives the voters' reason.
 - **1276, with all five kinds of disk fault,** waits 100 s for a seat after a hung disk. Not traced.
 
