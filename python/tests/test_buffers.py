@@ -15,7 +15,8 @@ from torch import nn
 BATCH = 8
 SLOW_SGD = '[optimizer]\nkind = "sgd"\nlr = 0.05\nweight_decay = 0.01\n'
 # The columns' variances go from 1e-8 to 1e8, which is far over the default `gradient_limit`.
-ROWS = torch.randn(4096, 9, generator=torch.Generator().manual_seed(0)) * torch.logspace(-4, 4, 9)
+SCALES = torch.logspace(-4, 4, 9)
+ROWS = torch.randn(4096, 9, generator=torch.Generator().manual_seed(0)) * SCALES
 
 
 class Codebook(nn.Module):
@@ -104,6 +105,11 @@ def one_step(model, optimizer, batches):
     optimizer.zero_grad()
 
 
+def unscaled(state):
+    """A column's mean in units of its spread, which is what its rounding follows: the mean itself may be near zero."""
+    return state | {"0.running_mean": state["0.running_mean"] / SCALES}
+
+
 def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_rows(office):
     alone = network()
     office.init(alone, SLOW_SGD, rows=len(ROWS), target_samples=96, codec="f32")
@@ -120,7 +126,7 @@ def test_three_peers_train_a_batchnorm_network_as_one_process_does_on_the_same_r
             one_step(alone, reference, epoch)
         if seal.state in states:
             expected = {name: it * 12 if name in counts else it for name, it in alone.state_dict().items()}
-            torch.testing.assert_close(states[seal.state], expected, rtol=1e-4, atol=1e-5)
+            torch.testing.assert_close(unscaled(states[seal.state]), unscaled(expected), rtol=1e-4, atol=1e-5)
             compared += 1
     assert compared >= 12
 
