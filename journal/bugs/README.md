@@ -76,7 +76,7 @@ Some limits [seem to have no complete fix](no-complete-fix.md). [The costs](cost
 | [WRONG 45](wrong-45-export-advises-waiting.md) | with fewer than three voters, `export` advised waiting for a save that cannot come | fixed |
 | [WRONG 47](wrong-47-batches-that-peer-step-mishandled.md) | `Peer.step` took a number for drawn rows, and dropped repeated batches in silence | fixed |
 | [WRONG 48](wrong-48-three-silent-mistakes-of-a-loop.md) | a replaced sampler drew rows, extra state was not loaded, and an interrupt left a batch without its gradient | fixed |
-| [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | **open** |
+| [WRONG 49](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | voters who had missed a warrant confirm a first answer that lacks the saved checkpoint | fixed |
 
 ## Security holes
 

@@ -1,6 +1,6 @@
 # WRONG 49: voters who have missed a warrant confirm a state that lacks the saved checkpoint
 
-**Open.** It follows from two things that the design wants at once.
+**Fixed.** It followed from two things that the design wanted at once.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ the seven's 30 epochs were discarded, and nothing saved was lost. At 5a969e5 the
 A [confirmation](../nights.md) takes voters who meet every quorum, with one to spare: six of twelve. A [warrant](../warrants.md) takes five. So the two sets need not meet,
 and the seven have the same disks and messages as in a run with no warrant, where they are meant to train.
 
-## What would mend it
+## Fix
 
 The voters who confirm and those who sign a warrant must together be more than all the voters.
 
@@ -28,11 +28,20 @@ The voters who confirm and those who sign a warrant must together be more than a
 | Sign a warrant for seven of twelve or more | Five or six of twelve need `--force` |
 | `recover` keeps each signed warrant, and hands it to peers that have missed it | It only narrows the bug: the timer must fire within their first minute |
 | A rule of the run says whether it is recovered from a timer, and only the other kind confirms | One more setting, and a `recover` by hand would need `--force` in the other kind |
+| **Sign for seven of twelve or more, and let `--force` sign a warrant for five** | Five or six of twelve save only once the organiser has chosen to go on. Six still train |
 
-None was tried. The steward's warrants are not affected, since a confirmation must meet those.
+We chose the last, since it keeps the mornings, and does not push anybody toward an order, which can give up saved work. `recover` now asks whether the voters whom it leaves out could confirm a round.
+That alone would have left no warrant but a quorum's, because a blocking set of voters who had never stopped could confirm with nobody to spare. So that exception has gone, with the flag that it needed.
+
+| voters, with no steward | 2 | 3 | 4 | 5 | 7 | 8 | 12 | 32 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| confirm a round | 2 | 2 | 3 | 3 | 4 | 5 | 6 | 14 |
+| `recover`, before | 1 | 1 | 2 | 2 | 3 | 4 | 5 | 13 |
+| `recover`, now | 1 | 2 | 2 | 3 | 4 | 4 | 7 | 19 |
+
+So a timer does little for a large run, where a quorum is 20 of 32. Asking for 16 to confirm would let it sign for 17. That was not tried.
 
 ## Test
 
-`a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed`, in `hostile/warrants.rs`, is expected to fail. Before that it demands that nothing saved is lost.
-
-The simulator cannot show it: its organiser goes on handing its last warrant to every peer that comes back, which `recover` does not do.
+`a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed`, in `hostile/warrants.rs`, was the expected failure. It now plays first shifts of five, six and seven.
+The model of confirmations has the organiser's warrants too, and fails with either half of the fix taken out.

@@ -123,6 +123,8 @@ enum Problem {
         "{0}. Going on without that could give up saved work, so nothing was signed: if it cannot be helped, give --force"
     )]
     NeedsForce(Obstacle),
+    #[error("{0}. Nothing was signed: if they are gone for good, or will find these peers online, give --force")]
+    MayStrand(Obstacle),
     #[error(
         "{0}. Nothing was signed: if it cannot be helped, give the waiting command --force, and answer it with an empty line"
     )]
@@ -172,7 +174,7 @@ impl Recover {
         }
         let office = options.office()?;
         let invited = office.as_ref().map(Office::names).transpose()?.unwrap_or_default();
-        let request = warrants::draft(&visit, &invited);
+        let request = warrants::draft(&visit, &invited, options.force);
         let risk =
             request.as_ref().ok().zip(office).map(|(request, office)| office.risk(request)).transpose()?.flatten();
         let had_no_warrant = request.is_err();
@@ -182,6 +184,7 @@ impl Recover {
             }
             _ if quorum == Quorum::Working && !options.force => return Err(Problem::Working.into()),
             _ if quorum == Quorum::InReach && !options.force => return Err(Problem::InReach.into()),
+            Err(obstacle @ Obstacle::ManyAway(_)) => return Err(Problem::MayStrand(obstacle).into()),
             Err(obstacle) if !options.force => return Err(Problem::NeedsForce(obstacle).into()),
             Err(obstacle) => println!("It takes an order, since {obstacle}."),
             Ok(request) if options.warrant(&mut visit, &invited, &request, risk)? => return Ok(ExitCode::SUCCESS),
@@ -199,7 +202,7 @@ impl Recover {
         let draft = visit.draft();
         // Voters may come back during the download or the prompt, or the warrant may take effect after all.
         let is_still_stuck = |visit: &Visit| quorum == Quorum::Working || visit.newest() == newest;
-        options.order(visit, draft, |visit| is_still_stuck(visit) && !(had_no_warrant && visit.warrant().is_ok()))
+        options.order(visit, draft, |visit| is_still_stuck(visit) && !(had_no_warrant && visit.warrant(true).is_ok()))
     }
 }
 

@@ -21,6 +21,11 @@ pub enum Obstacle {
          of them"
     )]
     TooFew(String),
+    #[error(
+        "so many voters are away that, if they came back alone, they would train on without what is saved from now on: {0}. \
+         Start some of them"
+    )]
+    ManyAway(String),
     #[error("the run has two histories, whose anchors or orders conflict. Name a peer of the one to keep with --peer")]
     TwoLogs,
     #[error("no peer in reach has the saved checkpoint, with all but the last few backed updates. Start one that has")]
@@ -37,9 +42,10 @@ pub enum Obstacle {
 }
 
 /// The request for the warrant that a visit suggests.
-pub fn draft(visit: &Visit, invited: &Invited) -> Result<Request, Obstacle> {
-    let warrant = visit.warrant().map_err(|reason| match reason {
+pub fn draft(visit: &Visit, invited: &Invited, force: bool) -> Result<Request, Obstacle> {
+    let warrant = visit.warrant(force).map_err(|reason| match reason {
         NoWarrant::TooFew(away) => Obstacle::TooFew(names(visit, invited, &away)),
+        NoWarrant::ManyAway(away) => Obstacle::ManyAway(names(visit, invited, &away)),
         NoWarrant::TwoLogs => Obstacle::TwoLogs,
         NoWarrant::NoState => Obstacle::NoState,
     })?;
@@ -55,7 +61,7 @@ pub fn allow(risk: Option<Risk>, force: bool) -> Result<(), Obstacle> {
 /// Drafts a warrant and signs it with the key in `dir`, without asking.
 pub fn sign(visit: &Visit, dir: &Path) -> Result<Warrant, Failure> {
     let office = Office::open(dir)?;
-    let request = draft(visit, &office.names()?)?;
+    let request = draft(visit, &office.names()?, false)?;
     allow(office.risk(&request)?, false)?;
     let warrant = request.signed_warrant(&office.charter().run(), &office.approve(&request, None)?);
     Ok(warrant.expect("the key has just signed it"))

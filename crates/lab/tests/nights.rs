@@ -12,16 +12,16 @@ use swarmstep_lab::sim::{self, Intervention, Options, Played};
 /// Each peer is a class of its own: a name, whether it is online at the launch, and whether it can be dialled. The first is
 /// the founder.
 fn play(seed: u64, peers: &[(&str, bool, bool)], events: &[String], duration_s: u32) -> Played {
-    play_with_timer(seed, peers, events, duration_s, false)
+    play_with_timer(seed, peers, events, duration_s, None)
 }
 
-/// With a timer, the organiser runs `recover --yes` every 45 s.
+/// With a timer, the organiser does that every 45 s.
 fn play_with_timer(
     seed: u64,
     peers: &[(&str, bool, bool)],
     events: &[String],
     duration_s: u32,
-    has_timer: bool,
+    timer: Option<Intervention>,
 ) -> Played {
     let class = |&(name, is_online, reachable): &(&str, bool, bool)| {
         let (count, spare) = (u8::from(is_online), u8::from(!is_online));
@@ -39,8 +39,7 @@ fn play_with_timer(
         Vec::from_iter(peers.iter().map(class)).join(", "),
         events.join(", ")
     );
-    let times_s = (45..duration_s).step_by(45).filter(|_| has_timer);
-    let interventions = times_s.map(|at_s| (f64::from(at_s), Intervention::Warrant)).collect();
+    let interventions = (45..duration_s).step_by(45).filter_map(|at_s| Some((f64::from(at_s), timer?))).collect();
     let played = sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { interventions, ..Options::default() });
     assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
     assert_nothing_saved_is_given_up(&played);
@@ -157,7 +156,7 @@ fn share_of_friends_hours(seed: u64, exit: &str, server_reboots: bool, has_timer
         let at_s = (day + 5) * HOUR_S;
         events.extend(server_reboots.then(|| format!("{{ at_s = {at_s}, do = 'kill', class = 'server', for_s = 5 }}")));
     }
-    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer);
+    let played = play_with_timer(seed, &peers, &events, 48 * HOUR_S, has_timer.then_some(Intervention::Warrant));
     let stays = HOURS.iter().flat_map(|(peer, _)| stays_s(&played, peer));
     let (online_s, trained_s) = stays.fold((0.0, 0.0), |sum, stay| (sum.0 + stay.0, sum.1 + stay.1));
     let saves = saves_since(&played, 42 * HOUR_S);
@@ -222,7 +221,10 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
             assert!(is_named, "seed {seed}: {peer} gives its wait as {wait:?}");
         }
         if !saves {
-            let played = play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, true);
+            // It takes `--force` if those who are away could train by themselves.
+            let timer = if present < quorum - 1 { Intervention::Recovery } else { Intervention::Warrant };
+            let played =
+                play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, Some(timer));
             assert!(saves_since(&played, MORNING_S) || present <= of - quorum || lacks_steward, "seed {seed}");
             println!("with a timer: saves {}", saves_since(&played, MORNING_S));
         }

@@ -27,18 +27,18 @@ fn a_swarm_stops_at_the_limit_says_so_takes_newcomers_and_goes_on_when_its_voter
             lines.iter().filter(|line| line.t < before_s && line.peer.as_ref().is_some_and(|it| it.starts_with(class)));
         own.rev().find_map(answer)
     };
+    assert_eq!(told("newcomer", 19_200.0), None, "the other two voters may be saving under a warrant");
     let told = |class, before_s| told(class, before_s).unwrap();
     let (head, (stop, _)) = (history.anchors(f64::MIN..=100.0).last().unwrap().1.head, told("trainer", 19_200.0));
     assert_eq!(history.closed(stop) - history.closed(head), 65_536);
     assert_eq!(told("trainer", 19_100.0).0, stop);
-    assert_eq!(told("newcomer", 19_200.0), (stop, false), "one running voter of three knows all that is saved");
     let newcomer = || lines.iter().filter(|line| line.t < 19_200.0 && line.peer.as_deref() == Some("newcomer-0"));
     // Only a peer that has caught up with a running round says so.
     assert!(newcomer().any(|line| line.entry == Entry::Waiting { wait: Some(Wait::Seat) }));
     let last_wait = newcomer().map(|line| &line.entry).rfind(|entry| matches!(entry, Entry::Waiting { .. }));
-    assert_eq!(last_wait, Some(&Entry::Waiting { wait: Some(Wait::Unanchored) }));
+    assert_eq!(last_wait, Some(&Entry::Waiting { wait: Some(Wait::Quorum) }));
     let waits = lines.iter().filter(|line| line.entry == Entry::Waiting { wait: Some(Wait::Unanchored) });
-    assert_eq!(waits.filter(|line| line.t < 19_200.0).count(), 2, "each says so once");
+    assert_eq!(waits.filter(|line| line.t < 19_200.0).count(), 1, "the trainer says so once");
     for class in ["trainer", "voter", "newcomer"] {
         let (last, is_backed) = told(class, 19_260.0);
         assert!(is_backed && last != stop && history.descends(last, stop), "{class}");

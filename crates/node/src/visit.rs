@@ -224,8 +224,8 @@ impl Visit {
     }
 
     /// See [`Visitor::warrant`].
-    pub fn warrant(&self) -> Result<Warrant, NoWarrant> {
-        self.visitor.warrant()
+    pub fn warrant(&self, is_forced: bool) -> Result<Warrant, NoWarrant> {
+        self.visitor.warrant(is_forced)
     }
 
     /// See [`Visitor::basis`].

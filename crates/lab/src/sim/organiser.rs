@@ -19,7 +19,7 @@ use crate::record::{Entry, Line, Warranted};
 pub enum Intervention {
     /// `recover`: names new voters by a warrant, or does nothing if no warrant will do.
     Warrant,
-    /// `recover --force`: the same, or else an order that keeps the best history in reach. The command also turns to an
+    /// `recover --force`: the same however many voters are away, or else an order that keeps the best history in reach. The command also turns to an
     /// order if its warrant brings no anchor. This does not, so that the checker finds such a warrant.
     Recovery,
     /// Undoes everything after a checkpoint that is on some disk.
@@ -85,7 +85,9 @@ impl World<'_> {
     /// Signs a warrant or an order, unless no voter or no checkpoint for it is within reach.
     pub fn intervene(&mut self, intervention: Intervention) {
         let is_recovery = matches!(intervention, Intervention::Warrant | Intervention::Recovery);
-        let Some((warrant, warranted)) = self.draw_up_warrant().filter(|_| is_recovery) else {
+        let Some((warrant, warranted)) =
+            self.draw_up_warrant(intervention == Intervention::Recovery).filter(|_| is_recovery)
+        else {
             return self.sign_order(intervention);
         };
         self.organiser.signed.insert(warrant.id);
@@ -165,7 +167,7 @@ impl World<'_> {
         self.stored().into_iter().chain(self.within_reach().filter_map(|(_, peer)| peer.snapshot().held)).collect()
     }
 
-    fn draw_up_warrant(&self) -> Option<(Warrant, Warranted)> {
+    fn draw_up_warrant(&self, is_forced: bool) -> Option<(Warrant, Warranted)> {
         self.dialable().next()?;
         let log = self.newest_log()?;
         let is_overruled = self.organiser.order.as_ref().is_some_and(|order| order.body.id > log.id());
@@ -173,7 +175,7 @@ impl World<'_> {
             return None;
         }
         let states = self.states().into_iter().map(|seal| (log.newest().tier(&seal), seal.rank()));
-        let mut warrant = warrant_for(log, &self.candidates(), states).ok()?;
+        let mut warrant = warrant_for(log, &self.candidates(), states, is_forced).ok()?;
         warrant.id = self.organiser.next_id();
         if self.organiser.warrants.iter().any(|it| it.handover == warrant.handover && !it.meets(&warrant)) {
             return None;

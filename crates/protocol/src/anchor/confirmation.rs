@@ -5,8 +5,10 @@
 //! of that anchor and of its lock, then nothing else has been saved. A peer that the round lists knows that they signed
 //! after it started. It may then answer and train. Its epochs are not backed, and saving waits for a quorum.
 //!
-//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them that has had
-//! no quorum since its own start.
+//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them.
+//!
+//! Voters cannot know of a warrant that they have missed. So unless it is forced, `recover` signs none that leaves out
+//! enough voters to confirm.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,35 +36,42 @@ pub(crate) struct Knowledge {
     pub reached: Epoch,
     /// The next voters, if its lock is on a handover. They may be making anchors already.
     pub next: Option<Voters>,
-    /// Whether it has had a quorum since it started, and so is not on an old disk.
-    pub is_current: bool,
 }
 
 impl Knowledge {
     /// What a voter with this `lock` may say of a round on `head`. `None` if that lacks a floor which may be saved.
-    pub fn of(log: &AnchorLog, lock: Option<&Lock>, head: &Seal, is_current: bool) -> Option<Self> {
+    pub fn of(log: &AnchorLog, lock: Option<&Lock>, head: &Seal) -> Option<Self> {
         let last = lock.map_or(log.newest(), |lock| &lock.body);
         let next = lock.and_then(|lock| lock.body.voters.clone());
         let has_floors = log.newest().tier(head) > Tier::BelowFloor && last.tier(head) > Tier::BelowFloor;
-        has_floors.then_some(Self { newest: log.id(), reached: last.reached, next, is_current })
+        has_floors.then_some(Self { newest: log.id(), reached: last.reached, next })
     }
 }
 
 /// Whether these voters would know of any anchor after the log's newest, though one of them be on an old disk.
 pub(crate) fn would_know(log: &AnchorLog, known: &BTreeMap<PeerKey, &Knowledge>) -> bool {
-    let are_blocking_without = |doubted: Option<&PeerKey>| {
-        let counts = |peer: &PeerKey| Some(peer) != doubted && known.get(peer).is_some_and(|it| it.newest == log.id());
+    let up_to_date = known.iter().filter(|(_, it)| it.newest == log.id());
+    holds_without_any_one(&Vec::from_iter(up_to_date.map(|(peer, _)| *peer)), |counts| {
         let mut successors = known.values().flat_map(|it| &it.next);
         log.is_blocking(counts) && successors.all(|next| log.is_blocking_among(next, counts))
-    };
-    let mut restarted = known.iter().filter(|(_, it)| !it.is_current);
-    are_blocking_without(None) && restarted.all(|(peer, _)| are_blocking_without(Some(peer)))
+    })
 }
 
-/// Whether these voters could confirm a round, if all of them have just started.
+/// Whether these voters could confirm a round.
 pub(crate) fn could_confirm(log: &AnchorLog, voters: impl Iterator<Item = PeerKey>) -> bool {
-    let knowledge = Knowledge { newest: log.id(), reached: Epoch(0), next: None, is_current: false };
-    would_know(log, &voters.map(|peer| (peer, &knowledge)).collect())
+    holds_without_any_one(&Vec::from_iter(voters), |counts| log.is_blocking(counts))
+}
+
+fn holds_without_any_one(peers: &[PeerKey], holds: impl Fn(&dyn Fn(&PeerKey) -> bool) -> bool) -> bool {
+    !peers.is_empty() && peers.iter().all(|left_out| holds(&|peer| peer != left_out && peers.contains(peer)))
+}
+
+impl AnchorLog {
+    /// Whether the voters who are not among a warrant's `signers` could confirm a round, if they never heard of it.
+    pub fn could_others_confirm(&self, signers: &[PeerKey]) -> bool {
+        let others = self.voters().list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer));
+        holds_without_any_one(&Vec::from_iter(others), |counts| self.is_blocking_among(self.voters(), counts))
+    }
 }
 
 /// A voter's signed word that a round's head has every floor that it knows of.

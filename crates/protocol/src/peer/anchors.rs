@@ -63,7 +63,7 @@ impl Peer {
             && log.is_blocking(|peer| round.plan.card_of(peer).is_some())
             && round.plan.elders().any(|card| card.started.is_some());
         if is_wanted
-            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, self.has_had_quorum)
+            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
         {
             self.on_confirmation(self.cx.me.id, &confirmation);

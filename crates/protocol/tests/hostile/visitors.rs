@@ -47,7 +47,7 @@ fn until<T>(swarm: &mut Swarm, seat: usize, visitor: &mut Visitor, answer: impl 
 }
 
 /// Only so many of the voters are left. Gives what `recover` finds, and has any warrant take effect.
-fn recover(peers: usize, left: usize, restarts: bool) -> Result<BTreeSet<usize>, NoWarrant> {
+fn recover(peers: usize, left: usize, restarts: bool, is_forced: bool) -> Result<BTreeSet<usize>, NoWarrant> {
     let (mut swarm, seat) = (settled_under(charter(), 0, peers), peers - 1);
     let voters = swarm.peer(0).anchors().voters().clone();
     let stay = Vec::from_iter((0..seat).filter(|&index| voters.get(&id(index).key).is_some()).take(left));
@@ -69,7 +69,7 @@ fn recover(peers: usize, left: usize, restarts: bool) -> Result<BTreeSet<usize>,
     };
     let mut visitor = Visitor::new(arrival, swarm.now);
     assert_eq!(until(&mut swarm, seat, &mut visitor, Visitor::quorum), Quorum::Lacking);
-    let warrant = signed(Warrant { id: 1, ..visitor.warrant()? }, ORGANISER);
+    let warrant = signed(Warrant { id: 1, ..visitor.warrant(is_forced)? }, ORGANISER);
     visitor.deliver_warrant(warrant.clone());
     until(&mut swarm, seat, &mut visitor, |visitor| visitor.is_warrant_in_effect().then_some(()));
     let saves = |swarm: &Swarm| stay.iter().all(|&index| swarm.peer(index).anchors().saved() > saved);
@@ -78,9 +78,19 @@ fn recover(peers: usize, left: usize, restarts: bool) -> Result<BTreeSet<usize>,
 }
 
 #[test]
-fn a_warrant_takes_the_fewest_voters_who_meet_every_quorum_though_only_two_of_them_can_be_dialled() {
+fn a_forced_warrant_takes_the_fewest_voters_who_meet_every_quorum_though_only_two_of_them_can_be_dialled() {
     for (peers, left, restarts) in [(12, 5, false), (12, 5, true), (32, 13, true)] {
-        assert_eq!(recover(peers, left, restarts), Ok((0..left).collect()), "{left} of {peers}, restarts: {restarts}");
+        assert_eq!(
+            recover(peers, left, restarts, true),
+            Ok((0..left).collect()),
+            "{left} of {peers}, restarts: {restarts}"
+        );
     }
-    assert!(matches!(recover(12, 4, true), Err(NoWarrant::TooFew(away)) if away.len() == 8));
+    assert!(matches!(recover(12, 4, true, true), Err(NoWarrant::TooFew(away)) if away.len() == 8));
+}
+
+#[test]
+fn without_force_a_warrant_leaves_out_too_few_voters_to_confirm_a_round() {
+    assert_eq!(recover(12, 7, true, false), Ok((0..7).collect()));
+    assert!(matches!(recover(12, 6, true, false), Err(NoWarrant::ManyAway(away)) if away.len() == 6));
 }

@@ -320,28 +320,33 @@ fn storms_with_a_warrant_that_is_drafted_early_and_given_late_keep_one_history()
     assert!(warranted > 0);
 }
 
-/// Five voters of twelve can be given a warrant, and six can confirm a round, so the two sets need not meet.
+/// The first shift gets a warrant if `recover` would sign one without `--force`. Then it is off, and the others are back.
 #[test]
-#[should_panic(expected = "known issue WRONG 49")]
 fn a_first_answer_has_what_was_saved_under_a_warrant_that_everybody_in_reach_has_missed() {
-    let mut swarm = settled(0, 12);
-    assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().voters().list().len() == 12, |_, _| {}));
-    let mut peers = Vec::from_iter(0..12);
-    // Each shift has a holder.
-    peers.sort_by_key(|&index| std::cmp::Reverse(swarm.disk(index).updates.len()));
-    peers.rotate_left(2);
-    let (five, seven) = peers.split_at(5);
-    strand(&mut swarm, five);
-    let warrant = warrant(&swarm, five, five);
-    give(&mut swarm, five[0], &warrant);
-    assert!(save(&mut swarm, five));
-    let checkpoint = saved(&swarm).pop().expect("they have saved").clone();
+    for (size, is_recovered) in [(5, false), (6, false), (7, true)] {
+        let mut swarm = settled(0, 12);
+        assert!(swarm.run(RECOVERY, |swarm| swarm.peer(0).anchors().voters().list().len() == 12, |_, _| {}));
+        let mut peers = Vec::from_iter(0..12);
+        // Each shift has a holder.
+        peers.sort_by_key(|&index| std::cmp::Reverse(swarm.disk(index).updates.len()));
+        peers.rotate_left(2);
+        let (first, second) = peers.split_at(size);
+        strand(&mut swarm, first);
+        let warrant = warrant(&swarm, first, first);
+        assert_ne!(swarm.peer(first[0]).anchors().could_others_confirm(&warrant.signers), is_recovered);
+        if is_recovered {
+            give(&mut swarm, first[0], &warrant);
+            assert!(save(&mut swarm, first));
+        }
+        let checkpoint = saved(&swarm).pop().expect("something is saved").clone();
 
-    cut_off(&mut swarm, five);
-    seven.iter().for_each(|&index| swarm.reboot(index));
-    wait(&mut swarm, 4 * STALE);
-    let mut answering = seven.iter().map(|&index| swarm.peer(index).snapshot()).filter(|it| !it.is_held_back);
-    let has_it = answering.all(|it| descends(&swarm, &it.tip, &checkpoint));
-    assert_all_rejoin(&mut swarm);
-    assert!(has_it, "known issue WRONG 49: a first answer lacks the saved checkpoint");
+        cut_off(&mut swarm, first);
+        second.iter().for_each(|&index| swarm.reboot(index));
+        wait(&mut swarm, 4 * STALE);
+        let snapshots = second.iter().map(|&index| swarm.peer(index).snapshot());
+        let answering = Vec::from_iter(snapshots.filter(|it| !it.is_held_back));
+        assert!(answering.iter().all(|it| descends(&swarm, &it.tip, &checkpoint)), "after a shift of {size}");
+        assert_eq!(answering.is_empty(), is_recovered, "after a shift of {size}");
+        assert_all_rejoin(&mut swarm);
+    }
 }

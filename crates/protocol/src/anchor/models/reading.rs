@@ -1,7 +1,7 @@
 //! Voters never confirm a round that lacks a saved checkpoint.
 //!
 //! The next anchor either saves a checkpoint, or hands over to voters who then do. Its votes are cast in any order, and
-//! anybody may miss the anchor. Voters restart, lose their vote files, and one goes back to a snapshot. At any time a peer
+//! anybody may miss the anchor. Voters lose their vote files, and one goes back to a snapshot. At any time a peer
 //! may start beside any of them, on a branch that lacks the checkpoint. What they say and how it is judged is the real code.
 
 use std::collections::BTreeMap;
@@ -32,7 +32,6 @@ struct Machine {
     knows: Knows,
     has_precommitted: bool,
     has_signed_as_successor: bool,
-    has_restarted: bool,
     has_lost_file: bool,
 }
 
@@ -47,7 +46,6 @@ enum Step {
     Precommit,
     LearnAnchor,
     SignAsSuccessor,
-    Restart,
     Revert,
     LoseFile,
 }
@@ -59,7 +57,8 @@ enum Rules {
     IgnoresNextVoters,
     IgnoresNewerAnchors,
     IgnoresTheSteward,
-    TrustsRestartedVoters,
+    HasNobodyToSpare,
+    WarrantsAnyBlockingSet,
     CountsLostFiles,
 }
 
@@ -71,6 +70,8 @@ struct Reading {
     successors: Option<Vec<usize>>,
     /// Whether the first voter is the steward.
     has_steward: bool,
+    /// Whether the organiser signs warrants.
+    recovers: bool,
     max_old_disks: usize,
     log: AnchorLog,
     lock: Lock,
@@ -99,6 +100,7 @@ impl Reading {
             size,
             successors: successors.map(Vec::from),
             has_steward,
+            recovers: false,
             max_old_disks: 1,
             log,
             lock,
@@ -115,7 +117,11 @@ impl Reading {
     }
 
     fn is_decided(&self, state: &State) -> bool {
-        self.can_decide(&Vec::from_iter(0..self.size), |index| state.machines[index].has_precommitted)
+        let has_signed = |index: usize| state.machines[index].has_precommitted;
+        let signers = Vec::from_iter((0..self.size).filter(|&index| has_signed(index)).map(|index| voter(index).peer));
+        let may_have_warrant = self.log.is_blocking(|peer| signers.contains(peer))
+            && (self.rules == Rules::WarrantsAnyBlockingSet || !self.log.could_others_confirm(&signers));
+        self.can_decide(&Vec::from_iter(0..self.size), has_signed) || self.recovers && may_have_warrant
     }
 
     fn is_saved(&self, state: &State) -> bool {
@@ -125,8 +131,7 @@ impl Reading {
 
     fn says(&self, machine: &Machine) -> Option<Knowledge> {
         let lock = Some(&self.lock).filter(|_| machine.knows == Knows::Lock && self.rules != Rules::IgnoresLocks);
-        let is_current = !machine.has_restarted || self.rules == Rules::TrustsRestartedVoters;
-        let mut knowledge = Knowledge::of(&self.log, lock, &self.stale_head, is_current)?;
+        let mut knowledge = Knowledge::of(&self.log, lock, &self.stale_head)?;
         if machine.knows == Knows::Anchor && self.rules != Rules::IgnoresNewerAnchors {
             knowledge.newest = self.lock.body.id;
         }
@@ -140,7 +145,13 @@ impl Reading {
         (0..1 << self.size).any(|set: usize| {
             let heard = said.iter().enumerate().filter(|(index, _)| set >> index & 1 == 1);
             let known = heard.filter_map(|(index, it)| Some((voter(index).peer, it.as_ref()?)));
-            would_know(&self.log, &BTreeMap::from_iter(known))
+            let known = BTreeMap::from_iter(known);
+            match self.rules {
+                Rules::HasNobodyToSpare => {
+                    self.log.is_blocking(|peer| known.get(peer).is_some_and(|it| it.newest == self.log.id()))
+                }
+                _ => would_know(&self.log, &known),
+            }
         })
     }
 }
@@ -160,7 +171,6 @@ impl Model for Reading {
                 (Step::Precommit, machine.knows == Knows::Nothing),
                 (Step::LearnAnchor, self.is_decided(state)),
                 (Step::SignAsSuccessor, machine.knows == Knows::Anchor && is_successor),
-                (Step::Restart, true),
                 (Step::Revert, state.old_disks < self.max_old_disks),
                 (Step::LoseFile, state.machines.iter().all(|it| !it.has_lost_file)),
             ];
@@ -175,9 +185,8 @@ impl Model for Reading {
             Step::Precommit => (machine.knows, machine.has_precommitted) = (Knows::Lock, true),
             Step::LearnAnchor => machine.knows = Knows::Anchor,
             Step::SignAsSuccessor => machine.has_signed_as_successor = true,
-            Step::Restart => machine.has_restarted = true,
             Step::Revert | Step::LoseFile => {
-                (machine.knows, machine.has_restarted) = (Knows::Nothing, true);
+                machine.knows = Knows::Nothing;
                 machine.has_lost_file = step == Step::LoseFile;
                 state.old_disks += usize::from(step == Step::Revert);
             }
@@ -190,7 +199,9 @@ impl Model for Reading {
             Property::always(NEVER_STALE, |model: &Self, state| !(model.is_saved(state) && model.is_confirmed(state))),
             Property::sometimes("a checkpoint is saved", Self::is_saved),
             Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
-                state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
+                // Two voters, or three with a steward, must all confirm.
+                model.size <= 2 + usize::from(model.has_steward)
+                    || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
             }),
         ]
     }
@@ -223,7 +234,23 @@ fn confirmations_must_meet_the_quorums_of_the_next_voters_and_of_the_steward() {
 #[test]
 fn confirmations_must_not_rest_on_a_lost_vote_file_or_on_one_restarted_voter() {
     refute(Reading::new(Rules::CountsLostFiles, 4, None, false), NEVER_STALE);
-    refute(Reading::new(Rules::TrustsRestartedVoters, 4, None, false), NEVER_STALE);
+    refute(Reading::new(Rules::HasNobodyToSpare, 4, None, false), NEVER_STALE);
+}
+
+#[test]
+fn confirmations_meet_every_warrant_that_recover_signs_without_force() {
+    let recovered = |rules, size, has_steward| Reading {
+        recovers: true,
+        max_old_disks: 0,
+        ..Reading::new(rules, size, None, has_steward)
+    };
+    for has_steward in [false, true] {
+        for size in 2..=5 {
+            explore(recovered(Rules::Real, size, has_steward));
+        }
+    }
+    refute(recovered(Rules::WarrantsAnyBlockingSet, 5, false), NEVER_STALE);
+    refute(recovered(Rules::HasNobodyToSpare, 4, false), NEVER_STALE);
 }
 
 #[test]

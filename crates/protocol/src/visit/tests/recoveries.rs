@@ -6,7 +6,7 @@ use super::*;
 fn warrant(peers: Vec<Script>) -> Result<Warrant, NoWarrant> {
     let mut scene = Scene::new(peers);
     scene.until(|visitor| visitor.quorum());
-    scene.visitor.warrant()
+    scene.visitor.warrant(true)
 }
 
 /// The three voters are away, or cannot be dialled.
@@ -50,7 +50,7 @@ fn there_is_none_if_the_best_state_lacks_over_a_hundred_backed_updates() {
 fn a_warrant_is_not_in_effect_if_its_signers_finish_a_handover_to_voters_who_are_away() {
     let mut scene = Scene::new(vec![honest(2, &[1]); 2]);
     scene.until(|visitor| visitor.quorum());
-    let warrant = scene.visitor.warrant().unwrap();
+    let warrant = scene.visitor.warrant(false).unwrap();
     scene.visitor.deliver_warrant(warrant);
     scene.pass(2);
     assert!(!scene.visitor.has_warrant_lapsed());
@@ -60,7 +60,7 @@ fn a_warrant_is_not_in_effect_if_its_signers_finish_a_handover_to_voters_who_are
     scene.peers.iter_mut().for_each(|peer| peer.anchors.push(locked.clone()));
     scene.pass(2);
     assert!(scene.visitor.has_warrant_lapsed() && !scene.visitor.is_warrant_in_effect());
-    assert_eq!(scene.visitor.warrant().unwrap().handover, locked.body.hash());
+    assert_eq!(scene.visitor.warrant(true).unwrap().handover, locked.body.hash());
 }
 
 /// An order of this era. With no list it is one of those that older folders hold.

@@ -2,7 +2,6 @@
 //!
 //! All of this goes by the peers' word. A warrant that rests on a false word has no effect, and gives nothing up.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Visitor;
@@ -47,6 +46,9 @@ pub enum Quorum {
 pub enum NoWarrant {
     /// These voters are away or have lost their vote files, and could have made anchors without the others.
     TooFew(Vec<Voter>),
+    /// These voters are away or have lost their vote files. If they came back alone they could confirm each other, and
+    /// train without what is saved under the warrant.
+    ManyAway(Vec<Voter>),
     /// The peers in reach have two logs.
     TwoLogs,
     /// No peer in reach has a state on which the voters would vote.
@@ -60,15 +62,19 @@ pub fn warrant_for(
     log: &AnchorLog,
     present: &[Voter],
     mut states: impl Iterator<Item = (Tier, Rank)>,
+    is_forced: bool,
 ) -> Result<Warrant, NoWarrant> {
     let has_file = |voter: &Voter| present.iter().any(|it| (it.peer, it.file) == (voter.peer, voter.file));
     let (signers, away): (Vec<Voter>, Vec<Voter>) = log.voters().list().iter().copied().partition(has_file);
-    let signers = BTreeSet::from_iter(signers.iter().map(|voter| voter.peer));
+    let signers = Vec::from_iter(signers.iter().map(|voter| voter.peer));
     if !log.is_blocking(|peer| signers.contains(peer)) {
         return Err(NoWarrant::TooFew(away));
     }
     if !states.any(|state| is_usable(log, state)) {
         return Err(NoWarrant::NoState);
+    }
+    if !is_forced && log.could_others_confirm(&signers) {
+        return Err(NoWarrant::ManyAway(away));
     }
     Ok(log.draft_warrant(Warrant::BY_STEWARD, signers, successors(log, present)))
 }
@@ -124,14 +130,14 @@ impl Visitor {
     /// See [`warrant_for`]. Ask once [`quorum`](Self::quorum) or [`handover`](Self::handover) has an answer.
     ///
     /// A peer that is still reading its disk is taken to have the floor, so that nothing is given up for want of patience.
-    pub fn warrant(&self) -> Result<Warrant, NoWarrant> {
+    pub fn warrant(&self, is_forced: bool) -> Result<Warrant, NoWarrant> {
         let (survey, newest) = (&self.survey, self.survey.anchors.newest());
         if survey.has_conflict {
             return Err(NoWarrant::TwoLogs);
         }
         let is_reading = survey.holdings().any(|(_, holdings)| holdings.is_reading);
         let unread = is_reading.then_some((Tier::HasHead, newest.head));
-        warrant_for(&survey.anchors, &survey.present(), self.states().chain(unread))
+        warrant_for(&survey.anchors, &survey.present(), self.states().chain(unread), is_forced)
     }
 
     /// Begins to hand a signed warrant to every peer in reach.
