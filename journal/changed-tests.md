@@ -526,5 +526,5 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | As strict, though the seeds were raised to get a pass. It should spoil a receipt on purpose |
 | `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | As strict |
 | `mornings` in `nights.rs` and `a_forced_warrant_takes_the_fewest_voters_…` force the warrant where those away could confirm a round. So do the visitor's unit tests. In `unanchored.rs` the newcomer beside one voter of three waits ("Let no warrant leave out enough voters to confirm") | Together they demanded [WRONG 49](bugs/wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | **Weaker on going on.** The same faults and seeds, and nothing saved may be given up. New tests hold the unforced numbers | |
-| The model in `reading.rs` has no restart, and `TrustsRestartedVoters` is `HasNobodyToSpare` (the same commit) | The rule no longer asks whether a voter has restarted | The same property, with warrants added. Two voters, or three with a steward, need not be able to confirm beside a lock | |
+| The model in `reading.rs` has no restart, and `TrustsRestartedVoters` is `HasNobodyToSpare` (the same commit) | The rule no longer asks whether a voter has restarted | The same property, with warrants added. Two voters, or a few with a steward, need not be able to confirm beside a lock | |
 | `test_three_peers_train_a_batchnorm_network_…` compares the first layer's means in units of each column's spread | It failed on a mean of 0.85 that was 0.00015 off, of values near 10,000, which `float32` holds to 0.001 | The same tolerances: tighter for the four small columns, and looser for the four large | |

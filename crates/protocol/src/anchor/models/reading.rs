@@ -199,8 +199,9 @@ impl Model for Reading {
             Property::always(NEVER_STALE, |model: &Self, state| !(model.is_saved(state) && model.is_confirmed(state))),
             Property::sometimes("a checkpoint is saved", Self::is_saved),
             Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
-                // Two voters, or three with a steward, must all confirm.
-                model.size <= 2 + usize::from(model.has_steward)
+                // Two voters must both confirm. So must a few with a steward, who go on by its warrant instead.
+                model.size == 2
+                    || model.has_steward
                     || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
             }),
         ]
