@@ -346,12 +346,27 @@ The aim was to halve the tenth that needed `recover`, and it is missed. Most of 
 
 - **190000121, 190000912 and 190007276 end at the limit `Forked`,** and so does 1204 with all five kinds of disk fault. The third is not traced. In the others a voter is back on a snapshot, and becomes the only signer of a warrant. It
   then makes an anchor whose number it had already used. That is beyond what a warrant bears. Nothing had been saved, and no peer had the other log. The lab's organiser acts only once, so it gives no order.
-- **190009736 breaks promise 1.** A peer whose disk was replaced tells epoch 23 after 24, though a peer at 24 has been in reach for 9 s. Not traced. It looks like the race
-  that `nor_if_it_starts_together_with_a_peer_that_has_its_mark` passes only by its timing.
-- **190011860 fails the check on anchors' heads.** After a rollback the head goes from a skip back to the floor, which has the same updates. The cause is not traced.
-- **190007585 breaks promise 4 by five minutes,** and does not say why. **190004305, 190008931 and 190011855** are late by 1 to 10 s. None is traced.
+- **190009736 broke promise 1.** A peer whose disk was replaced told epoch 23 after 24, though a peer at 24 had been in reach for 9 s. Mended: [marks in the roster](#marks-in-the-roster).
+- **190011860 failed the check on anchors' heads.** After a rollback a mustered round sealed a skip. A late member then offered that same round as lively. A fresh order vouches for
+  any lively round on its head, and not for a mustered round's seal, so the voters went back and anchored the floor. No user got a wrong answer: nothing beyond the floor had been called backed,
+  and the marks kept every epoch from falling. Mended all the same: a mustered round whose seal a peer has is not lively, unless the newest anchor names it.
+- **190007585 broke promise 4 by five minutes,** and did not say why. The steward had signed a warrant, and restarted with the other signer behind a cut. It rightly does not vote under its warrant
+  until it has had a quorum, but both counted that warrant when they worked out what they lacked. They now say that they wait for a quorum. The wait is as long as before.
+- **190004305, 190008931 and 190011855** are late by 1 to 10 s. None is traced.
 - **10000136** said that it waited for a seat, while the voters waited their minute for a newer state. A guest now gives the voters' reason.
 - **1276, with all five kinds of disk fault,** waits 100 s for a seat after a hung disk. Not traced.
+
+### Marks in the roster
+
+A mark went from a check-in to a tally, a brief and a notice, and the last two wait for a heartbeat. The anchor that clears a first answer takes another path, and could overtake it.
+In seed 190009736 the mark was on the other peer's card, but a first answer did not go by the roster's cards. And a card hid a mark that was from a branch that had lost, so that nobody would wait for those epochs.
+
+Now a card always has the mark, with a flag for a branch that has lost, and a peer hears every card as it enters a round. An anchor names a round, and its id fixes the roster, so no timing is left in that.
+The flag is the mark's top bit, so stored cards keep their bytes, and an older build ignores such a mark as too high.
+
+Considered and not built: sending a higher mark on at once only narrows the race, and a wait before each first answer costs every start some seconds.
+
+What is left: the mark of a guest, or of a running peer whose cut has only just healed, is on no card. It still takes a few heartbeats, as [WRONG 6](bugs/wrong-06-answers-before-catching-up.md#what-is-left) says.
 
 ## Wrong guesses
 

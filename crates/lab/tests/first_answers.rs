@@ -198,6 +198,24 @@ fn nor_if_it_starts_together_with_a_peer_that_has_its_mark() {
     }
 }
 
+/// Neither can be dialled, so the two never meet. Their first round is anchored before its hosts have passed on any mark.
+#[test]
+fn nor_if_that_mark_reaches_it_only_in_the_roster_after_a_blackout() {
+    let fast = |name| class(name, 1, 0).replace("samples_per_s = 6", "samples_per_s = 40");
+    let hidden = |name| fast(name).replace(" }", ", reachable = false }");
+    let events = "{ at_s = 30, do = 'partition', class = 'slow', share = 1.0, for_s = 45 },
+                  { at_s = 70, do = 'kill', class = 'slow', share = 1.0, for_s = 10 },
+                  { at_s = 70, do = 'wipe', class = 'server', for_s = 10 },
+                  { at_s = 70, do = 'wipe', class = 'wiped', for_s = 10 },
+                  { at_s = 70, do = 'kill', class = 'witness', for_s = 10 }";
+    let classes = [class("slow", 7, 0), fast("server"), hidden("witness"), hidden("wiped")];
+    for played in plays(RUN, &classes, events, 110).take(3) {
+        let (before, after) = told_around(&played, "wiped", 70.0);
+        assert!(told_around(&played, "slow", 70.0).0 < before, "it was ahead");
+        assert!(after >= before, "epoch {after} after {before}");
+    }
+}
+
 #[test]
 fn an_empty_disk_whose_unbacked_branch_nobody_remembers_tells_no_lower_epoch_than_a_quorum_has_anchored() {
     let events =

@@ -47,6 +47,16 @@ fn the_same_holds_for_storms_in_which_peers_once_lost_each_other() {
 }
 
 #[test]
+fn after_a_rollback_no_voter_goes_back_to_a_round_whose_seal_it_has() {
+    weather(190_011_860..190_011_861, false);
+}
+
+#[test]
+fn a_restarted_steward_and_the_other_signer_of_its_warrant_say_that_they_wait_for_a_quorum() {
+    weather(190_007_585..190_007_586, false);
+}
+
+#[test]
 fn a_straggler_that_is_held_up_by_long_round_trips_and_not_by_its_link_is_waited_for() {
     weather(10_003_022..10_003_023, true);
 }

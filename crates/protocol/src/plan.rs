@@ -68,9 +68,14 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// The name of a round.
+    pub(crate) fn id_of(parent: Hash, term: u32, roster: &Roster) -> RoundId {
+        RoundId(Hash::of_value("round", &(parent, term, (term > 0).then_some(roster))))
+    }
+
     /// The plan of a well-formed roster.
     pub fn new(parent: Hash, term: u32, roster: Roster) -> Self {
-        let id = RoundId(Hash::of_value("round", &(parent, term, (term > 0).then_some(&roster))));
+        let id = Self::id_of(parent, term, &roster);
         let everyone: Vec<Seat> = (0..roster.0.len() as u32).map(Seat).collect();
         let mut members = Vec::<Vec<Seat>>::new();
         for (member, &seat) in roster.0.iter().zip(&everyone) {

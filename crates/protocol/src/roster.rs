@@ -42,11 +42,35 @@ pub struct Card {
 
 /// See [`Card::started`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedStarted", into = "PackedStarted")]
 pub struct Started {
-    /// Its high-water mark, or 0 if that is from a branch that has lost: nobody should wait for those epochs.
+    /// Its high-water mark. No peer that has seen this card gives a lower first answer.
     pub mark: Epoch,
+    /// Whether the mark is from a branch that has lost, so that nobody should wait for those epochs.
+    pub is_off_branch: bool,
     /// Its vote file, unless it cannot write that. [`FileId::UNREAD`] while the reading of its state hangs.
     pub file: Option<FileId>,
+}
+
+/// [`Started`] as it is encoded. The flag is the top bit of the mark, so cards in stored seals keep their bytes.
+#[derive(Serialize, Deserialize)]
+struct PackedStarted {
+    mark: u64,
+    file: Option<FileId>,
+}
+
+const OFF_BRANCH: u64 = 1 << 63;
+
+impl From<Started> for PackedStarted {
+    fn from(Started { mark, is_off_branch, file }: Started) -> Self {
+        Self { mark: mark.0.min(OFF_BRANCH - 1) | if is_off_branch { OFF_BRANCH } else { 0 }, file }
+    }
+}
+
+impl From<PackedStarted> for Started {
+    fn from(PackedStarted { mark, file }: PackedStarted) -> Self {
+        Self { mark: Epoch(mark & !OFF_BRANCH), is_off_branch: mark & OFF_BRANCH != 0, file }
+    }
 }
 
 impl Card {

@@ -279,9 +279,9 @@ impl Peer {
 
     fn card(&self) -> Card {
         let cx = &self.cx;
-        let mark = Some(self.replica.mark.epoch()).filter(|&mark| !self.checkpoints.reached_off_branch(cx, mark));
+        let mark = self.replica.mark.epoch();
         let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
-        let started = Started { mark: mark.unwrap_or_default(), file };
+        let started = Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark), file };
         Card {
             contact: cx.me,
             uplink: self.uplink.promised(cx),

@@ -102,6 +102,7 @@ impl Peer {
             self.lobby.inherit(&papers.addresses);
         }
         let lively = papers.round.as_ref().is_some_and(|(_, age)| age.get() < LIVELY_FOR);
+        let lively = lively && !self.has_seen_round_end(&papers);
         let moved = match self.learn(papers.seals, papers.tip, lively) {
             Ok(moved) => moved,
             Err(error) => return self.cx.refuse(Some(from), error),
@@ -137,6 +138,14 @@ impl Peer {
             self.tick(self.cx.now);
             self.exchange.suggest(&self.cx, from.into());
         }
+    }
+
+    /// Whether this peer has the seal of the mustered round that `papers` name. Its last members still call such a round
+    /// lively, but that is no reason to go back to it, unless a quorum is there.
+    fn has_seen_round_end(&self, papers: &Papers) -> bool {
+        let Some((Convened::Mustered { term, roster, .. }, _)) = &papers.round else { return false };
+        let Some([next, ..]) = self.replica.chain.after(papers.tip) else { return false };
+        next.round != self.cx.anchors.newest().round && next.round == Plan::id_of(papers.tip, *term, roster)
     }
 
     /// Checks seals and follows them, if they end in a better tip, on which there may be a `lively` round. True if they do.
@@ -191,6 +200,7 @@ impl Peer {
             }
             (self.desk.anchor_on_entry, self.desk.shunned) = (self.cx.anchors.id(), None);
             self.lobby.share(&mut self.cx, &plan);
+            self.hearsay.hear_roster(self.cx.anchors.newest(), &plan);
             self.anchoring.rounds.enter(&self.cx, tip.clone(), plan.clone());
             let mut round =
                 Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);

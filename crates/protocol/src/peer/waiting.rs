@@ -92,6 +92,13 @@ impl Hearsay {
         }
     }
 
+    /// Hears the marks on a roster's cards. The round's hosts pass those on too, but its anchor can overtake them.
+    pub fn hear_roster(&mut self, anchor: &AnchorBody, plan: &Plan) {
+        if !self.is_closed {
+            plan.elders().filter_map(|card| card.started).for_each(|started| self.hear(anchor, started.mark));
+        }
+    }
+
     /// An order can lower what is believed.
     pub fn epoch(&self, anchor: &AnchorBody) -> Epoch {
         self.epoch.min(anchor.epoch_limit())
@@ -287,6 +294,10 @@ impl Peer {
             (of, lack(&cx.anchors, &round.plan, &round.parent, met.is_some()))
         };
         let (_, lack) = self.clearance.lack.get_or_insert_with(work_out);
+        if lack.is_none() && !cx.anchors.warrants().is_empty() {
+            let will_do = cx.anchors.suffice_after_start(|voter| has_forgotten(&round.plan, voter));
+            return (!will_do && !round.is_running(cx)).then(|| wait_for_quorum(&cx.anchors, &round.plan));
+        }
         let Some(Wait::Backed { .. } | Wait::NewerState { .. } | Wait::Voters { .. }) = lack else { return *lack };
         let waited = cx.since(*self.clearance.quorate_since.get_or_insert(cx.now));
         // The voters have not confirmed the round, for a lock perhaps. So it takes a quorum after all.
@@ -391,10 +402,13 @@ fn has_forgotten_since_start(plan: &Plan, voter: &Voter) -> Option<bool> {
 
 /// The wait for a quorum, unless the voters in a roster who have just started can make an anchor.
 fn lacks_quorum(log: &AnchorLog, plan: &Plan) -> Option<Wait> {
+    (!log.suffice(|voter| has_forgotten_since_start(plan, voter))).then(|| wait_for_quorum(log, plan))
+}
+
+fn wait_for_quorum(log: &AnchorLog, plan: &Plan) -> Wait {
     let (voters, forgot) = (log.voters(), |voter: &Voter| has_forgotten_since_start(plan, voter));
     let present = voters.list().iter().filter(|voter| forgot(voter) == Some(false)).count() as u32;
-    let wait = Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 };
-    (!log.suffice(forgot)).then_some(wait)
+    Wait::Quorum { present, needed: voters.quorum() as u32, voters: voters.list().len() as u32 }
 }
 
 /// What a round on `head` lacks in order to begin, if all its members have just started. It need not wait for those who
@@ -410,7 +424,7 @@ fn lack(log: &AnchorLog, plan: &Plan, head: &Seal, has_met: bool) -> Option<Wait
     if log.awaits_backed(plan, head) {
         return Some(Wait::Backed { epoch: anchor.lasting.epoch });
     }
-    let marks = plan.elders().filter_map(|card| card.started).map(|started| started.mark);
+    let marks = plan.elders().filter_map(|card| card.started).filter(|it| !it.is_off_branch).map(|it| it.mark);
     let mark = marks.filter(|&mark| mark <= anchor.epoch_limit()).max().unwrap_or(Epoch(0));
     let lacks_head = anchor.tier(head) < Tier::HasHead;
     let was_further = mark > head.epoch || lacks_head;

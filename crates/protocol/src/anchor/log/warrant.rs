@@ -147,6 +147,12 @@ impl AnchorLog {
             || self.warrants.iter().any(|warrant| warrant.is_met(self.voters(), &forgot))
     }
 
+    /// The same for voters who have all just started. The steward does not then vote under its own warrants.
+    pub(crate) fn suffice_after_start(&self, forgot: impl Fn(&Voter) -> Option<bool>) -> bool {
+        let mut organisers = self.warrants.iter().filter(|warrant| warrant.id != Warrant::BY_STEWARD);
+        self.is_quorum(self.voters(), &forgot) || organisers.any(|warrant| warrant.is_met(self.voters(), &forgot))
+    }
+
     /// Whether a quorum, or every signer of a known warrant, is in a round's roster.
     pub(crate) fn have_quorum_in(&self, plan: &Plan) -> bool {
         self.suffice(|voter| voter.is_in(plan).then_some(false))
