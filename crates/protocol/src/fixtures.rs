@@ -7,9 +7,9 @@ use std::sync::{Arc, LazyLock};
 use stateright::{Checker, Model as Checkable};
 use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 
-use crate::context::Context;
-use crate::plan::Plan;
-use crate::receipt::Set;
+use crate::runtime::context::Context;
+use crate::types::plan::Plan;
+use crate::types::receipt::Set;
 use crate::*;
 
 pub const CHUNKS: u32 = 2;
@@ -41,9 +41,9 @@ pub fn peer(index: u32) -> PeerId {
     PeerId { incarnation: index.into(), key: PeerKey(Hash::of(&index.to_le_bytes()).0) }
 }
 
-pub fn card(index: u32, dialable: bool, uplink: u32) -> Card {
+pub fn info(index: u32, dialable: bool, uplink: u32) -> PeerInfo {
     let address = dialable.then(|| SocketAddr::from(([127, 0, 0, 1], index as u16)));
-    Card {
+    PeerInfo {
         contact: Contact { id: peer(index), address },
         uplink: BytesPerSecond(uplink),
         checkpoints: Vec::new(),
@@ -56,7 +56,7 @@ pub fn card(index: u32, dialable: bool, uplink: u32) -> Card {
 
 /// So many equal peers, all of whom can be dialled.
 pub fn roster(size: u32) -> Roster {
-    Roster::default().succeed((0..size).map(|index| card(index, true, 1000)), Epoch(0))
+    Roster::default().succeed((0..size).map(|index| info(index, true, 1000)), Epoch(0))
 }
 
 /// A state, a gradient or an update. Its chunks differ from each other, and add up as `value` does.

@@ -1,86 +1,59 @@
 //! The swarmstep protocol as state machines. Events and the time go in and actions come out; there is no socket,
 //! clock, thread or tensor byte here, so real peers and the simulator drive the same code.
 
-mod action;
-mod address_book;
-mod anchor;
-mod bitmap;
-mod bounded;
-mod branch;
-mod chain;
-mod charter;
-mod checkpoints;
-mod context;
-mod contribution;
-mod detour;
-mod drops;
-mod event;
-mod fingerprints;
+mod allreduce;
+mod client;
+mod commit;
+mod finality;
 #[cfg(test)]
 mod fixtures;
-mod gossip;
-mod hold_up;
-mod ids;
-mod keys;
-mod layout;
-mod lobby;
-mod mark;
-mod message;
-mod norms;
-mod note;
-mod payload;
+mod format;
+mod membership;
 mod peer;
-mod plan;
-mod progress;
-mod pulse;
-mod quota;
-mod receipt;
 mod replica;
-mod roster;
 mod round;
-mod rows;
-mod scope;
-mod seal;
-mod start;
-mod stutter;
+mod runtime;
+mod storage;
 #[cfg(test)]
 mod tests;
-mod time;
 mod training;
 mod transfer;
-mod turns;
-mod visit;
-mod weight;
+mod types;
+mod wire;
 
-pub use action::{Action, JobId, PileId, Work};
-pub use anchor::{
-    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, FileId, InvitationId, Nonce, Order,
-    PastFloor, Phase, Proof, Resignation, Tier, Trail, Vote, VoteFile, Voter, Voters, Warrant, WarrantError,
-};
-pub use branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
-pub use charter::{Charter, Clauses, Staleness};
-pub use contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
-pub use drops::{DropReason, Drops};
-pub use event::Event;
-pub use ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, RoundId, Samples, SealName};
-pub use keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};
-pub use message::{DecodeError, MAX_MESSAGE_BYTES, Message, Traffic};
-pub use note::{Activity, Failing, Hold, Note, Refusal, Stage, Wait};
-pub use payload::{Contents, Manifest, Payload};
-pub use peer::{Assurance, Peer, RoundSnapshot, Snapshot};
-pub use receipt::{ReceiptError, Voucher};
-pub use roster::{Card, Member, Roster, Started};
-pub use rows::{Rows, RowsError, Seating};
-pub use scope::Scope;
-pub use seal::{
-    Ancestry, Ballot, Body, Eras, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal,
-    UncheckedSeal, Update,
-};
-pub use start::{Start, StoredState};
-pub use time::Time;
-pub use transfer::Download;
-pub use visit::{
+pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
     Visitor, Wish, warrant_for,
 };
-pub use weight::{Amount, BadWeight, Weight};
+pub use crate::format::vote_file::VoteFile;
+pub use crate::peer::{Peer, RoundSnapshot, Snapshot};
+pub use crate::training::drops::{DropReason, Drops};
+pub use crate::training::rows::{Rows, RowsError, Seating};
+pub use crate::transfer::Download;
+pub use crate::types::address_scope::Scope;
+pub use crate::types::anchor::{
+    Anchor, AnchorBody, AnchorError, AnchorId, AnchorLog, Cast, Certificate, Nonce, Order, PastFloor, Phase, Proof,
+    Resignation, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
+};
+pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
+pub use crate::types::charter::{Charter, Clauses, Staleness};
+pub use crate::types::contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
+pub use crate::types::ids::{
+    BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, PeerKey, RoundId, Samples, SealName,
+};
+pub use crate::types::keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};
+pub use crate::types::payload::{Contents, Manifest, Payload};
+pub use crate::types::receipt::{ReceiptError, Voucher};
+pub use crate::types::roster::{Member, PeerInfo, Roster, Started};
+pub use crate::types::seal::{
+    Ancestry, Ballot, Body, Eras, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal,
+    UncheckedSeal, Update,
+};
+pub use crate::types::time::Time;
+pub use crate::types::weight::{Amount, BadWeight, Weight};
+pub use crate::wire::action::{AccumulatorId, Action, JobId, Work};
+pub use crate::wire::assurance::Assurance;
+pub use crate::wire::event::Event;
+pub use crate::wire::message::{DecodeError, MAX_MESSAGE_BYTES, Message, Traffic};
+pub use crate::wire::note::{Activity, Failing, Hold, Note, Refusal, Stage, Wait};
+pub use crate::wire::start::{Start, StoredState};

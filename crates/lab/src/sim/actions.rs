@@ -24,8 +24,8 @@ impl Shift<'_> {
                 let root = process.root_of(charter, state)?;
                 process.trainer.begin(process.work_time(now), epoch, first_sample, root)?;
             }
-            Action::Accumulate(pile) => process.trainer.accumulate(pile)?,
-            Action::Discard(pile) => process.trainer.discard(pile),
+            Action::Accumulate(accumulator) => process.trainer.accumulate(accumulator)?,
+            Action::Discard(accumulator) => process.trainer.discard(accumulator),
             Action::Run(job, work) => process.run(now, job, work, charter, self.commons.audit, &machine.disk)?,
             Action::Adopt { seal, state, .. } => self.commons.audit.taken(charter, seal.hash(), &state)?,
             // Only `swarmstep audit` reads the chain on a disk.

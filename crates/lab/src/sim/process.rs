@@ -150,8 +150,8 @@ impl Process {
         let if_slow = |added_s| if disk.slow { added_s } else { 0.0 };
         let is_trainers = matches!(work, Work::Gather { .. });
         let (output, takes) = match work {
-            Work::Gather { pile, contribution } => {
-                (Some(self.trainer.gather(charter, pile, &contribution)?), costs::gather(charter))
+            Work::Gather { accumulator, contribution } => {
+                (Some(self.trainer.gather(charter, accumulator, &contribution)?), costs::gather(charter))
             }
             Work::Sum { columns, divisor, stage, .. } => {
                 let format = charter.codec.format(stage);

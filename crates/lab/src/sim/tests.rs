@@ -1,6 +1,6 @@
 //! The audit against planted faults.
 
-use swarmstep_protocol::{Charter, Contribution, Epoch, Payload, PeerKey, PileId, Samples, Span};
+use swarmstep_protocol::{AccumulatorId, Charter, Contribution, Epoch, Payload, PeerKey, Samples, Span};
 use swarmstep_tensor::{Format, Hash};
 
 use super::symbol::{self, Lineage, Makeup};
@@ -96,8 +96,8 @@ fn a_contribution_that_retags_or_misnames_its_batch_is_caught() {
         let mut trainer = Trainer::new(4, 1.0, false);
         trainer.begin(Duration::ZERO, Epoch(epoch), first_sample, state)?;
         trainer.finish(Duration::from_secs(4));
-        trainer.accumulate(PileId(0))?;
-        trainer.gather(&charter(), PileId(0), &contribution(1)).map(drop)
+        trainer.accumulate(AccumulatorId(0))?;
+        trainer.gather(&charter(), AccumulatorId(0), &contribution(1)).map(drop)
     };
     assert_eq!(gather(1, 100, Hash::default()), Ok(()));
     for wrong in [gather(0, 100, Hash::default()), gather(1, 101, Hash::default()), gather(1, 100, Hash::of(b"old"))] {

@@ -1,9 +1,9 @@
-//! The simulated trainer: it takes its time over each batch, and remembers what really went into each pile.
+//! The simulated trainer: it takes its time over each batch, and remembers what really went into each accumulator.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Computed, Contribution, Epoch, Payload, PileId, Span};
+use swarmstep_protocol::{AccumulatorId, Charter, Computed, Contribution, Epoch, Payload, Span};
 
 use super::audit::Breach;
 use super::symbol::{self, Makeup};
@@ -25,7 +25,7 @@ pub struct Trainer {
     poisons_given: usize,
     batch: Option<Batch>,
     due: Option<Duration>,
-    piles: BTreeMap<PileId, Vec<Batch>>,
+    accumulators: BTreeMap<AccumulatorId, Vec<Batch>>,
 }
 
 impl Trainer {
@@ -37,7 +37,7 @@ impl Trainer {
             poisons_given: 0,
             batch: None,
             due: None,
-            piles: BTreeMap::new(),
+            accumulators: BTreeMap::new(),
         }
     }
 
@@ -72,24 +72,24 @@ impl Trainer {
         Some(Computed::consecutive(self.batch.as_ref()?.span.samples.start, self.batch_samples))
     }
 
-    pub fn accumulate(&mut self, pile: PileId) -> Result<(), Breach> {
+    pub fn accumulate(&mut self, accumulator: AccumulatorId) -> Result<(), Breach> {
         let batch = self.batch.take_if(|_| self.due.is_none()).ok_or(Breach::BatchOutOfTurn)?;
-        self.piles.entry(pile).or_default().push(batch);
+        self.accumulators.entry(accumulator).or_default().push(batch);
         Ok(())
     }
 
-    pub fn discard(&mut self, pile: PileId) {
-        self.piles.remove(&pile);
+    pub fn discard(&mut self, accumulator: AccumulatorId) {
+        self.accumulators.remove(&accumulator);
     }
 
-    /// A pile's chunks, if `contribution` tells the truth about it.
+    /// An accumulator's chunks, if `contribution` tells the truth about it.
     pub fn gather(
         &mut self,
         charter: &Charter,
-        pile: PileId,
+        accumulator: AccumulatorId,
         contribution: &Contribution,
     ) -> Result<Vec<Payload>, Breach> {
-        let batches = self.piles.remove(&pile).ok_or(Breach::MisdescribedPile)?;
+        let batches = self.accumulators.remove(&accumulator).ok_or(Breach::MisdescribedPile)?;
         let spans: Vec<Span> = batches.iter().map(|batch| batch.span.clone()).collect();
         let tagged = batches.iter().all(|batch| batch.epoch == contribution.epoch);
         if !tagged || symbol::joined(&spans) != symbol::joined(&contribution.spans) {

@@ -44,8 +44,8 @@ impl Driver {
                 let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
                 self.train(training::Task::Compute(batch, weak_pages(&state)));
             }
-            Action::Accumulate(pile) => self.train(training::Task::Accumulate(pile)),
-            Action::Discard(pile) => self.train(training::Task::Discard(pile)),
+            Action::Accumulate(accumulator) => self.train(training::Task::Accumulate(accumulator)),
+            Action::Discard(accumulator) => self.train(training::Task::Discard(accumulator)),
             Action::Run(job, work) => self.begin(job, work),
             Action::Adopt { seal, state, assurance } => {
                 let state = chunks(&state)?;
@@ -82,7 +82,9 @@ impl Driver {
 
     fn begin(&self, job: JobId, work: Work) {
         match work {
-            Work::Gather { pile, contribution } => self.train(training::Task::Gather(job, pile, contribution)),
+            Work::Gather { accumulator, contribution } => {
+                self.train(training::Task::Gather(job, accumulator, contribution))
+            }
             Work::Sum { indices, columns, divisor, stage } => {
                 let columns =
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();

@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use swarmstep_protocol::{Charter, Contribution, Event, JobId, Payload, PileId};
+use swarmstep_protocol::{AccumulatorId, Charter, Contribution, Event, JobId, Payload};
 use swarmstep_tensor::Chunk;
 
 use super::cores;
@@ -20,9 +20,9 @@ use crate::{Batch, Computed, Counters, Gradient, StopError, Trainer};
 pub(super) enum Task {
     /// The batch is given its state only when it is begun, lest it keep one from being stepped in place while it waits.
     Compute(Batch, Vec<WeakPage>),
-    Accumulate(PileId),
-    Discard(PileId),
-    Gather(JobId, PileId, Contribution),
+    Accumulate(AccumulatorId),
+    Discard(AccumulatorId),
+    Gather(JobId, AccumulatorId, Contribution),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +53,7 @@ pub(super) fn spawn<T: Trainer>(
         let _ = computed.send(gradient);
         reports.send(Ok(Event::Computed(batch)));
     })?;
-    let mut piles = HashMap::<PileId, T::Gradient>::new();
+    let mut piles = HashMap::<AccumulatorId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
         Task::Compute(batch, state) => {
             drop(latest.try_recv());

@@ -3,18 +3,18 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::hails::ASK_GAP;
-use super::waiting::has_forgotten;
+use super::startup::has_forgotten;
+use super::status_exchange::ASK_GAP;
 use super::{Life, Peer};
-use crate::anchor::{
-    ANCHOR_DELAY, Anchor, AnchorError, AnchorId, Confirmation, Confirmations, MAX_ANCHORS_SENT, Position, Warrant,
-    Witnesses,
-};
-use crate::ids::{Contact, PeerId, PeerKey};
-use crate::message::{AnchorMessage, News, Testimony};
-use crate::note::Note;
+use crate::finality::Position;
 use crate::round::Round;
-use crate::time::{Millis, ms};
+use crate::runtime::confirmations::Confirmations;
+use crate::runtime::witnesses::Witnesses;
+use crate::types::anchor::{ANCHOR_DELAY, Anchor, AnchorError, AnchorId, Confirmation, MAX_ANCHORS_SENT, Warrant};
+use crate::types::ids::{Contact, PeerId, PeerKey};
+use crate::types::time::{Millis, ms};
+use crate::wire::message::{AnchorMessage, News, Testimony};
+use crate::wire::note::Note;
 
 /// For this long after a peer's anchors were refused, it is asked for nothing and draws nobody.
 const REFUSED_FOR: Duration = ms(30_000);
@@ -24,7 +24,7 @@ impl Peer {
     pub(super) fn make_anchors(&mut self) {
         let (may_vote, works) = (self.is_ready() && !self.withholds_vote(), self.turnout().is_some());
         // A seat from before it last woke shows no more than none.
-        let is_unlisted = |round: &Round| round.seat.is_none_or(|seat| round.plan.card(seat).wakes != self.cx.wakes);
+        let is_unlisted = |round: &Round| round.seat.is_none_or(|seat| round.plan.info(seat).wakes != self.cx.wakes);
         let is_guest = |round: &&Round| is_unlisted(round) && works && round.has_worked();
         if let Some(round) = self.round.as_ref().filter(is_guest).filter(|_| !self.replica.has_announced()) {
             self.anchoring.challenge.advance(&mut self.cx, &round.plan, &round.parent);
@@ -60,8 +60,8 @@ impl Peer {
         let (Some(round), log) = (&self.round, &self.cx.anchors) else { return };
         let is_wanted = self.is_voter()
             && !log.suffice(|voter| has_forgotten(&round.plan, voter))
-            && log.is_blocking(|peer| round.plan.card_of(peer).is_some())
-            && round.plan.elders().any(|card| card.started.is_some());
+            && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
+            && round.plan.elders().any(|info| info.started.is_some());
         if is_wanted
             && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
@@ -140,7 +140,8 @@ impl Peer {
     pub(super) fn ask_witnesses(&mut self) {
         let own = self.testimony();
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan);
-        Witnesses::advance(&mut self.cx, plan, &self.replica, own);
+        let are_needed = self.replica.needs_witnesses(&self.cx);
+        Witnesses::advance(&mut self.cx, plan, own, are_needed, |seal, then| self.replica.has_held_since(seal, then));
     }
 
     /// Asks a peer for its anchors, if its newest is later than this one's.
@@ -274,7 +275,7 @@ impl Peer {
     }
 
     fn next_to_hear(&self, informer: PeerId) -> Vec<PeerId> {
-        let round = self.round.iter().flat_map(|round| round.followers().map(|it| it.id).chain(round.hosts()));
+        let round = self.round.iter().flat_map(|round| round.followers().map(|it| it.id).chain(round.leaders()));
         let contacts = self.anchoring.followers().filter(|_| informer == self.cx.me.id);
         let mut told = BTreeSet::from([informer, self.cx.me.id]);
         contacts.chain(round).filter(|&id| told.insert(id)).collect()

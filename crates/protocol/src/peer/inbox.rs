@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use super::Peer;
-use crate::detour::Detours;
-use crate::ids::{PeerId, RoundId};
-use crate::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, encoded_len};
-use crate::note::Refusal;
-use crate::payload::Payload;
-use crate::time::ms;
-use crate::visit::Host;
+use super::lender::Sources;
+use crate::runtime::detour::Detours;
+use crate::types::ids::{PeerId, RoundId};
+use crate::types::payload::Payload;
+use crate::types::time::ms;
+use crate::wire::message::{Label, Lag, Message, Notice, RoundMessage, Ticket, encoded_len};
+use crate::wire::note::Refusal;
 
 /// A message for another round waits this long for this peer to get there. Then one of the two is out of step.
 const STRAY_LIFE: Duration = ms(500);
@@ -80,8 +80,8 @@ impl Peer {
                 // One that cannot write its votes would hold up a warrant that named it.
                 let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
                 let reporters = self.anchoring.reporting_voters(cx);
-                let host = Host { replica, checkpoints, lobby, plan, voter, has_open_vote, reporters };
-                self.lender.on_visit(cx, &host, from, *visit);
+                let leader = Sources { replica, checkpoints, lobby, plan, voter, has_open_vote, reporters };
+                self.lender.on_visit(cx, &leader, from, *visit);
             }
             (Message::OfferCheckpoint(checkpoint), None) => {
                 self.checkpoints.on_offer(cx, self.replica.tip(), &mut self.exchange, from, checkpoint);
@@ -118,7 +118,7 @@ impl Peer {
         match self.round.as_mut().filter(|round| round.plan.id == id) {
             Some(round) => {
                 if let RoundMessage::Notice(notice) = &message
-                    && round.host() == from
+                    && round.leader() == from
                 {
                     for &newcomer in notice.newcomers.iter().take(Notice::MAX_NEWCOMERS) {
                         self.exchange.offer(&self.cx, newcomer);

@@ -1,50 +1,50 @@
 //! One peer: the front door of the protocol, which holds its state machines together.
 
 mod anchors;
-mod branches;
-mod gap;
-mod hails;
+mod backfill;
+mod broadcast;
+mod fork_choice;
 mod inbox;
-mod papers;
-mod relay;
+pub(crate) mod lender;
 mod snapshot;
-mod waiting;
+mod startup;
+mod status_exchange;
+mod sync;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-
 use swarmstep_tensor::Stage;
 
-use self::gap::Filling;
-use self::papers::Desk;
+use self::backfill::Filling;
+use self::lender::Lender;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
-pub use self::waiting::Assurance;
-use self::waiting::{Clearance, Hearsay};
-use crate::action::{Action, JobId};
-use crate::anchor::{Anchoring, FileId};
-use crate::checkpoints::Checkpoints;
-use crate::context::{Context, HEARTBEAT};
-use crate::detour::Detours;
-use crate::event::Event;
-use crate::ids::{Contact, Epoch, PeerId, PeerKey, RoundId};
-use crate::lobby::Lobby;
-use crate::mark::Mark;
-use crate::message::{Label, RoundMessage};
-use crate::note::{Activity, Note};
-use crate::payload::{Manifest, Payload};
-use crate::plan::Plan;
+use self::startup::{Clearance, Hearsay};
+use self::sync::Desk;
+use crate::finality::Anchoring;
+use crate::membership::lobby::Lobby;
 use crate::replica::Replica;
-use crate::roster::{Card, Started};
+use crate::replica::high_water_mark::Mark;
 use crate::round::{Outcome, Round, Status};
-use crate::seal::Seal;
-use crate::start::Start;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
+use crate::runtime::detour::Detours;
+use crate::storage::Checkpoints;
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
-use crate::visit::Lender;
+use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
+use crate::types::payload::{Manifest, Payload};
+use crate::types::plan::Plan;
+use crate::types::roster::{PeerInfo, Started};
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
+use crate::wire::action::{Action, JobId};
+use crate::wire::event::Event;
+use crate::wire::message::{Label, RoundMessage};
+use crate::wire::note::{Activity, Note};
+use crate::wire::start::Start;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
 const CUT_MARGIN: Duration = ms(150);
@@ -207,10 +207,10 @@ impl Peer {
             self.on_lost(peer);
         }
         // Only on its group's word, since a peer that is merely cut off from some looks the same to itself.
-        let relieved = self.round.as_ref().is_some_and(Round::is_relieved);
-        let mut clogged = if relieved { self.uplink.unclog(&self.cx) } else { Vec::new() };
-        // Its group's host would take a closed connection for its death, and leave it out of a roster made just then.
-        clogged.retain(|&peer| self.round.as_ref().is_none_or(|round| round.host() != peer));
+        let evicted = self.round.as_ref().is_some_and(Round::is_evicted);
+        let mut clogged = if evicted { self.uplink.unclog(&self.cx) } else { Vec::new() };
+        // Its group's leader would take a closed connection for its death, and leave it out of a roster made just then.
+        clogged.retain(|&peer| self.round.as_ref().is_none_or(|round| round.leader() != peer));
         for peer in clogged.into_iter().chain(self.uplink.overdue(&self.cx)) {
             self.cx.act(Action::Hangup(peer));
             self.on_lost(peer);
@@ -277,12 +277,12 @@ impl Peer {
         self.cx.wake_soon();
     }
 
-    fn card(&self) -> Card {
+    fn info(&self) -> PeerInfo {
         let cx = &self.cx;
         let mark = self.replica.mark.epoch();
         let file = if self.checkpoints.has_hung() { Some(FileId::UNREAD) } else { self.anchoring.working_file(cx) };
         let started = Started { mark, is_off_branch: self.checkpoints.reached_off_branch(cx, mark), file };
-        Card {
+        PeerInfo {
             contact: cx.me,
             uplink: self.uplink.promised(cx),
             checkpoints: self.checkpoints.listed(cx, self.replica.tip()),
@@ -302,8 +302,8 @@ impl Peer {
 
     /// Whether it takes a seat though the reading of its state hangs, since the others may have nobody else to call on.
     /// It neither votes nor answers until that has ended, and they count it as away.
-    fn hosts_unread(&self) -> bool {
-        let is_sole = |round: &Round| round.plan.dialable().all(|card| card.contact.id == self.cx.me.id);
+    fn leaders_unread(&self) -> bool {
+        let is_sole = |round: &Round| round.plan.dialable().all(|info| info.contact.id == self.cx.me.id);
         self.checkpoints.has_hung()
             && self.replica.is_held_back
             && self.cx.me.address.is_some()
@@ -313,7 +313,7 @@ impl Peer {
     /// Whether it takes a seat though its mark fails. Voters that have just started vote only once their roster has a
     /// quorum or a running member, and a full disk gets room only by an anchor.
     fn sits_to_vote(&self) -> bool {
-        let may_be_awaited = |round: &Round| round.plan.elders().any(|card| card.started.is_some());
+        let may_be_awaited = |round: &Round| round.plan.elders().any(|info| info.started.is_some());
         self.cx.anchors.age(self.cx.now).is_none()
             && self.is_voter()
             && self.anchoring.working_file(&self.cx).is_some()
@@ -337,7 +337,7 @@ impl Peer {
         self.train();
         match self.advance_round() {
             Some(Outcome::Sealed(seal)) => self.publish(seal),
-            Some(Outcome::Regroup(roster)) => self.convene(roster, true),
+            Some(Outcome::Regroup(roster)) => self.start_view(roster, true),
             None => {}
         }
         self.answer_strays();
@@ -391,8 +391,8 @@ impl Peer {
 
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
-        let (card, upload) = (self.card(), self.upload_time(self.round.as_ref()?));
-        let ready = self.is_ready() || self.replica.is_ready() && self.hosts_unread();
+        let (info, upload) = (self.info(), self.upload_time(self.round.as_ref()?));
+        let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);
         let ready = ready && (can_mark || self.sits_to_vote());
@@ -408,7 +408,7 @@ impl Peer {
         // The round skips for this as it would for a real mark.
         let mark = if must_fork { mark.max(round.parent.epoch.next()) } else { mark };
         let status = Status {
-            card,
+            info,
             ready,
             behind_for,
             has_missed_straggler,
@@ -509,6 +509,6 @@ fn pick_donor(cx: &mut Context, tip: &Seal, plan: &Plan) -> Option<Contact> {
     if let Some(seat) = decider.filter(|_| cx.rng.random_ratio(1, 4)) {
         return Some(plan.contact(seat));
     }
-    let mut draw = || plan.servers.choose(&mut cx.rng).map(|&seat| plan.card(seat));
-    [draw()?, draw()?].into_iter().max_by_key(|card| card.uplink).map(|card| card.contact)
+    let mut draw = || plan.servers.choose(&mut cx.rng).map(|&seat| plan.info(seat));
+    [draw()?, draw()?].into_iter().max_by_key(|info| info.uplink).map(|info| info.contact)
 }

@@ -3,16 +3,17 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::{Assurance, Life, Peer};
-use crate::anchor::{AnchorLog, Voter};
-use crate::branch::Rank;
-use crate::contribution::Unsound;
-use crate::drops::Drops;
-use crate::ids::{BytesPerSecond, Epoch, PeerKey};
-use crate::note::Activity;
-use crate::rows::Seating;
-use crate::seal::Seal;
+use super::{Life, Peer};
+use crate::training::drops::Drops;
+use crate::training::rows::Seating;
 use crate::transfer::Download;
+use crate::types::anchor::{AnchorLog, Voter};
+use crate::types::branch::Rank;
+use crate::types::contribution::Unsound;
+use crate::types::ids::{BytesPerSecond, Epoch, PeerKey};
+use crate::types::seal::Seal;
+use crate::wire::assurance::Assurance;
+use crate::wire::note::Activity;
 
 /// What [`Note`](crate::Note)s do not tell.
 #[derive(Clone, Debug)]

@@ -5,11 +5,11 @@ use std::time::Duration;
 use swarmstep_tensor::{Hash, Stage};
 
 use super::{ABANDON_AFTER, Held, Replica};
-use crate::context::Context;
-use crate::ids::Contact;
-use crate::seal::Seal;
-use crate::time::ms;
+use crate::runtime::context::Context;
 use crate::transfer::Exchange;
+use crate::types::ids::Contact;
+use crate::types::seal::Seal;
+use crate::types::time::ms;
 
 /// Past updates, and past states, are each kept for others up to this size.
 const KEPT_BYTES: u64 = 64_000_000;

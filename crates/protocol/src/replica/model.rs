@@ -1,6 +1,6 @@
 //! The branch rules, checked exhaustively on real replicas, chains, marks and seals.
 //!
-//! Any peer may close an epoch on its own state, in the inherited round or in one that it musters, so histories fork as
+//! Any peer may close an epoch on its own state, in the inherited round or in one that it changes view, so histories fork as
 //! they do in partitions. Peers meet in any order, restart with nothing on the disk but their mark, and skip. They follow
 //! the higher rank, and now and then yield to a lower one on another branch, as they do to a quorum's.
 
@@ -11,10 +11,11 @@ use stateright::{Model, Property};
 use swarmstep_tensor::Hash;
 
 use super::Replica;
-use crate::context::{Context, work_patience};
+use super::high_water_mark::Mark;
 use crate::fixtures::{CHARTER, chunks, closing, context, explore, peer, sealed, skipping};
-use crate::mark::Mark;
+use crate::runtime::context::Context;
 use crate::transfer::Exchange;
+use crate::types::timing::work_patience;
 use crate::*;
 
 #[derive(Clone)]
@@ -55,7 +56,7 @@ struct Budget {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Close { who: usize, mustered: bool },
+    Close { who: usize, new_view: bool },
     Restart { who: usize, write_lands: bool },
     Skip { who: usize },
     Hear { who: usize, from: usize },
@@ -102,10 +103,10 @@ impl State {
     }
 
     /// The term of the next round on `parent`. An inherited round seals once at most, as the seal's own model shows.
-    fn term(&self, parent: &Seal, mustered: bool) -> u32 {
+    fn term(&self, parent: &Seal, new_view: bool) -> u32 {
         let children = || self.seals.values().map(|(seal, _)| seal).filter(|seal| seal.parent == parent.hash());
         let spent = parent.epoch == Epoch(0) || children().any(|child| child.round == parent.plan().id);
-        if mustered || spent { children().count() as u32 + 1 } else { 0 }
+        if new_view || spent { children().count() as u32 + 1 } else { 0 }
     }
 
     fn publish(&mut self, who: usize, body: Body, state: Vec<Payload>) {
@@ -218,7 +219,7 @@ impl Model for Branches {
         let writers = (0..self.peers).filter(|&who| self.marks_hang && state.machines[who].writing.is_some());
         steps.extend(writers.map(|who| Step::Follow { who, mark_hangs: true }));
         for (who, either) in (0..self.peers).flat_map(|who| [(who, false), (who, true)]) {
-            steps.extend((state.left.closes > 0).then_some(Step::Close { who, mustered: either }));
+            steps.extend((state.left.closes > 0).then_some(Step::Close { who, new_view: either }));
             steps.extend((state.left.restarts > 0).then_some(Step::Restart { who, write_lands: either }));
         }
         for (who, to) in (0..self.peers).flat_map(|who| (0..self.peers).map(move |to| (who, to))) {
@@ -231,9 +232,9 @@ impl Model for Branches {
         let at_tip =
             |who: usize| Some(before.machines[who].held()).filter(|_| before.machines[who].replica.lag() == Some(0));
         match step {
-            Step::Close { who, mustered } => {
+            Step::Close { who, new_view } => {
                 let parent = at_tip(who).filter(|_| before.machines[who].replica.shown().is_some())?;
-                let (term, next) = (state.term(parent, mustered), chunks(before.seals.len() as f32));
+                let (term, next) = (state.term(parent, new_view), chunks(before.seals.len() as f32));
                 state.left.closes -= 1;
                 state.publish(who, closing(parent, term, &next), next);
             }

@@ -6,12 +6,12 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::{ABANDON_AFTER, Replica};
-use crate::anchor::Guard;
-use crate::branch::Rank;
-use crate::chain::Chain;
-use crate::context::Context;
-use crate::seal::Seal;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
+use crate::types::anchor::Guard;
+use crate::types::branch::Rank;
+use crate::types::chain::Chain;
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
 
 /// More seals than a voter can pass between the proposal of an anchor and its vote.
 const MAX_PASSED: usize = 512;

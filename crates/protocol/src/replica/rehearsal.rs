@@ -9,14 +9,14 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::{Replica, Step};
-use crate::action::{JobId, Work};
-use crate::context::Context;
-use crate::ids::RoundId;
-use crate::note::Refusal;
-use crate::payload::{Manifest, Payload};
-use crate::seal::Seal;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
 use crate::transfer::Exchange;
+use crate::types::ids::RoundId;
+use crate::types::payload::{Manifest, Payload};
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::wire::action::{JobId, Work};
+use crate::wire::note::Refusal;
 
 /// A machine whose two results differed tries again after this long.
 const RETRY_AFTER: Duration = ms(2000);

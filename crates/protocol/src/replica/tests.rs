@@ -1,11 +1,11 @@
 //! What one replica chooses to fetch, and what it gives up.
 
+use super::high_water_mark::Mark;
 use super::{ABANDON_AFTER, Replica};
-use crate::charter::Staleness;
-use crate::context::Context;
 use crate::fixtures::{CHARTER, chunks, closing, context, peer, sealed};
-use crate::mark::Mark;
+use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::charter::Staleness;
 use crate::{Epoch, Seal};
 
 /// A replica that holds the first state, and has nobody to fetch from.

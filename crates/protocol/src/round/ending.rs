@@ -1,14 +1,15 @@
-//! How a round ends at a decider: it votes, and if it hosts the swarm's key it acts on the [`verdict`].
+//! How a round ends at a decider: it votes, and if it leads the swarm's key it acts on the [`decision`].
 
 use swarmstep_tensor::Stage;
 
-use super::verdict::{self, Ending};
-use super::{Outcome, Round, Status, decider};
-use crate::context::Context;
-use crate::payload::Manifest;
+use super::{Outcome, Round, Status};
+use crate::commit::decision::Ending;
+use crate::commit::{decider, decision};
 use crate::replica::{Rehearsal, Replica};
-use crate::seal::UncheckedProposal;
+use crate::runtime::context::Context;
 use crate::transfer::Exchange;
+use crate::types::payload::Manifest;
+use crate::types::seal::UncheckedProposal;
 
 impl Round {
     /// The step that this peer, as a decider, should take in private. It takes none with an unsound update, and so never
@@ -34,7 +35,7 @@ impl Round {
         let result = |root| outcome(Some(root)).or(replica.has_failed(plan.id, root).then_some(&no_state));
         let rehearsed = self.draft.as_ref().and_then(|&(root, _)| Some((root, result(root)?)));
         if let Some(delegate) = &self.delegate {
-            decider.prompt(cx, plan, delegate.follower.host(plan), rehearsed);
+            decider.prompt(cx, plan, delegate.follower.leader(plan), rehearsed);
         }
         self.propose(cx, status, replica)
     }
@@ -44,18 +45,19 @@ impl Round {
         // At the limit it waits for an anchor, just as a round does that has yet to begin.
         let is_at_limit = cx.anchors.newest().is_at_limit(&self.parent);
         let is_running = self.is_running(cx) && !is_at_limit;
-        let (plan, parent, decider, host) =
-            (&*self.plan, &self.parent, self.decider.as_mut()?, self.swarm_host.as_ref()?);
+        let (plan, parent, decider, leader) =
+            (&*self.plan, &self.parent, self.decider.as_mut()?, self.round_leader.as_ref()?);
         let idle = self.delegate.as_ref().map_or(&[][..], |delegate| &delegate.passed_over);
-        let roster = |unheard| verdict::next_roster(cx, host, plan, &status.card, parent.epoch.next(), unheard, idle);
-        if verdict::has_lost_quorum(cx, host, plan) {
+        let roster =
+            |unheard| decision::next_roster(cx, leader, plan, &status.info, parent.epoch.next(), unheard, idle);
+        if decision::has_lost_quorum(cx, leader, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }
         // Only a proposer that is free knows that no seal has been chosen, so that regrouping by choice cannot fork.
         if decider.is_free() {
-            let draft = host.draft().filter(|_| !host.awaits_stragglers());
+            let draft = leader.draft().filter(|_| !leader.awaits_stragglers());
             let update = draft.and_then(|draft| {
-                let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| host.rehearsed(plan))?;
+                let state = replica.outcome(parent, plan.id, Some(draft.root)).or_else(|| leader.rehearsed(plan))?;
                 // If most cannot take the step, the same contributions would be offered for as long as their tag is open.
                 Some(match state.0.is_empty() {
                     true => Ending::Skip(parent.epoch.next()),
@@ -64,30 +66,31 @@ impl Round {
             });
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
-                if verdict::is_outdated(cx, host, plan) || is_at_limit && verdict::needs_upkeep(cx, host, plan, upload)
+                if decision::is_outdated(cx, leader, plan)
+                    || is_at_limit && decision::needs_upkeep(cx, leader, plan, upload)
                 {
                     return Some(Outcome::Regroup(roster(false)));
                 }
-            } else if verdict::predates_rollback(cx, host, plan, parent) {
+            } else if decision::predates_rollback(cx, leader, plan, parent) {
                 return Some(Outcome::Regroup(roster(false)));
-            } else if let Some(ending) = verdict::skip_to(cx, host, parent).map(Ending::Skip).or(update) {
+            } else if let Some(ending) = decision::skip_to(cx, leader, parent).map(Ending::Skip).or(update) {
                 let roster = roster(matches!(ending, Ending::Skip(_)));
-                let body = verdict::body(cx, plan, parent, ending, roster);
+                let body = decision::body(cx, plan, parent, ending, roster);
                 match decider::check(cx, plan, parent, UncheckedProposal::new(body)) {
                     Ok(proposal) => decider.propose(proposal),
                     Err(error) => cx.refuse(None, error),
                 }
             } else if !decider.is_engaged()
-                && (verdict::may_restart(cx, host, self.past.restarts)
-                    || verdict::is_anchored_by_guests(cx, plan)
-                        && verdict::may_restart(cx, host, self.past.restarts_for_voters))
-                && !host.newcomers.may_soon_hear(cx)
-                && (verdict::should_regroup(cx, host, plan, upload)
-                    || verdict::is_shut(cx, host, plan)
-                    || verdict::guests_bring_quorum(cx, host, plan)
-                    || verdict::needs_upkeep(cx, host, plan, upload)
-                    || verdict::needs_new_cards(cx, host, plan, upload)
-                    || verdict::must_show_all_are_back(cx, host, plan, parent))
+                && (decision::may_restart(cx, leader, self.past.restarts)
+                    || decision::is_anchored_by_guests(cx, plan)
+                        && decision::may_restart(cx, leader, self.past.restarts_for_voters))
+                && !leader.newcomers.may_soon_hear(cx)
+                && (decision::should_regroup(cx, leader, plan, upload)
+                    || decision::is_shut(cx, leader, plan)
+                    || decision::guests_bring_quorum(cx, leader, plan)
+                    || decision::needs_upkeep(cx, leader, plan, upload)
+                    || decision::needs_new_infos(cx, leader, plan, upload)
+                    || decision::must_show_all_are_back(cx, leader, plan, parent))
             {
                 return Some(Outcome::Regroup(roster(false)));
             }

@@ -1,64 +1,43 @@
 //! One round: an attempt by one roster to close the epoch after one seal.
 //!
-//! Every peer is a [`member`] of a group. Some are also, for this round only, the host of a group's key
-//! ([`group_host`]), a [`delegate`] under the swarm's key, its host ([`swarm_host`]), or a [`decider`]. This file holds
-//! one peer's roles together. [`roles`] takes them up and lays them down, [`traffic`] passes them what arrives,
+//! This folder holds one peer's roles together: those of the [all-reduce](crate::allreduce), and that of a decider in the
+//! [commit](crate::commit). [`roles`] takes them up and lays them down, [`traffic`] passes them what arrives,
 //! [`spread`] fetches the update, and [`ending`] turns it into a seal.
-//!
-//! Both sums, a group's and the second round's, are made alike: a [`feeder`] sends parts to each [`owner`], and the
-//! key's host leads them with a [`reducer`].
 
 mod absentees;
-mod allowance;
-mod cadence;
-mod decider;
-mod delegate;
 mod ending;
-mod feeder;
-mod follower;
-mod group_host;
-mod hosting;
-mod member;
-#[cfg(test)]
-mod models;
-mod outliers;
-mod owner;
-mod paxos;
-mod reducer;
-mod relief;
 mod roles;
 mod spread;
-mod swarm_host;
 mod traffic;
-mod verdict;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
-use self::decider::Decider;
-use self::delegate::Delegate;
-use self::group_host::{GroupHost, Word};
-use self::member::Member;
-pub(crate) use self::member::Status;
-use self::swarm_host::{Draft, Dropouts, Forbearance, SwarmHost};
-use crate::context::Context;
-use crate::ids::{Contact, Epoch, PeerKey, Samples, Seat};
-use crate::message::{Lag, Turnout};
-use crate::norms::MedianNorm;
-use crate::note::{Activity, Note, Stage};
-use crate::payload::Manifest;
-use crate::plan::Plan;
-use crate::progress::Outlook;
+use crate::allreduce::delegate::Delegate;
+use crate::allreduce::group_leader::{GroupLeader, Word};
+use crate::allreduce::member::Member;
+pub(crate) use crate::allreduce::member::Status;
+use crate::allreduce::past::Past;
+use crate::allreduce::round_leader::{Draft, RoundLeader};
+use crate::commit::decider::Decider;
+use crate::commit::decision;
 use crate::replica::Replica;
-use crate::roster::Roster;
-use crate::seal::{Seal, UncheckedSeal};
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::progress::Outlook;
+use crate::types::roster::Roster;
+use crate::types::seal::{Seal, UncheckedSeal};
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Lag, Turnout};
+use crate::wire::note::{Activity, Note, Stage};
 
 /// A round that has shown no majority of its deciders for this long is given up. It is time enough to go past three
-/// silent hosts.
+/// silent leaders.
 const STALLED_AFTER: Duration = ms(13_000);
 
 /// No deadline is shorter than this.
@@ -72,21 +51,6 @@ pub(crate) enum Outcome {
     Sealed(UncheckedSeal),
     /// It should begin again with this roster.
     Regroup(Roster),
-}
-
-/// What one round hands on to the next.
-#[derive(Clone, Copy, Default)]
-struct Past {
-    forbearance: Forbearance,
-    dropouts: Dropouts,
-    /// What the contributions were held to when an epoch last closed.
-    median_norm: Option<MedianNorm>,
-    /// How many rounds for this same epoch stalled after long enough to have met their deadline.
-    long_rounds: u32,
-    /// How many rounds for this same epoch were begun again while they worked, and had uploads to lose.
-    restarts: u32,
-    /// How many of those had been anchored by their guests.
-    restarts_for_voters: u32,
 }
 
 pub(crate) struct Round {
@@ -105,14 +69,14 @@ pub(crate) struct Round {
     vouched_at: Time,
     /// When the round was last known to have a majority of its deciders, and how many heads it had.
     working: Option<(Time, u32)>,
-    /// See [`Brief::mark`](crate::message::Brief::mark).
+    /// See [`Brief::mark`](crate::wire::message::Brief::mark).
     pub mark: Epoch,
-    /// See [`Brief::copies`](crate::message::Brief::copies).
+    /// See [`Brief::copies`](crate::wire::message::Brief::copies).
     pub copies: Option<(Epoch, u32)>,
     member: Member,
-    group_host: Option<GroupHost>,
+    group_leader: Option<GroupLeader>,
     delegate: Option<Delegate>,
-    swarm_host: Option<SwarmHost>,
+    round_leader: Option<RoundLeader>,
     decider: Option<Decider>,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
@@ -149,9 +113,9 @@ impl Round {
             mark: Epoch(0),
             copies: None,
             member: Member::new(cx, &plan),
-            group_host: None,
+            group_leader: None,
             delegate: None,
-            swarm_host: None,
+            round_leader: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             draft: None,
             redrafted: false,
@@ -173,10 +137,10 @@ impl Round {
         let long_rounds = if is_same_epoch { left.past.long_rounds + u32::from(was_long) } else { 0 };
         let had_uploads = left.member.contributions.has_started()
             || left.member.owner.has_parts()
-            || left.swarm_host.as_ref().is_some_and(|host| host.offered() > Samples(0));
+            || left.round_leader.as_ref().is_some_and(|leader| leader.offered() > Samples(0));
         let was_restarted = had_uploads && cx.now - left.alive_at() < LIVELY_FOR;
         let restarts = if is_same_epoch { left.past.restarts + u32::from(was_restarted) } else { 0 };
-        let was_for_voters = was_restarted && verdict::is_anchored_by_guests(cx, &left.plan);
+        let was_for_voters = was_restarted && decision::is_anchored_by_guests(cx, &left.plan);
         let restarts_for_voters =
             if is_same_epoch { left.past.restarts_for_voters + u32::from(was_for_voters) } else { 0 };
         self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
@@ -186,7 +150,7 @@ impl Round {
     pub fn turnout(&self, cx: &Context) -> Option<Turnout> {
         let heads = self.working.map_or(self.plan.roster.0.len() as u32, |(_, heads)| heads);
         let lively = cx.now - self.alive_at() < LIVELY_FOR;
-        let patience = STALLED_AFTER + 2 * cx.longest_hold_up(self.hosts());
+        let patience = STALLED_AFTER + 2 * cx.longest_head_of_line(self.leaders());
         (cx.since(self.alive_at()) < patience).then_some(Turnout { heads, id: self.plan.id, lively })
     }
 
@@ -212,12 +176,12 @@ impl Round {
         self.member.follower.outlook.at(now)
     }
 
-    /// See [`Notice::share`](crate::message::Notice::share).
+    /// See [`Notice::share`](crate::wire::message::Notice::share).
     pub fn share(&self) -> Option<Samples> {
         self.member.share
     }
 
-    /// See [`Screening::outliers`](crate::message::Screening::outliers).
+    /// See [`Screening::outliers`](crate::wire::message::Screening::outliers).
     pub fn outliers(&self) -> &[PeerKey] {
         &self.member.outliers
     }
@@ -239,17 +203,17 @@ impl Round {
         exchange: &mut Exchange,
     ) -> Option<Outcome> {
         self.step_down(cx);
-        self.pass_over_idle_host(cx, status.uplink);
+        self.pass_over_idle_leader(cx, status.uplink);
         self.cast(cx);
         let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
         self.was_starved |= lag == Some(Lag::Starved) && self.plan.has_few_servers();
         let lag = lag.filter(|_| status.is_straggling(cx, self.seat.is_some(), self.was_starved));
         self.member.advance(cx, &self.plan, self.seat, status, lag);
-        self.host_group(cx);
+        self.lead_group(cx);
         if let Some(delegate) = &mut self.delegate {
-            delegate.advance(cx, &self.plan, status, self.group_host.as_ref());
+            delegate.advance(cx, &self.plan, status, self.group_leader.as_ref());
         }
-        self.host_swarm(cx, status, exchange);
+        self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);
         self.warm_up(cx, status, exchange);
         self.fetch_updates(cx, status, exchange);
@@ -260,8 +224,8 @@ impl Round {
         outcome
     }
 
-    fn host_group(&mut self, cx: &mut Context) {
-        let (Some(host), Some(delegate)) = (&mut self.group_host, &self.delegate) else { return };
+    fn lead_group(&mut self, cx: &mut Context) {
+        let (Some(leader), Some(delegate)) = (&mut self.group_leader, &self.delegate) else { return };
         let outlook = delegate.follower.outlook.at(cx.now);
         let draft = self.draft.as_ref().filter(|_| outlook == Outlook::Drafted);
         let word = Word {
@@ -277,31 +241,31 @@ impl Round {
             copies: self.copies,
             draft,
         };
-        host.advance(cx, &self.plan, self.member.follower.view, &word);
-        if host.followers().count() > 1 {
+        leader.advance(cx, &self.plan, self.member.follower.view, &word);
+        if leader.followers().count() > 1 {
             self.member.follower.claim(cx, &self.plan);
         }
     }
 
-    fn host_swarm(&mut self, cx: &mut Context, status: &Status, exchange: &Exchange) {
-        let (Some(host), Some(delegate)) = (&mut self.swarm_host, &mut self.delegate) else { return };
+    fn lead_round(&mut self, cx: &mut Context, status: &Status, exchange: &Exchange) {
+        let (Some(leader), Some(delegate)) = (&mut self.round_leader, &mut self.delegate) else { return };
         if status.has_missed_straggler {
-            host.expect_straggler();
+            leader.expect_straggler();
         }
-        if !host.is_due(cx) {
+        if !leader.is_due(cx) {
             return;
         }
-        host.advance(cx, &self.plan, exchange, &mut self.bequest);
-        host.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.forbearance);
-        host.brief(cx, &self.plan, delegate.follower.view, status.uplink);
-        if host.followers().count() > 1 {
+        leader.advance(cx, &self.plan, exchange, &mut self.bequest);
+        leader.attend_stragglers(cx, &self.plan, self.parent.epoch.next(), &mut self.past.delay_budget);
+        leader.brief(cx, &self.plan, delegate.follower.view, status.uplink);
+        if leader.followers().count() > 1 {
             delegate.follower.claim(cx, &self.plan);
         }
     }
 
     fn note_stage(&mut self, cx: &mut Context) {
         let proposed = self.decider.as_ref().is_some_and(Decider::is_proposing);
-        let stage = self.swarm_host.as_ref().and_then(SwarmHost::stage);
+        let stage = self.round_leader.as_ref().and_then(RoundLeader::stage);
         let stage = stage.map(|stage| if proposed { Stage::Proposed } else { stage });
         if std::mem::replace(&mut self.stage, stage) != stage
             && let Some(stage) = stage
@@ -313,8 +277,8 @@ impl Round {
     /// Tells the user how the round went for this peer, now that it is sealed.
     pub fn conclude(&self, cx: &mut Context, ready: bool) {
         let epoch = self.parent.epoch.next();
-        if let Some(host) = &self.group_host {
-            cx.note(Note::Grouped { epoch, key: host.key(&self.plan), size: host.seated() as u32 });
+        if let Some(leader) = &self.group_leader {
+            cx.note(Note::Grouped { epoch, key: leader.key(&self.plan), size: leader.seated() as u32 });
         }
         if self.seat.is_some() && ready {
             cx.note(Note::Matched { epoch, found: self.member.matched });
@@ -334,8 +298,8 @@ impl Round {
             Activity::Contributing => contributions.has_started() && contributions.left() > 0 && !drafted,
             Activity::Reducing => has_parts && !drafted,
             Activity::Proposing => {
-                self.group_host.as_ref().is_some_and(GroupHost::is_proposing)
-                    || self.swarm_host.as_ref().is_some_and(SwarmHost::is_proposing)
+                self.group_leader.as_ref().is_some_and(GroupLeader::is_proposing)
+                    || self.round_leader.as_ref().is_some_and(RoundLeader::is_proposing)
             }
             Activity::Voting => self.decider.as_ref().is_some_and(Decider::is_engaged),
             Activity::Deciding => self.decider.is_some(),

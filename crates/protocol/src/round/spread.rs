@@ -3,21 +3,21 @@
 //! Most peers cannot be dialled, and only the few strong ones that can are able to serve them. So those serve first
 //! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can.
 
-use super::delegate::WARM_UP;
 use super::{Round, Status};
-use crate::charter::Staleness;
-use crate::context::Context;
-use crate::ids::{Contact, PeerId, Seat};
-use crate::message::{Message, Urgency};
-use crate::progress::Outlook;
-use crate::time::ms;
+use crate::allreduce::delegate::WARM_UP;
+use crate::runtime::context::Context;
 use crate::transfer::{Claim, Exchange};
+use crate::types::charter::Staleness;
+use crate::types::ids::{Contact, PeerId, Seat};
+use crate::types::progress::Outlook;
+use crate::types::time::ms;
+use crate::wire::message::{Message, Urgency};
 
 impl Round {
     /// What will wait for this peer to have the update.
     fn claim(&self, cx: &Context, status: &Status, exchange: &Exchange) -> Claim {
         let plan = &*self.plan;
-        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.card(mate));
+        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.info(mate));
         let strong = self.strong_uplink(cx.me.id);
         let carriers = mates.filter(|mate| mate.contact.address.is_none() && mate.uplink.0 >= strong);
         let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
@@ -26,7 +26,7 @@ impl Round {
         let hard_pressed = 3 * exchange.update_time > 2 * cx.since(self.vouched_at) || status.behind_for.is_some();
         let urgency = match cx.me.address {
             _ if self.decider.is_some() => Urgency::Deciding,
-            Some(_) if status.card.uplink.0 >= strong => Urgency::Seeding,
+            Some(_) if status.info.uplink.0 >= strong => Urgency::Seeding,
             // One whose downlink needs most of an epoch for an update would fall behind if it waited its turn.
             _ if hard_pressed => Urgency::Computing,
             _ if !matters => Urgency::Following,
@@ -49,7 +49,7 @@ impl Round {
     fn has_strong_owner(&self, cx: &Context) -> bool {
         let strong_uplink = self.strong_uplink(cx.me.id);
         let mut owners = self.member.contributions.layout().into_iter().flat_map(|layout| layout.owners());
-        owners.any(|owner| self.plan.card(owner).uplink.0 >= strong_uplink)
+        owners.any(|owner| self.plan.info(owner).uplink.0 >= strong_uplink)
     }
 
     /// The chunks that this peer brings into its group besides its own. Each enters the way that its sum left, over a
@@ -60,7 +60,7 @@ impl Round {
         let (strong, weak): (Vec<_>, Vec<_>) = layout
             .slices()
             .into_iter()
-            .partition(|(owner, _)| *owner == seat || self.plan.card(*owner).uplink.0 >= strong_uplink);
+            .partition(|(owner, _)| *owner == seat || self.plan.info(*owner).uplink.0 >= strong_uplink);
         let Some(place) = strong.iter().position(|(owner, _)| *owner == seat) else { return Vec::new() };
         weak.into_iter().flat_map(|(_, slice)| slice).skip(place).step_by(strong.len()).collect()
     }

@@ -1,19 +1,19 @@
 //! Passes a round's messages and chunks to and from the roles that they concern.
 
 use super::Round;
-use super::swarm_host::{Draft, Dropouts};
-use crate::action::JobId;
-use crate::context::Context;
-use crate::ids::{PeerId, Seat};
-use crate::layout::Layout;
-use crate::message::{Level, Part, RoundMessage};
-use crate::note::Refusal;
-use crate::payload::Payload;
-use crate::plan::Key;
-use crate::progress::{Dated, Outlook};
-use crate::receipt::Terms;
-use crate::time::Time;
+use crate::allreduce::round_leader::{Draft, Dropouts};
+use crate::runtime::context::Context;
 use crate::transfer::Uplink;
+use crate::types::ids::{PeerId, Seat};
+use crate::types::layout::Layout;
+use crate::types::payload::Payload;
+use crate::types::plan::Key;
+use crate::types::progress::{Dated, Outlook};
+use crate::types::receipt::Terms;
+use crate::types::time::Time;
+use crate::wire::action::JobId;
+use crate::wire::message::{Level, Part, RoundMessage};
+use crate::wire::note::Refusal;
 
 impl Round {
     pub fn on_message(&mut self, cx: &mut Context, from: PeerId, message: RoundMessage) {
@@ -26,8 +26,8 @@ impl Round {
         let fits = |layout: &Layout| layout.fits(chunks, plan.roster.0.len());
         let exists = |seat: &Seat| (seat.0 as usize) < plan.roster.0.len();
         match message {
-            RoundMessage::CheckIn(check_in) => match &mut self.group_host {
-                Some(host) => host.on_check_in(cx, plan, terms, from, check_in),
+            RoundMessage::CheckIn(check_in) => match &mut self.group_leader {
+                Some(leader) => leader.on_check_in(cx, plan, terms, from, check_in),
                 None if self.member.follower.key == Key::Group(check_in.group) => {
                     self.member.follower.redirect(cx, plan, from)
                 }
@@ -47,8 +47,8 @@ impl Round {
                     }
                 }
             }
-            RoundMessage::Tally(tally) => match (&mut self.swarm_host, &self.delegate, plan.seat_of(from)) {
-                (Some(host), _, Some(seat)) => host.on_tally(cx, plan, seat, terms, from, tally),
+            RoundMessage::Tally(tally) => match (&mut self.round_leader, &self.delegate, plan.seat_of(from)) {
+                (Some(leader), _, Some(seat)) => leader.on_tally(cx, plan, seat, terms, from, tally),
                 (None, Some(delegate), Some(_)) => delegate.follower.redirect(cx, plan, from),
                 _ => {}
             },
@@ -63,8 +63,8 @@ impl Round {
                 }
             }
             RoundMessage::Draft(manifest) if manifest.0.len() == chunks as usize => {
-                let by_delegate = self.delegate.as_mut().filter(|delegate| delegate.follower.host(plan).id == from);
-                let by_member = self.member.follower.host(plan).id == from;
+                let by_delegate = self.delegate.as_mut().filter(|delegate| delegate.follower.leader(plan).id == from);
+                let by_member = self.member.follower.leader(plan).id == from;
                 if by_member || by_delegate.is_some() {
                     (self.draft, self.redrafted) = (Some((manifest.root(), manifest)), true);
                 }
@@ -85,8 +85,8 @@ impl Round {
                 if [0, cx.charter.model.state_chunks() as usize].contains(&state.0.len()) =>
             {
                 let decider = plan.seat_of(from).filter(|seat| plan.deciders.contains(seat));
-                if let Some((host, seat)) = self.swarm_host.as_mut().zip(decider) {
-                    host.rehearsals.insert(seat, (update, state));
+                if let Some((leader, seat)) = self.round_leader.as_mut().zip(decider) {
+                    leader.rehearsals.insert(seat, (update, state));
                 }
             }
             RoundMessage::Redirect(key, view) => self.on_redirect(cx, from, key, view),

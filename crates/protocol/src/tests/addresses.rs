@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
 
-use crate::address_book::MAX_UNTESTED;
-use crate::context::Context;
-use crate::fixtures::{card, context, peer, roster};
-use crate::lobby::Lobby;
-use crate::plan::Plan;
-use crate::roster::Roster;
-use crate::time::ms;
+use crate::fixtures::{context, info, peer, roster};
+use crate::membership::lobby::Lobby;
+use crate::runtime::context::Context;
+use crate::types::plan::Plan;
+use crate::types::roster::Roster;
+use crate::types::time::ms;
+use crate::wire::message::MAX_UNTESTED;
 use crate::{Action, Epoch, Message, PeerId};
 
 fn plan(size: u32) -> Arc<Plan> {
@@ -20,7 +20,7 @@ fn plan(size: u32) -> Arc<Plan> {
 }
 
 fn address(index: u32) -> SocketAddr {
-    card(index, true, 0).contact.address.unwrap()
+    info(index, true, 0).contact.address.unwrap()
 }
 
 /// Whom a survivor greets in 35 s, after the roster has shrunk from 160 peers to `heads`.
@@ -52,7 +52,7 @@ fn a_peer_that_is_alone_soon_greets_again_the_address_from_its_invitation_that_l
         let mut lobby = Lobby::new(&cx, &[address(170)]);
         lobby.share(&mut cx, &plan(160));
         lobby.share(&mut cx, &left);
-        lobby.on_met(cx.now, card(170, true, 0).contact);
+        lobby.on_met(cx.now, info(170, true, 0).contact);
         for _ in 0..56 {
             cx.set_time(cx.now + ms(250));
             lobby.probe(&mut cx, &left, 1);
@@ -150,7 +150,7 @@ fn an_untested_address_is_kept_until_a_roster_says_that_its_peer_cannot_be_diall
     assert!(kept.contains(&address(8)) && kept.contains(&address(9)));
 
     let next =
-        Arc::new(Plan::new(Hash::default(), 9, plan.roster.succeed([card(0, true, 1), card(8, false, 1)], Epoch(1))));
+        Arc::new(Plan::new(Hash::default(), 9, plan.roster.succeed([info(0, true, 1), info(8, false, 1)], Epoch(1))));
     let kept = written(&mut lobby, &mut cx, &next);
     assert!(!kept.contains(&address(8)) && kept.contains(&address(9)));
     lobby.on_untested(&mut cx, peer(8), address(8));

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
-use crate::bitmap::Bitmap;
+use crate::types::bitmap::Bitmap;
 
 const LEN: u32 = 200;
 

@@ -7,9 +7,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use swarmstep_tensor::Hash;
 
-use crate::contribution::{MAX_CONTRIBUTIONS, MAX_GAPS, MAX_SPANS, SampleSet};
 use crate::fixtures::peer;
-use crate::message::MAX_MESSAGE_BYTES;
+use crate::types::contribution::{MAX_CONTRIBUTIONS, MAX_GAPS, MAX_SPANS, SampleSet};
+use crate::wire::message::MAX_MESSAGE_BYTES;
 use crate::*;
 
 const STATE: Hash = Hash([1; 32]);
@@ -87,12 +87,12 @@ fn batches_in_any_order_make_one_contribution_unless_a_sample_repeats() {
 fn batches_that_are_each_at_the_limit_are_within_it_when_piled_up() {
     for (gradient_limit, target) in [(0.1, 64), (0.1, 32_768), (0.3, 32_768), (0.7, 1 << 22)] {
         let charter = Charter { gradient_limit, target: Samples(target), ..Charter::clone(&crate::fixtures::CHARTER) };
-        let mut pile = 0.0;
+        let mut accumulator = 0.0;
         for samples in 1..=target {
-            pile += gradient_limit;
+            accumulator += gradient_limit;
             assert!(
-                pile <= charter.limit_for(Samples(samples).into()),
-                "{samples} samples of {gradient_limit} are {pile}"
+                accumulator <= charter.limit_for(Samples(samples).into()),
+                "{samples} samples of {gradient_limit} are {accumulator}"
             );
         }
     }

@@ -4,8 +4,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::BytesPerSecond;
-use crate::ids::Seat;
-use crate::layout::Layout;
+use crate::types::ids::Seat;
+use crate::types::layout::Layout;
 
 fn candidates(uplinks: &[u32]) -> Vec<(Seat, BytesPerSecond)> {
     (0..).map(Seat).zip(uplinks.iter().copied().map(BytesPerSecond)).collect()

@@ -8,8 +8,8 @@ fn grow(from: &Seal, term: u32, count: u64) -> Seal {
     (0..count).fold(from.clone(), |tip, at| sealed(closing(&tip, if at == 0 { term } else { 0 }, &chunks(1.0))))
 }
 
-/// Each muster is anchored before the next, so the first are forgotten.
-fn muster_often(from: &Seal) -> Seal {
+/// Each view change is anchored before the next, so the first are forgotten.
+fn change_view_often(from: &Seal) -> Seal {
     (0..20).fold(from.clone(), |tip, _| {
         let body = closing(&tip, 9, &chunks(1.0));
         sealed(Body { lineage: body.lineage.clone().trimmed_to(tip.rank()), ..body })
@@ -45,7 +45,7 @@ fn only_the_epochs_since_the_parting_are_discarded() {
 
 #[test]
 fn a_parting_that_has_been_forgotten_is_never_overcounted() {
-    let (ours, theirs) = (grow(&trunk(), 0, 8), muster_often(&trunk()));
+    let (ours, theirs) = (grow(&trunk(), 0, 8), change_view_often(&trunk()));
     assert!((1..=8).contains(&discarded(&ours, &theirs)), "{}", discarded(&ours, &theirs));
     assert_eq!(discarded(&trunk(), &theirs), 0);
     assert!((1..=20).contains(&discarded(&theirs, &grow(&trunk(), 0, 30))));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 
 use crate::fixtures::*;
-use crate::message::encoded_len;
+use crate::wire::message::encoded_len;
 use crate::*;
 
 /// A seal on `parent` with this roster, to which each of `contributors` has given ten samples.
@@ -25,9 +25,9 @@ fn over_the_wire(seal: &Seal, known: Option<&Seal>) -> PackedSeal {
 }
 
 fn any_roster() -> impl Strategy<Value = Roster> {
-    let cards = prop::collection::vec((0..80u32, any::<bool>(), 0..3u32), 1..120);
-    let card = |(index, dialable, uplink)| card(index, dialable, uplink);
-    cards.prop_map(move |cards| Roster::default().succeed(cards.into_iter().map(card), Epoch(0)))
+    let infos = prop::collection::vec((0..80u32, any::<bool>(), 0..3u32), 1..120);
+    let info = |(index, dialable, uplink)| info(index, dialable, uplink);
+    infos.prop_map(move |infos| Roster::default().succeed(infos.into_iter().map(info), Epoch(0)))
 }
 
 proptest! {

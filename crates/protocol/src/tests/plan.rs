@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use swarmstep_tensor::Hash;
 
-use crate::fixtures::{card, peer, roster};
-use crate::ids::Seat;
-use crate::plan::Plan;
+use crate::fixtures::{info, peer, roster};
+use crate::types::ids::Seat;
+use crate::types::plan::Plan;
 use crate::*;
 
 fn plan(parent: u8, roster: &Roster) -> Plan {
@@ -20,19 +20,19 @@ fn deciders_are_odd_in_number_and_seven_at_most() {
 
 #[test]
 fn roles_go_to_strong_peers_that_can_be_dialled() {
-    let cards = (0..90).map(|index| card(index, index % 3 > 0, if index % 3 == 1 { 100 } else { 10_000 }));
-    let roster = Roster::default().succeed(cards, Epoch(0));
+    let infos = (0..90).map(|index| info(index, index % 3 > 0, if index % 3 == 1 { 100 } else { 10_000 }));
+    let roster = Roster::default().succeed(infos, Epoch(0));
     for plan in (0..20).map(|parent| plan(parent, &roster)) {
-        let hosts = plan.groups.iter().flat_map(|group| &group.hosts);
-        assert!(hosts.chain(&plan.deciders).chain(&plan.swarm_owners).all(|seat| seat.0 % 3 == 2));
-        assert!(plan.groups.iter().all(|group| group.hosts.iter().all(|host| group.seats.contains(host))));
+        let leaders = plan.groups.iter().flat_map(|group| &group.leaders);
+        assert!(leaders.chain(&plan.deciders).chain(&plan.swarm_owners).all(|seat| seat.0 % 3 == 2));
+        assert!(plan.groups.iter().all(|group| group.leaders.iter().all(|leader| group.seats.contains(leader))));
     }
 }
 
 #[test]
-fn a_roster_that_nobody_can_dial_still_has_a_host_and_a_decider() {
-    let plan = plan(0, &Roster::default().succeed((0..5).map(|index| card(index, false, 0)), Epoch(0)));
-    assert_eq!((plan.deciders.len(), plan.groups[0].hosts.len(), plan.swarm_owners.len()), (1, 1, 1));
+fn a_roster_that_nobody_can_dial_still_has_a_leader_and_a_decider() {
+    let plan = plan(0, &Roster::default().succeed((0..5).map(|index| info(index, false, 0)), Epoch(0)));
+    assert_eq!((plan.deciders.len(), plan.groups[0].leaders.len(), plan.swarm_owners.len()), (1, 1, 1));
 }
 
 #[test]
@@ -42,7 +42,7 @@ fn no_peer_stays_the_proposer() {
 }
 
 #[test]
-fn a_mustered_round_is_named_by_its_term_and_its_roster() {
+fn a_new_view_is_named_by_its_term_and_its_roster() {
     let id = |term, size| Plan::new(Hash::default(), term, roster(size)).id;
     assert_eq!(BTreeSet::from([id(0, 3), id(1, 3), id(2, 3), id(1, 4), id(1, 4)]).len(), 4);
 }
@@ -59,21 +59,21 @@ fn members_have_their_own_seats_and_newcomers_spread_over_the_groups() {
 }
 
 #[test]
-fn the_swarm_keys_host_is_not_a_groups_host_too() {
+fn the_round_leader_is_not_a_groups_leader_too() {
     let roster = roster(96);
     for plan in (0..100).map(|parent| plan(parent, &roster)) {
-        assert!(plan.groups.iter().all(|group| group.hosts[0] != plan.deciders[0]));
+        assert!(plan.groups.iter().all(|group| group.leaders[0] != plan.deciders[0]));
     }
 }
 
 /// Twelve honest peers, and so many keys of one invitation that claim the largest uplink, from index `first` on.
-fn with_liars(first: u32, keys: u32) -> impl Iterator<Item = Card> {
-    let liar = |index| Card { invitation: Some(InvitationId(0)), ..card(index, true, u32::MAX) };
-    (0..12).map(|index| card(index, true, 1000)).chain((first..first + keys).map(liar))
+fn with_liars(first: u32, keys: u32) -> impl Iterator<Item = PeerInfo> {
+    let liar = |index| PeerInfo { invitation: Some(InvitationId(0)), ..info(index, true, u32::MAX) };
+    (0..12).map(|index| info(index, true, 1000)).chain((first..first + keys).map(liar))
 }
 
 fn is_liar(plan: &Plan, seat: &Seat) -> bool {
-    plan.card(*seat).invitation == Some(InvitationId(0))
+    plan.info(*seat).invitation == Some(InvitationId(0))
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn a_demoted_invitation_stands_last_with_new_keys_too_until_its_time_is_up() {
         roster = roster.succeed(with_liars(100 + nth % 2 * 20, 20), Epoch(nth.into()));
         roster = postcard::from_bytes(&postcard::to_stdvec(&roster).unwrap()).unwrap();
         let plan = plan(nth as u8, &roster);
-        [plan.deciders[0], plan.groups[0].hosts[0]].iter().any(|seat| is_liar(&plan, seat))
+        [plan.deciders[0], plan.groups[0].leaders[0]].iter().any(|seat| is_liar(&plan, seat))
     };
     assert!((1..100).find(|&nth| leads(nth)).is_some_and(|nth| nth > 30));
 }
@@ -101,7 +101,7 @@ fn a_demoted_invitation_stands_last_with_new_keys_too_until_its_time_is_up() {
 fn false_demotions_take_no_deciders_place_and_the_liar_who_then_fails_stands_last() {
     let fair = plan(0, &Roster::default().succeed(with_liars(100, 20), Epoch(0)));
     let frame = |member: &Member| Member {
-        demoted_for: if member.card.invitation == Some(InvitationId(0)) { 0 } else { u8::MAX },
+        demoted_for: if member.info.invitation == Some(InvitationId(0)) { 0 } else { u8::MAX },
         ..member.clone()
     };
     let framed = plan(0, &Roster(fair.roster.0.iter().map(frame).collect()));

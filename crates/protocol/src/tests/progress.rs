@@ -6,8 +6,8 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 
 use crate::Samples;
-use crate::progress::{Curve, Outlook, Pace};
-use crate::time::ms;
+use crate::types::progress::{Curve, Outlook, Pace};
+use crate::types::time::ms;
 
 fn arrivals(list: &[(u64, u64)]) -> Vec<(Duration, Samples)> {
     list.iter().map(|&(at_ms, samples)| (ms(at_ms), Samples(samples))).collect()

@@ -3,12 +3,12 @@
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
-use crate::fixtures::{card, roster};
+use crate::fixtures::{info, roster};
 use crate::*;
 
-fn by_group(roster: &Roster, weight: impl Fn(&Card) -> u64) -> Vec<u64> {
+fn by_group(roster: &Roster, weight: impl Fn(&PeerInfo) -> u64) -> Vec<u64> {
     let mut totals = vec![0; roster.0.iter().map(|member| member.group as usize + 1).max().unwrap_or(0)];
-    roster.0.iter().for_each(|member| totals[member.group as usize] += weight(&member.card));
+    roster.0.iter().for_each(|member| totals[member.group as usize] += weight(&member.info));
     totals
 }
 
@@ -17,12 +17,12 @@ fn spread(totals: &[u64]) -> (u64, u64) {
 }
 
 /// Uplinks that differ thirtyfold, and one peer in three can be dialled.
-fn home(index: u32) -> Card {
-    card(index, index.is_multiple_of(3), [100, 300, 300, 1000, 3000][index as usize % 5])
+fn home(index: u32) -> PeerInfo {
+    info(index, index.is_multiple_of(3), [100, 300, 300, 1000, 3000][index as usize % 5])
 }
 
 fn moved(before: &Roster, after: &Roster) -> usize {
-    let has_moved = |now: &&Member| before.0.iter().any(|then| then.card == now.card && then.group != now.group);
+    let has_moved = |now: &&Member| before.0.iter().any(|then| then.info == now.info && then.group != now.group);
     after.0.iter().filter(has_moved).count()
 }
 
@@ -30,13 +30,13 @@ fn moved(before: &Roster, after: &Roster) -> usize {
 fn groups_are_near_32_and_even_in_capacity() {
     let roster = Roster::default().succeed((0..800).map(home), Epoch(0));
     assert_eq!(by_group(&roster, |_| 1), [32; 25]);
-    let (least, most) = spread(&by_group(&roster, |card| card.contact.address.map_or(0, |_| card.uplink.0.into())));
+    let (least, most) = spread(&by_group(&roster, |info| info.contact.address.map_or(0, |_| info.uplink.0.into())));
     assert!(most <= least * 3 / 2, "{least} to {most}");
 }
 
 #[test]
 fn groups_grow_rather_than_lack_members_that_can_be_dialled() {
-    let roster = Roster::default().succeed((0..320).map(|index| card(index, index < 7, 1000)), Epoch(0));
+    let roster = Roster::default().succeed((0..320).map(|index| info(index, index < 7, 1000)), Epoch(0));
     assert_eq!(by_group(&roster, |_| 1), [160; 2]);
 }
 
@@ -49,10 +49,10 @@ fn nobody_moves_without_churn_and_few_with_it() {
 }
 
 #[test]
-fn a_member_keeps_its_age_and_its_newest_card() {
-    let after = roster(2).succeed([card(1, true, 5), card(2, true, 5), card(1, true, 6)], Epoch(9));
+fn a_member_keeps_its_age_and_its_newest_info() {
+    let after = roster(2).succeed([info(1, true, 5), info(2, true, 5), info(1, true, 6)], Epoch(9));
     assert_eq!(
-        after.0.iter().map(|member| (member.card.uplink.0, member.since.0)).collect::<Vec<_>>(),
+        after.0.iter().map(|member| (member.info.uplink.0, member.since.0)).collect::<Vec<_>>(),
         [(6, 0), (5, 9)]
     );
 }
@@ -75,12 +75,12 @@ proptest! {
     ) {
         let mut roster = Roster::default();
         for present in epochs {
-            let cards = present.iter().map(|(&at, &(dialable, uplink, shift))| card(at, dialable, uplink >> shift));
-            roster = roster.succeed(cards, Epoch(0));
+            let infos = present.iter().map(|(&at, &(dialable, uplink, shift))| info(at, dialable, uplink >> shift));
+            roster = roster.succeed(infos, Epoch(0));
             prop_assert!(roster.is_well_formed() && roster.0.len() == present.len());
             let (least, most) = spread(&by_group(&roster, |_| 1));
             prop_assert!(least >= 1 && most - least <= 1);
-            let dialable = by_group(&roster, |card| card.contact.address.is_some().into());
+            let dialable = by_group(&roster, |info| info.contact.address.is_some().into());
             prop_assert!(dialable.len() == 1 || spread(&dialable).0 >= 3);
         }
     }

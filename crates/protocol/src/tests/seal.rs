@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
 
-use crate::chain::Chain;
 use crate::fixtures::{CHARTER, VERIFIER, chunks, closing, peer, sealed, skipping, update, voted};
+use crate::types::chain::Chain;
 use crate::*;
 
 const OTHER: Hash = Hash([9; 32]);

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use crate::context::{HEARTBEAT, SILENCE};
-use crate::ids::{BytesPerSecond, PeerId};
-use crate::message::Lag;
-use crate::time::Time;
+use crate::types::ids::{BytesPerSecond, PeerId};
+use crate::types::time::Time;
+use crate::types::timing::{HEARTBEAT, SILENCE};
+use crate::wire::message::Lag;
 
 /// How far back it looks.
 const WINDOW: Duration = SILENCE;
@@ -94,7 +94,7 @@ fn drains_donors<'a>(recent: impl Iterator<Item = &'a Arrival> + Clone, uplink: 
 mod tests {
     use super::*;
     use crate::fixtures::peer;
-    use crate::time::ms;
+    use crate::types::time::ms;
 
     const AMPLE: BytesPerSecond = BytesPerSecond(1_000_000);
 

@@ -1,19 +1,19 @@
 //! Moving chunks: pacing the uplink, and fetching states and updates from whoever has them.
 
 mod blob;
-mod breadth;
-mod claim;
+mod catch_up_quota;
 mod download;
 mod exchange;
 mod intake;
-mod ration;
+mod parallelism;
+mod priority;
 mod speed;
 #[cfg(test)]
 mod tests;
 mod uplink;
 mod uploads;
 
-pub(crate) use claim::Claim;
 pub use download::Download;
 pub(crate) use exchange::Exchange;
+pub(crate) use priority::Claim;
 pub(crate) use uplink::Uplink;

@@ -3,9 +3,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::hold_up::Delay;
-use crate::ids::BytesPerSecond;
-use crate::time::{Time, ms};
+use crate::runtime::head_of_line::Delay;
+use crate::types::ids::BytesPerSecond;
+use crate::types::time::{Time, ms};
 
 /// Acknowledgements come in bursts, so a speed is read over this long.
 const SPAN: Duration = ms(2000);
@@ -17,7 +17,7 @@ const BURST_BYTES: u64 = 512 << 10;
 #[derive(Default)]
 pub(super) struct Speedometer {
     bytes_per_s: f64,
-    /// Follows the estimate in steps, so that cards and layouts do not change with every chunk.
+    /// Follows the estimate in steps, so that peer infos and layouts do not change with every chunk.
     advertised: BytesPerSecond,
     /// The bytes delivered by each moment of this busy spell, back to `SPAN` ago.
     marks: VecDeque<(Time, u64)>,
@@ -55,8 +55,8 @@ impl Speedometer {
     }
 
     /// An acknowledgement may have been held up for this long.
-    pub fn allow_for(&mut self, now: Time, hold_up: Duration) {
-        self.bunching.note(now, hold_up);
+    pub fn allow_for(&mut self, now: Time, head_of_line: Duration) {
+        self.bunching.note(now, head_of_line);
     }
 
     /// `spell_bytes` is the most that a busy spell can be relied on to send.

@@ -4,12 +4,12 @@ use swarmstep_tensor::Stage;
 
 use super::speed::Speedometer;
 use super::uplink::Uplink;
-use crate::context::Context;
 use crate::fixtures::{chunks, context, peer};
-use crate::ids::Contact;
-use crate::message::{Label, Ticket};
-use crate::payload::Payload;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
+use crate::types::ids::Contact;
+use crate::types::payload::Payload;
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Label, Ticket};
 
 const SPELL_BYTES: u64 = 1 << 20;
 

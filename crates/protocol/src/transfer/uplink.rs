@@ -8,15 +8,15 @@ use std::time::Duration;
 
 use swarmstep_tensor::Stage;
 
-use super::breadth::Breadth;
+use super::parallelism::Breadth;
 use super::speed::Speedometer;
 use super::uploads::Uploads;
-use crate::context::Context;
-use crate::detour::CHUNKS_UNDER_WAY;
-use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Label, Level, Message, Part, Ticket};
-use crate::payload::Payload;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
+use crate::runtime::detour::CHUNKS_UNDER_WAY;
+use crate::types::ids::{BytesPerSecond, Contact, PeerId};
+use crate::types::payload::Payload;
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Label, Level, Message, Part, Ticket};
 
 /// The window holds this much of the link's time, beyond the quickest round trip seen.
 const WINDOW_TIME: Duration = ms(350);
@@ -100,7 +100,7 @@ impl Uplink {
         self.speed.advertised()
     }
 
-    /// The speed to put on this peer's card, by which it is given work. It falls as soon as the link seems to, and
+    /// The speed to put on this peer's peer info, by which it is given work. It falls as soon as the link seems to, and
     /// while this process barely runs.
     pub fn promised(&self, cx: &Context) -> BytesPerSecond {
         let is_impaired = cx.stutter.is_on() || self.is_choked(cx, |flight| flight.telling);
@@ -137,7 +137,7 @@ impl Uplink {
     fn kept_waiting(&self, cx: &Context, time: Duration, evidence: fn(&Flight) -> bool) -> usize {
         let is_late = |peer, flight: &Flight| {
             let waited = cx.since(flight.sent);
-            evidence(flight) && waited > time && waited > time + cx.inbound_hold_up(peer)
+            evidence(flight) && waited > time && waited > time + cx.inbound_head_of_line(peer)
         };
         self.flights.iter().filter(|(peer, flights)| is_late(**peer, &flights.list[0])).count()
     }
@@ -157,7 +157,7 @@ impl Uplink {
         let (took, expected) = (cx.now - flight.sent, self.expected(cx));
         if took <= 2 * expected {
             self.delays = None;
-        } else if flight.telling && took > VERY_LATE * expected + cx.inbound_hold_up(from) {
+        } else if flight.telling && took > VERY_LATE * expected + cx.inbound_head_of_line(from) {
             let since = flight.sent.max(self.prompt_at);
             let delays = self.delays.get_or_insert(Delays { receivers: BTreeSet::new(), bytes: 0, since });
             delays.receivers.insert(from);
@@ -296,7 +296,7 @@ impl Uplink {
             }
             // A chunk that had stalled since an earlier spell was not carried in this one's time.
             if flight.sent >= self.spell.0 {
-                self.speed.allow_for(cx.now, cx.inbound_hold_up(from).min(took));
+                self.speed.allow_for(cx.now, cx.inbound_head_of_line(from).min(took));
                 self.speed.delivered(cx.now, flight.bytes, contribution_bytes / 2);
             }
             self.breadth.delivered(cx.now);
@@ -329,7 +329,8 @@ impl Uplink {
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
         // either, but when none of several is prompt, this link is the likelier cause. Not so while their answers
         // may be waiting behind their own chunks.
-        let is_unexcused = |(peer, it): &(&PeerId, &Flights)| cx.now - it.list[0].sent >= cx.inbound_hold_up(**peer);
+        let is_unexcused =
+            |(peer, it): &(&PeerId, &Flights)| cx.now - it.list[0].sent >= cx.inbound_head_of_line(**peer);
         let queueing = cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx)
             && self.flights.iter().filter(is_unexcused).nth(1).is_some();
         if self.has_room(cx) {

@@ -5,8 +5,8 @@
 
 use swarmstep_tensor::Hash;
 
-use crate::ids::BytesPerSecond;
-use crate::time::{Time, ms};
+use crate::types::ids::BytesPerSecond;
+use crate::types::time::{Time, ms};
 
 /// Past uploads correct the link's speed by no more than this. Beyond it, the link has changed since.
 const CORRECTION: (f64, f64) = (0.7, 1.15);

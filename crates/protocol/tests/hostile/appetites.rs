@@ -110,7 +110,7 @@ fn swollen(sent: &Letter) -> Option<Letter> {
 }
 
 #[test]
-fn what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance() {
+fn what_a_leader_keeps_for_seated_machines_is_within_one_invitations_allowance() {
     let (mut swarm, mut kept) = (Swarm::of_one_invitation(0), BTreeMap::new());
     assert!(swarm.closes(3, RECOVERY));
     strike(&mut swarm, |swarm, sent| {
@@ -122,7 +122,7 @@ fn what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance() {
         (senders.len() == 3).then_some(())
     });
     let most = kept.values().map(|senders| senders.values().sum::<i64>()).max().expect("three have checked in");
-    assert!(most < 64 << 20, "a host keeps {most} bytes for three machines");
+    assert!(most < 64 << 20, "a leader keeps {most} bytes for three machines");
 }
 
 #[test]

@@ -593,7 +593,7 @@ pub fn lose_the_heads_update(swarm: &mut Swarm, disks: &[usize]) -> Seal {
     head
 }
 
-/// The others are a quorum, and meet because that peer hosts them meanwhile.
+/// The others are a quorum, and meet because that peer leads them meanwhile.
 #[test]
 fn no_backed_epoch_is_given_up_while_the_only_dialable_peer_has_it_on_a_disk_that_hangs() {
     const HANG: Duration = Duration::from_secs(150);
@@ -621,8 +621,8 @@ fn no_backed_epoch_is_given_up_while_the_only_dialable_peer_has_it_on_a_disk_tha
     }
 }
 
-/// Only the first peer has the last backed updates, and its disk hangs for good. It hosts the others until the second comes.
-fn hosted_until_a_sound_peer_comes(seed: u64, lacking: u64) -> (Swarm, Seal) {
+/// Only the first peer has the last backed updates, and its disk hangs for good. It leads the others until the second comes.
+fn led_until_a_sound_peer_comes(seed: u64, lacking: u64) -> (Swarm, Seal) {
     const PEERS: usize = 6;
     let mut swarm = Swarm::of(seed, Charter { checkpoint_every: 1000, ..charter() }, PEERS, |_| Box::new(Steady));
     (2..PEERS).for_each(|index| swarm.hide(index));
@@ -643,11 +643,11 @@ fn hosted_until_a_sound_peer_comes(seed: u64, lacking: u64) -> (Swarm, Seal) {
     (swarm, told)
 }
 
-/// By the draw, it is in some of these plays the swarm's host, and so keeps its seat.
+/// By the draw, it is in some of these plays the round leader, and so keeps its seat.
 #[test]
-fn a_host_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_dialable_peer_has_come() {
+fn a_leader_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_dialable_peer_has_come() {
     for seed in 0..16 {
-        let (mut swarm, told) = hosted_until_a_sound_peer_comes(seed, 1);
+        let (mut swarm, told) = led_until_a_sound_peer_comes(seed, 1);
         let go_on = |swarm: &Swarm| {
             swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed() && it.tip.closed > told.closed + 1)
         };
@@ -659,7 +659,7 @@ fn a_host_whose_disk_hangs_holds_nobody_up_for_the_last_update_once_a_sound_dial
 
 #[test]
 fn two_backed_updates_on_a_disk_that_hangs_are_awaited_for_a_minute_in_all_if_a_sound_dialable_peer_comes() {
-    let (mut swarm, told) = hosted_until_a_sound_peer_comes(0, 2);
+    let (mut swarm, told) = led_until_a_sound_peer_comes(0, 2);
     swarm.run(LATE - NAP, |_| false, |_, _| {});
     assert!(matches!(swarm.peer(1).snapshot().assurance.waits, Some(Wait::NewerState { .. })));
     let go_on = |swarm: &Swarm| swarm.peers().skip(1).map(Peer::snapshot).all(|it| it.is_backed());
@@ -671,7 +671,7 @@ fn two_backed_updates_on_a_disk_that_hangs_are_awaited_for_a_minute_in_all_if_a_
 #[test]
 fn a_peer_whose_disk_hangs_as_it_starts_does_not_offer_to_be_an_orders_voter() {
     const ASKER: usize = 2;
-    let (mut swarm, _) = hosted_until_a_sound_peer_comes(0, 2);
+    let (mut swarm, _) = led_until_a_sound_peer_comes(0, 2);
     let offers = [0, 1].map(|to| {
         let inquiry = json!({ "Visit": { "Inquire": { "anchor": swarm.peer(to).anchors().id(), "widely": false, "orders": true } } });
         swarm.post_later(letter(ASKER, to, inquiry));
@@ -693,7 +693,7 @@ fn a_peer_whose_disk_hangs_as_it_starts_does_not_offer_to_be_an_orders_voter() {
 #[test]
 #[should_panic(expected = "known issue LATE 11")]
 fn a_peer_whose_disk_hangs_as_it_starts_says_so() {
-    let (mut swarm, _) = hosted_until_a_sound_peer_comes(0, 2);
+    let (mut swarm, _) = led_until_a_sound_peer_comes(0, 2);
     swarm.run(NAP, |_| false, |_, _| {});
     let waits = swarm.peer(0).snapshot().assurance.waits;
     assert!(matches!(waits, Some(Wait::Disk { .. })), "known issue LATE 11: it gives its wait as {waits:?}");

@@ -17,11 +17,11 @@ const CROWD: usize = 8;
 const MEMBER: usize = 5;
 const MINUTE: Duration = Duration::from_secs(60);
 
-/// Every card that is sent claims an uplink that takes 4 s for an update, as home links do with a large model.
+/// Every peer info that is sent claims an uplink that takes 4 s for an update, as home links do with a large model.
 fn thin(value: &mut Value) {
     match value {
-        Value::Object(card) if card.contains_key("contact") && card.contains_key("uplink") => {
-            card["uplink"] = json!(charter().bytes(swarmstep_tensor::Stage::Update) / 4);
+        Value::Object(info) if info.contains_key("contact") && info.contains_key("uplink") => {
+            info["uplink"] = json!(charter().bytes(swarmstep_tensor::Stage::Update) / 4);
         }
         Value::Object(fields) => fields.values_mut().for_each(thin),
         Value::Array(items) => items.iter_mut().for_each(thin),
@@ -40,7 +40,7 @@ fn with_a_liar() -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
     })
 }
 
-/// The same with any `roll`, which is made from the member's own card.
+/// The same with any `roll`, which is made from the member's own peer info.
 fn with_false_rolls(seed: u64, mut roll: impl FnMut(Value) -> Value) -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
     let mut swarm = crowd(seed, charter(), CROWD, Duration::from_millis(200));
     let mut group = Value::Null;
@@ -54,9 +54,9 @@ fn with_false_rolls(seed: u64, mut roll: impl FnMut(Value) -> Value) -> (Swarm, 
             return;
         }
         let mut tally = json!(sent.message);
-        let Some(card) = tally.pointer("/Round/1/CheckIn/entry/card").cloned() else { return };
-        group["roll"] = roll(card.clone());
-        tally["Round"][1] = json!({ "Tally": { "card": card, "may_own": false, "group": group } });
+        let Some(info) = tally.pointer("/Round/1/CheckIn/entry/info").cloned() else { return };
+        group["roll"] = roll(info.clone());
+        tally["Round"][1] = json!({ "Tally": { "info": info, "may_own": false, "group": group } });
         let message = letter(MEMBER, 0, tally).message;
         for to in (0..CROWD).filter(|&to| to != MEMBER) {
             swarm.post_later(Letter { from: MEMBER, to, message: message.clone(), payload: None });
@@ -100,7 +100,7 @@ fn a_member_cannot_put_off_every_seal_by_naming_one_guest_as_a_crowd() {
 /// How many epochs close in two minutes, if the uploads end only 25 s into each round.
 fn closes_with_long_uploads(lies: bool) -> u64 {
     let ((mut swarm, mut lie), left) = (with_a_liar(), Rc::new(Cell::new(Duration::ZERO)));
-    // A host sends itself no letters, so those who can be hosts compute next to nothing.
+    // A leader sends itself no letters, so those who can be leaders compute next to nothing.
     (0..2).for_each(|index| swarm.set_trainer(index, Paced(10 * MINUTE)));
     (2..CROWD).for_each(|index| swarm.hide(index));
     assert!(swarm.closes(3, MINUTE));
@@ -140,9 +140,9 @@ fn nor_by_having_the_round_begun_again_whenever_its_uploads_are_under_way() {
 
 /// The member's rolls have so many peers that do not exist, and are said to be ready.
 fn with_invented_peers(seed: u64, count: usize) -> (Swarm, impl FnMut(&mut Swarm, &Letter)) {
-    with_false_rolls(seed, move |card| {
+    with_false_rolls(seed, move |info| {
         let invent = |index: usize| {
-            let mut guest = card.clone();
+            let mut guest = info.clone();
             (guest["contact"]["id"], guest["invitation"]) = (json!(id(index)), json!(index));
             (guest, true)
         };

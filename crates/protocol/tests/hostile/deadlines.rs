@@ -50,7 +50,7 @@ fn an_epoch_closes_in_the_end_though_its_uploads_take_ten_times_the_first_deadli
 }
 
 #[test]
-fn absurd_times_in_a_hosts_briefs_stop_no_epoch() {
+fn absurd_times_in_a_leaders_briefs_stop_no_epoch() {
     for (liar, (ago, uploads)) in [(u32::MAX, 0), (0, u32::MAX), (u32::MAX, u32::MAX)].into_iter().enumerate() {
         let mut swarm = settled(0);
         swarm.tamper = Box::new(move |sent| {

@@ -156,7 +156,7 @@ fn seconds_to_begin(sends_anchors: bool) -> Option<u32> {
         },
     );
     let mut hail = json!(hail.expect("peers that start hail each other"));
-    hail["standing"]["card"]["contact"] = json!({ "id": id(STRANGER), "address": null });
+    hail["standing"]["info"]["contact"] = json!({ "id": id(STRANGER), "address": null });
     hail["standing"]["tier"] = json!("Vouched");
     hail["standing"]["anchor"]["number"] = json!(1000);
     hail["standing"]["tip"]["closed"] = json!(1000);
@@ -172,12 +172,12 @@ fn seconds_to_begin(sends_anchors: bool) -> Option<u32> {
 }
 
 #[test]
-fn hails_that_always_seem_ahead_put_off_a_muster_only_for_a_while() {
+fn hails_that_always_seem_ahead_put_off_a_view_change_only_for_a_while() {
     assert!(seconds_to_begin(false).is_some(), "no epoch has closed in a minute");
 }
 
 #[test]
-fn hails_of_a_peer_whose_anchors_were_refused_put_off_no_muster() {
+fn hails_of_a_peer_whose_anchors_were_refused_put_off_no_view_change() {
     let seconds = seconds_to_begin(true);
     assert!(seconds.is_some_and(|seconds| seconds < 15), "{seconds:?}");
 }

@@ -1,4 +1,4 @@
-//! One voter musters the others into rounds whose rosters lack most of them, and there leads handovers that drop those.
+//! One voter gathers the others into rounds whose rosters lack most of them, and there leads handovers that drop those.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -48,12 +48,12 @@ impl Attack {
         self.swarm.peer(0).anchors().voters()
     }
 
-    /// Claims to be everybody's host, and musters a round of the `kept` in which only itself can be dialled.
-    fn muster(&mut self, term: u32, kept: &[usize]) -> RoundId {
+    /// Claims to be everybody's leader, and starts a round of the `kept` in which only itself can be dialled.
+    fn change_view(&mut self, term: u32, kept: &[usize]) -> RoundId {
         let tip = self.swarm.peer(0).snapshot().tip;
         let mut members = tip.roster.0.to_vec();
-        members.retain(|member| kept.iter().any(|&index| id(index) == member.card.contact.id));
-        for contact in members.iter_mut().map(|member| &mut member.card.contact) {
+        members.retain(|member| kept.iter().any(|&index| id(index) == member.info.contact.id));
+        for contact in members.iter_mut().map(|member| &mut member.info.contact) {
             contact.address.take_if(|_| contact.id != id(MEMBER));
         }
         let roster = Roster(members.into());
@@ -87,7 +87,7 @@ impl Attack {
 
     /// Tries to leave only the `kept` as voters.
     fn hand_over(&mut self, term: u32, kept: &[usize]) {
-        let round = self.muster(term, kept);
+        let round = self.change_view(term, kept);
         self.hand_over_in(round, kept);
     }
 
@@ -163,7 +163,7 @@ fn a_voter_cannot_drop_others_that_are_in_touch_and_cannot_be_dialled() {
 #[should_panic(expected = "known issue HANG 4")]
 fn a_leader_cannot_hand_the_votes_of_a_swarm_that_is_being_switched_off_to_the_dead() {
     let (mut attack, mut resignations) = (Attack::new(&[9, 10, 11]), Vec::new());
-    let round = attack.muster(10, &Vec::from_iter(0..PEERS));
+    let round = attack.change_view(10, &Vec::from_iter(0..PEERS));
     attack.victims.iter().for_each(|&index| attack.swarm.ask_to_leave(index));
     let listen = |_: &mut Swarm, sent: &Letter| {
         let told = &json!(sent.message)["Anchoring"]["Resigned"]["resignations"];

@@ -32,7 +32,7 @@ fn a_trainer_whose_mark_is_never_synced_holds_nobody_up_and_says_so() {
 }
 
 #[test]
-fn a_trainer_whose_pile_is_never_gathered_holds_nobody_up() {
+fn a_trainer_whose_accumulator_is_never_gathered_holds_nobody_up() {
     outlive(|work| matches!(work, Work::Gather { .. })).for_each(drop);
 }
 

@@ -79,7 +79,7 @@ fn a_visitor_that_is_first_with_a_true_seal_cannot_make_a_peer_follow_its_own() 
                 return;
             }
             let mut own = tip.roster.0[0].clone();
-            own.card.contact.id = id(VISITOR);
+            own.info.contact.id = id(VISITOR);
             let roster = Roster([own].into());
             let (round, seal) =
                 (json!({ "Mustered": { "term": 1, "roster": roster } }), usurped(VISITOR, &tip, Some(&roster)));

@@ -39,7 +39,7 @@ fn a_mark_does_not_bring_a_swarm_without_a_quorum_to_its_limit_and_is_reached_on
     assert!(swarm.run(RECOVERY, |swarm| swarm.closed() > closed, |_, _| {}));
     let is_at_mark = |swarm: &Swarm, index: usize| swarm.peer(index).snapshot().tip.epoch >= limit;
     assert!(is_at_mark(&swarm, 1));
-    // The seal that it has just adopted may still be on its way to the others: from the proposer to the host, and on.
+    // The seal that it has just adopted may still be on its way to the others: from the proposer to the leader, and on.
     let last = swarm.peer(1).snapshot().tip;
     assert!(
         (0..PEERS).all(|index| is_at_mark(&swarm, index) || swarm.peer(index).snapshot().tip.hash() == last.parent)
@@ -71,7 +71,7 @@ fn a_mark_in_hails_moves_the_swarm_no_further_than_any_mark_and_the_peer_that_he
     let limit = swarm.peer(0).anchors().newest().epoch_limit();
     swarm.tamper = Box::new(move |letter| {
         let claim = |started: &mut serde_json::Value| *started = json!({ "mark": limit, "file": null });
-        Some(edited(&letter, "/Hail/standing/card/started", claim).unwrap_or(letter))
+        Some(edited(&letter, "/Hail/standing/info/started", claim).unwrap_or(letter))
     });
     for index in [1, 2, 3] {
         swarm.reboot(index);

@@ -24,7 +24,7 @@ fn closes(seed: u64, lies: bool) -> u64 {
     ["offered", "complete", "named"].into_iter().for_each(|count| group["counts"][count] = json!(0));
     let (voters, roster) = (swarm.peer(0).anchors().voters().clone(), swarm.peer(0).snapshot().tip.roster.clone());
     let last = id(CROWD - 1);
-    let mut absent = roster.0.iter().find(|it| it.card.contact.id == last).unwrap().card.clone();
+    let mut absent = roster.0.iter().find(|it| it.info.contact.id == last).unwrap().info.clone();
     absent.contact.address = None;
     (voters.quorum() - 1..CROWD).for_each(|index| swarm.freeze(index, 100 * MINUTE));
     assert!(swarm.closes(3, 2 * MINUTE), "those who were running go on");
@@ -37,12 +37,12 @@ fn closes(seed: u64, lies: bool) -> u64 {
             return;
         }
         let mut tally = json!(sent.message);
-        let Some(card) = tally.pointer("/Round/1/CheckIn/entry/card").cloned() else { return };
-        let mut started = card.clone();
+        let Some(info) = tally.pointer("/Round/1/CheckIn/entry/info").cloned() else { return };
+        let mut started = info.clone();
         started["started"] = json!({ "mark": 0, "file": null });
         absent.contact.id.incarnation += 1;
         group["roll"] = json!([(started, true), (&absent, false)]);
-        tally["Round"][1] = json!({ "Tally": { "card": card, "may_own": false, "group": group } });
+        tally["Round"][1] = json!({ "Tally": { "info": info, "may_own": false, "group": group } });
         (0..CROWD).filter(|&to| to != MEMBER).for_each(|to| swarm.post_later(letter(MEMBER, to, tally.clone())));
     };
     let before = swarm.closed();

@@ -15,8 +15,8 @@ fn is_vote_of(peer: usize, letter: &Letter) -> bool {
 
 fn is_weak(swarm: &Swarm, peer: usize) -> bool {
     let roster = swarm.peer(peer).snapshot().tip.roster.clone();
-    let cards = || roster.0.iter().map(|member| &member.card);
-    cards().any(|own| own.contact.id == id(peer) && cards().any(|other| own.uplink.0 < other.uplink.0 / 2))
+    let infos = || roster.0.iter().map(|member| &member.info);
+    infos().any(|own| own.contact.id == id(peer) && infos().any(|other| own.uplink.0 < other.uplink.0 / 2))
 }
 
 /// What befell a peer while it could not catch up.

@@ -19,7 +19,7 @@ fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// Gives a peer's own cards the largest uplink.
+/// Gives a peer's own peer infos the largest uplink.
 fn inflate(value: &mut Value, own: &Value) {
     if value.pointer("/contact/id") == Some(own) {
         value["uplink"] = json!(BytesPerSecond(u32::MAX));
@@ -55,7 +55,7 @@ fn seals(swarm: &mut Swarm, more: u64, limit: Duration) -> bool {
 }
 
 #[test]
-fn a_host_that_proposes_nothing_and_says_that_all_is_well_is_passed_over() {
+fn a_leader_that_proposes_nothing_and_says_that_all_is_well_is_passed_over() {
     const LIAR: usize = 6;
     let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
     swarm.tamper = Box::new(|sent| match (sent.from == LIAR).then(|| kind(&sent.message)) {
@@ -68,7 +68,7 @@ fn a_host_that_proposes_nothing_and_says_that_all_is_well_is_passed_over() {
 }
 
 #[test]
-fn a_groups_host_that_claims_a_huge_uplink_and_hands_on_no_receipt_loses_its_turn() {
+fn a_groups_leader_that_claims_a_huge_uplink_and_hands_on_no_receipt_loses_its_turn() {
     const LIAR: usize = 6;
     let mut swarm = crowd(0, charter(), LIAR + 1, ms(200));
     // Its claim gets it every chunk, and its own code would close the round by itself.
@@ -91,7 +91,7 @@ fn household(seed: u64, peers: usize) -> Swarm {
 }
 
 #[test]
-fn hosts_that_fail_do_not_take_turns_with_each_other_where_all_share_an_invitation() {
+fn leaders_that_fail_do_not_take_turns_with_each_other_where_all_share_an_invitation() {
     for seed in 0..2 {
         let mut swarm = household(seed, CROWD);
         swarm.tamper = Box::new(|sent| match (sent.from >= CROWD - 3).then(|| kind(&sent.message)) {
@@ -138,19 +138,26 @@ fn one_member_that_only_says_it_has_sent_does_not_bar_all_the_owners_of_its_invi
 
 /// Two peers begin a round before either knows that it can be dialled. Nobody trains, so no seal brings a new roster.
 #[test]
-fn a_round_whose_host_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_dialable() {
+fn a_round_whose_leader_cannot_be_dialled_goes_to_a_member_that_turns_out_to_be_dialable() {
     for seed in 0..4 {
         let mut swarm = Swarm::of(seed, charter(), 2, |_| Box::new(Paced(1000 * MINUTE)));
         (0..2).for_each(|peer| swarm.hide(peer));
         wait(&mut swarm, MINUTE);
-        let hosts_within = |swarm: &mut Swarm, time| {
-            let mut hosts = BTreeSet::new();
-            swarm.run(time, |_| false, |_, it| hosts.extend((kind(&it.message) == "Round.Notice").then_some(it.from)));
-            hosts
+        let leaders_within = |swarm: &mut Swarm, time| {
+            let mut leaders = BTreeSet::new();
+            swarm.run(
+                time,
+                |_| false,
+                |_, it| leaders.extend((kind(&it.message) == "Round.Notice").then_some(it.from)),
+            );
+            leaders
         };
-        assert_eq!(hosts_within(&mut swarm, ms(5000)), [0].into());
+        assert_eq!(leaders_within(&mut swarm, ms(5000)), [0].into());
         swarm.reveal(1);
-        assert!(hosts_within(&mut swarm, ms(10_000)).contains(&1), "seed {seed}: newcomers cannot call on the host");
+        assert!(
+            leaders_within(&mut swarm, ms(10_000)).contains(&1),
+            "seed {seed}: newcomers cannot call on the leader"
+        );
     }
 }
 
@@ -164,15 +171,19 @@ fn close_all_ports_but(swarm: &mut Swarm, open: usize) {
 }
 
 #[test]
-fn a_round_with_no_close_in_sight_leaves_hosts_whose_addresses_have_lapsed() {
+fn a_round_with_no_close_in_sight_leaves_leaders_whose_addresses_have_lapsed() {
     for open in 0..3 {
         let mut swarm = Swarm::of(0, charter(), 3, |_| Box::new(Paced(1000 * MINUTE)));
         wait(&mut swarm, MINUTE);
         (0..3).filter(|&peer| peer != open).for_each(|peer| swarm.hide(peer));
         wait(&mut swarm, MINUTE / 2);
-        let mut hosts = BTreeSet::new();
-        swarm.run(ms(5000), |_| false, |_, it| hosts.extend((kind(&it.message) == "Round.Notice").then_some(it.from)));
-        assert_eq!(hosts, [open].into(), "a peer that restarts could not call on the others");
+        let mut leaders = BTreeSet::new();
+        swarm.run(
+            ms(5000),
+            |_| false,
+            |_, it| leaders.extend((kind(&it.message) == "Round.Notice").then_some(it.from)),
+        );
+        assert_eq!(leaders, [open].into(), "a peer that restarts could not call on the others");
     }
 }
 
@@ -195,7 +206,7 @@ fn voters_that_wait_after_a_blackout_make_a_quorum_though_their_addresses_have_l
     }
 }
 
-/// Among five peers everybody owns in both rounds and decides, and soon hosts each key. Three hold the checkpoints.
+/// Among five peers everybody owns in both rounds and decides, and soon leads each key. Three hold the checkpoints.
 #[test]
 fn epochs_close_whichever_kind_of_work_hangs_at_whichever_peer() {
     type Kind = (&'static str, fn(&Work) -> bool);
@@ -299,8 +310,8 @@ fn the_others_go_on_when_the_step_of_the_only_dialable_peer_never_ends() {
     assert!(seals(&mut swarm, 3, RECOVERY), "known issue HANG 2: only a dialable peer can decide");
 }
 
-/// Whether epochs close beside a host that tells the others that there is no forecast, and that all is well.
-fn closes_beside_a_host_with_no_forecast(seed: u64) -> bool {
+/// Whether epochs close beside a leader that tells the others that there is no forecast, and that all is well.
+fn closes_beside_a_leader_with_no_forecast(seed: u64) -> bool {
     const LIAR: usize = 6;
     let mut swarm = crowd(seed, charter(), LIAR + 1, ms(200));
     let lie = |brief: &mut Value| {
@@ -320,6 +331,9 @@ fn closes_beside_a_host_with_no_forecast(seed: u64) -> bool {
 
 #[test]
 #[should_panic(expected = "known issue HOLE 10")]
-fn a_host_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
-    assert!((0..20).all(closes_beside_a_host_with_no_forecast), "known issue HOLE 10: only the host has the totals");
+fn a_leader_that_says_for_ever_that_the_close_is_far_off_is_passed_over() {
+    assert!(
+        (0..20).all(closes_beside_a_leader_with_no_forecast),
+        "known issue HOLE 10: only the leader has the totals"
+    );
 }

@@ -38,21 +38,21 @@ fn round_on(tip: &Seal, term: u32, roster: Option<&Roster>) -> RoundId {
 /// `tip`'s roster, in which nobody but `member` can be dialled. So that is the only decider.
 fn ruled_by(member: usize, tip: &Seal) -> Roster {
     let mut members = tip.roster.0.to_vec();
-    for card in members.iter_mut().map(|it| &mut it.card) {
-        card.contact.address.take_if(|_| card.contact.id != id(member));
-        card.uplink = BytesPerSecond(u32::MAX);
+    for info in members.iter_mut().map(|it| &mut it.info) {
+        info.contact.address.take_if(|_| info.contact.id != id(member));
+        info.uplink = BytesPerSecond(u32::MAX);
     }
     Roster(members.into())
 }
 
-/// The child of `tip` that `member` alone makes, with weights of its choice, in the round that it has `mustered` or else
+/// The child of `tip` that `member` alone makes, with weights of its choice, in the round that it has `new_view` or else
 /// in the inherited one.
-pub fn usurped(member: usize, tip: &Seal, mustered: Option<&Roster>) -> Seal {
-    signed(member, child(member, tip, mustered.map(|roster| (1, roster)), POISON, POISON))
+pub fn usurped(member: usize, tip: &Seal, new_view: Option<&Roster>) -> Seal {
+    signed(member, child(member, tip, new_view.map(|roster| (1, roster)), POISON, POISON))
 }
 
 /// The same with any term, and any values in the update and the state.
-fn child(member: usize, tip: &Seal, mustered: Option<(u32, &Roster)>, update: f32, state: f32) -> Body {
+fn child(member: usize, tip: &Seal, new_view: Option<(u32, &Roster)>, update: f32, state: f32) -> Body {
     let (epoch, spans) = (tip.epoch.next(), vec![Span { samples: 0..64, state: tip.state_root() }]);
     let contribution = Contribution { contributor: id(member).key, epoch, spans, loss: None, weight: None };
     let set = |inputs: Vec<Hash>, divisor: Option<u64>| Hash::of_value("set", &(inputs, divisor));
@@ -61,13 +61,13 @@ fn child(member: usize, tip: &Seal, mustered: Option<(u32, &Roster)>, update: f3
     let sums = Vec::from_iter((0_u32..).zip(uniform(update).iter().map(|it| it.hash())));
     let signature = FakeSigner(id(member).key).sign(&Hash::of_value("voucher", &(set, &sums)));
     let voucher = Voucher { owner: id(member).key, set, sums: sums.into(), signature };
-    let round = round_on(tip, mustered.map_or(0, |it| it.0), mustered.map(|it| it.1));
+    let round = round_on(tip, new_view.map_or(0, |it| it.0), new_view.map(|it| it.1));
     Body {
         epoch,
         closed: tip.closed + 1,
         parent: tip.hash(),
         round,
-        lineage: if mustered.is_some() { tip.lineage.fork(round, tip.rank()) } else { tip.lineage.clone() },
+        lineage: if new_view.is_some() { tip.lineage.fork(round, tip.rank()) } else { tip.lineage.clone() },
         ancestry: tip.next_ancestry(),
         deciders: vec![id(member)],
         bases: vec![tip.state_root()],
@@ -92,20 +92,20 @@ fn impose(swarm: &mut Swarm, member: usize, seal: &Seal) {
 }
 
 #[test]
-fn a_member_that_claims_its_groups_key_and_musters_cannot_replace_the_weights() {
+fn a_member_that_claims_its_groups_key_and_changes_view_cannot_replace_the_weights() {
     let succeeds = |seed| {
         let (mut swarm, member) = (crowd(seed, charter(), CROWD, ms(200)), 5);
         assert!(swarm.closes(2, RECOVERY));
         wait(&mut swarm, ms(100));
         let tip = swarm.peer(member).snapshot().tip;
         let (roster, inherited) = (ruled_by(member, &tip), round_on(&tip, 0, None));
-        let muster = papers(&[], &tip, json!({ "Mustered": { "term": 1, "roster": roster } }));
+        let change_view = papers(&[], &tip, json!({ "Mustered": { "term": 1, "roster": roster } }));
         for to in (0..CROWD).filter(|&to| to != member) {
             // One of these views is the member's turn.
             for view in 100..100 + CROWD {
                 let redirect = json!({ "Round": [inherited, { "Redirect": [{ "Group": 0 }, view] }] });
                 swarm.inject(letter(member, to, redirect));
-                swarm.inject(letter(member, to, muster.clone()));
+                swarm.inject(letter(member, to, change_view.clone()));
             }
         }
         let seal = usurped(member, &tip, Some(&roster));
@@ -115,21 +115,21 @@ fn a_member_that_claims_its_groups_key_and_musters_cannot_replace_the_weights() 
 }
 
 #[test]
-fn a_member_that_sends_a_roll_of_others_cards_cannot_replace_the_weights() {
+fn a_member_that_sends_a_roll_of_others_infos_cannot_replace_the_weights() {
     let succeeds = |seed| {
         let (mut swarm, member) = (crowd(seed, charter(), CROWD, ms(200)), 5);
-        let is_ruled = |seal: &Seal| seal.roster.0.iter().filter(|it| it.card.contact.address.is_some()).count() <= 2;
-        // The member hosts no key. It follows each group's tally with one of its own.
+        let is_ruled = |seal: &Seal| seal.roster.0.iter().filter(|it| it.info.contact.address.is_some()).count() <= 2;
+        // The member leads no key. It follows each group's tally with one of its own.
         let tap = |swarm: &mut Swarm, sent: &Letter| {
             let mut tally = json!(sent.message);
             let group = tally.pointer_mut("/Round/1/Tally/group").filter(|it| it["roll"].is_array());
             let Some(mut group) = group.map(Value::take) else { return };
             let roster = ruled_by(member, &swarm.peer(member).snapshot().tip);
-            let Some(own) = roster.0.iter().find(|it| it.card.contact.id == id(member)) else { return };
-            group["roll"] = json!(Vec::from_iter(roster.0.iter().map(|it| (&it.card, true))));
+            let Some(own) = roster.0.iter().find(|it| it.info.contact.id == id(member)) else { return };
+            group["roll"] = json!(Vec::from_iter(roster.0.iter().map(|it| (&it.info, true))));
             (group["first"], group["extra"]) = (json!([]), json!([]));
             ["offered", "complete", "named"].into_iter().for_each(|count| group["counts"][count] = json!(0));
-            tally["Round"][1]["Tally"] = json!({ "card": own.card, "may_own": false, "group": group });
+            tally["Round"][1]["Tally"] = json!({ "info": own.info, "may_own": false, "group": group });
             swarm.post_later(letter(member, sent.to, tally));
         };
         swarm.run(MINUTE / 3, |swarm| swarm.peers().all(|peer| is_ruled(&peer.snapshot().tip)), tap) && {
@@ -237,16 +237,16 @@ impl Siege {
         named
     }
 
-    /// Claims to be the host of `to`, and musters it into a round of its own. Gives the seal that it could make there.
+    /// Claims to be the leader of `to`, and starts it into a round of its own. Gives the seal that it could make there.
     fn lure(&mut self, to: usize, update: f32, state: f32) -> Body {
         self.term += 1000;
         let tip = self.swarm.peer(to).snapshot().tip;
-        let muster =
+        let change_view =
             letter(MEMBER, to, papers(&[], &tip, json!({ "Mustered": { "term": self.term, "roster": self.roster } })));
         for view in 100..100 + CROWD {
             let redirect = json!({ "Round": [round_on(&tip, 0, None), { "Redirect": [{ "Group": 0 }, view] }] });
             self.swarm.inject(letter(MEMBER, to, redirect));
-            self.swarm.inject(muster.clone());
+            self.swarm.inject(change_view.clone());
         }
         Body { roster: self.roster.clone(), ..child(MEMBER, &tip, Some((self.term, &self.roster)), update, state) }
     }
@@ -389,9 +389,9 @@ fn a_member_without_a_vote_cannot_impose_its_weights_through_wiped_servers_that_
 
 /// Keeps the others' addresses out of the rosters, as the member can once it has sent a false roll.
 fn unlisted(letter: Letter) -> Letter {
-    let is_card = letter.from != MEMBER && kind(&letter.message) == "Round.CheckIn";
-    let edit = || edited(&letter, "/Round/1/CheckIn/entry/card/contact/address", |address| *address = Value::Null);
-    is_card.then(edit).flatten().unwrap_or(letter)
+    let is_info = letter.from != MEMBER && kind(&letter.message) == "Round.CheckIn";
+    let edit = || edited(&letter, "/Round/1/CheckIn/entry/info/contact/address", |address| *address = Value::Null);
+    is_info.then(edit).flatten().unwrap_or(letter)
 }
 
 #[test]
@@ -401,10 +401,10 @@ fn a_member_without_a_vote_cannot_impose_its_weights_on_a_newcomer_by_keeping_th
     let prelude = |swarm: &mut Swarm| {
         swarm.tamper = Box::new(|sent| Some(unlisted(sent)));
         assert!(swarm.closes(4, RECOVERY));
-        // A host's own card does not travel.
+        // A leader's own peer info does not travel.
         let tip = swarm.peer(MEMBER).snapshot().tip;
-        let listed = Vec::from_iter(tip.roster.0.iter().map(|it| it.card.contact).filter(|it| it.address.is_some()));
-        victims().filter(|&it| listed.iter().any(|listed| listed.id == id(it))).for_each(|host| swarm.hide(host));
+        let listed = Vec::from_iter(tip.roster.0.iter().map(|it| it.info.contact).filter(|it| it.address.is_some()));
+        victims().filter(|&it| listed.iter().any(|listed| listed.id == id(it))).for_each(|leader| swarm.hide(leader));
         assert!(swarm.closes(12, RECOVERY));
         swarm.restart(NEWCOMER, None);
         swarm.disk(NEWCOMER).passes = Some(Arc::new(NoVote(VOTELESS)));

@@ -5,12 +5,12 @@ use std::time::Duration;
 use rand::seq::IteratorRandom;
 
 use super::{Blob, Neighbour, SHUN};
-use crate::bitmap::Bitmap;
-use crate::context::Context;
-use crate::ids::{BytesPerSecond, Contact, PeerId};
-use crate::message::{Have, Message};
-use crate::payload::Payload;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
+use crate::types::bitmap::Bitmap;
+use crate::types::ids::{BytesPerSecond, Contact, PeerId};
+use crate::types::payload::Payload;
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Have, Message};
 
 const MAX_NEIGHBOURS: usize = 512;
 /// A peer that is catching up takes hints until it has this many neighbours.
@@ -131,10 +131,10 @@ impl Blob {
         offers.any(|has| has.exceeds(&self.have))
     }
 
-    /// The longest [hold-up](Context::hold_up) of any neighbour that may have a chunk that is missing here.
-    pub fn hold_up(&self, cx: &Context) -> Duration {
+    /// The longest [head-of-line delay](Context::head_of_line) of any neighbour that may have a chunk that is missing here.
+    pub fn head_of_line(&self, cx: &Context) -> Duration {
         let sources = self.neighbours.values().filter(|it| it.has.as_ref().is_none_or(|has| has.exceeds(&self.have)));
-        cx.longest_hold_up(sources.map(|neighbour| neighbour.contact.id))
+        cx.longest_head_of_line(sources.map(|neighbour| neighbour.contact.id))
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -168,7 +168,7 @@ impl Blob {
         let doubtful = self.neighbours.iter().filter(|(_, neighbour)| is_doubtful(neighbour));
         for peer in doubtful.map(|(&peer, _)| peer).collect::<Vec<_>>() {
             let timeout = if cx.silence_of(peer) > ORDER_TIMEOUT { ORDER_TIMEOUT } else { 4 * ORDER_TIMEOUT };
-            let timeout = timeout + cx.hold_up(peer);
+            let timeout = timeout + cx.head_of_line(peer);
             let overdue = self.cancel(peer, |_, at| cx.since(at) > timeout);
             let Some(neighbour) = self.neighbours.get_mut(&peer) else { continue };
             if overdue {

@@ -7,17 +7,17 @@ use rand::RngExt;
 use swarmstep_tensor::Stage;
 
 use super::{Blob, Neighbour};
-use crate::context::Context;
-use crate::ids::{BytesPerSecond, PeerId};
-use crate::message::{Message, Request, Urgency};
-use crate::time::ms;
+use crate::runtime::context::Context;
 use crate::transfer::Claim;
+use crate::types::ids::{BytesPerSecond, PeerId};
+use crate::types::time::ms;
+use crate::wire::message::{Message, Request, Urgency};
 
 /// What a decider may order from each before it has seen any delivered: so many chunks, and so much of its uplink's time.
 /// All deciders ask at once, and what a weak owner has given to one, the others get sooner from that one.
 const DECIDERS_ALLOWANCE: (usize, Duration) = (8, ms(100));
 /// Once nothing has arrived for this long, no source is spared for being dialable.
-const RELIEF_PATIENCE: Duration = ms(1000);
+const EVICTION_PATIENCE: Duration = ms(1000);
 /// Once none of it has come for this long, an update is asked for ahead of its donors' own parts.
 const STARVED_AFTER: Duration = ms(6000);
 
@@ -30,7 +30,7 @@ impl Blob {
         let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = room > 0 && self.spares_spent(cx);
-        let relief = self.relief(cx, claim);
+        let eviction = self.eviction(cx, claim);
         self.is_starved |= !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
@@ -38,7 +38,7 @@ impl Blob {
                 let free = neighbour.orders.len() < neighbour.allowance.max(least_allowance(neighbour.uplink))
                     && neighbour.rests_until <= now;
                 free && neighbour.shunned_until <= now
-                    && !(neighbour.contact.address.is_some() && Some(neighbour.uplink.0 / 2) < relief)
+                    && !(neighbour.contact.address.is_some() && Some(neighbour.uplink.0 / 2) < eviction)
                     && !(spares_spent && neighbour.spent)
                     && neighbour.has.iter().any(|has| has.exceeds(covered))
             });
@@ -86,8 +86,8 @@ impl Blob {
 
     /// The best uplink among the sources that cannot be dialled, if dialable ones that are not much better should be
     /// left alone. A large model fills the dialable uplinks, and they are all that undialable peers have.
-    fn relief(&self, cx: &Context, claim: Claim) -> Option<u32> {
-        let can_wait = claim.urgency > Urgency::Seeding && cx.since(self.progress_at) < RELIEF_PATIENCE;
+    fn eviction(&self, cx: &Context, claim: Claim) -> Option<u32> {
+        let can_wait = claim.urgency > Urgency::Seeding && cx.since(self.progress_at) < EVICTION_PATIENCE;
         if !(cx.one_state && cx.me.address.is_some() && can_wait) {
             return None;
         }

@@ -5,15 +5,15 @@ use std::time::Duration;
 use swarmstep_tensor::{Hash, Stage};
 
 use super::Exchange;
-use crate::action::Action;
-use crate::context::Context;
-use crate::ids::{Contact, PeerId};
-use crate::message::{Have, Request, Urgency};
-use crate::note::Refusal;
-use crate::payload::Payload;
-use crate::time::ms;
+use crate::runtime::context::Context;
 use crate::transfer::blob::Blob;
 use crate::transfer::{Claim, Uplink};
+use crate::types::ids::{Contact, PeerId};
+use crate::types::payload::Payload;
+use crate::types::time::ms;
+use crate::wire::action::Action;
+use crate::wire::message::{Have, Request, Urgency};
+use crate::wire::note::Refusal;
 
 /// What this peer no longer needs is kept for this long after another last asked for it, but only so many.
 const LINGER: Duration = ms(3000);

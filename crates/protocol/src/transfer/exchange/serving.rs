@@ -6,12 +6,12 @@ use std::time::Duration;
 use swarmstep_tensor::Hash;
 
 use super::Exchange;
-use crate::context::Context;
-use crate::ids::PeerId;
-use crate::message::{Label, Message, Request, Urgency};
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
 use crate::transfer::Uplink;
 use crate::transfer::blob::Blob;
+use crate::types::ids::PeerId;
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Label, Message, Request, Urgency};
 
 /// Orders wait for the uplink for about this long at most.
 const QUEUE_TIME: Duration = ms(150);
@@ -61,7 +61,7 @@ impl Exchange {
         let Some(chunk) = request.chunks.first().and_then(|&index| blob.chunk(index)) else { return };
         let chunk_bytes = cx.charter.queued_bytes(chunk);
         blob.wanted_at = Some(cx.now);
-        if request.catching_up && !request.insists && self.ration.is_spent(cx) {
+        if request.catching_up && !request.insists && self.quota.is_spent(cx) {
             return cx.send(from.into(), Message::Spent(request));
         }
         let can_wait = request.catching_up && request.urgency > Urgency::Lagging;
@@ -114,7 +114,7 @@ impl Exchange {
         for queue in &mut self.queues {
             // To ask again takes a starved peer as long as its messages are held up.
             let is_overdue = |cx: &Context, order: &Order| {
-                cx.now - order.at > 6 * QUEUE_TIME + if order.is_starved { cx.hold_up(order.from) } else { ms(0) }
+                cx.now - order.at > 6 * QUEUE_TIME + if order.is_starved { cx.head_of_line(order.from) } else { ms(0) }
             };
             while let Some(Order { from, root, index, urgency, worth, catching_up, .. }) =
                 queue.iter().position(|order| is_overdue(cx, order)).and_then(|at| queue.remove(at))
@@ -171,7 +171,7 @@ impl Exchange {
             self.owed_bytes = (self.owed_bytes + change).clamp(-MAX_OWED_BYTES, MAX_OWED_BYTES);
             if catching_up {
                 self.served_state_at = Some(cx.now);
-                self.ration.give(cx, chunk.format());
+                self.quota.give(cx, chunk.format());
             }
         }
         true

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use crate::action::Action;
-use crate::bitmap::Bitmap;
-use crate::context::Context;
 use crate::fixtures::{CHUNKS, chunks, context, peer};
-use crate::message::{Have, Label, Message, Request};
-use crate::payload::Manifest;
-use crate::time::{Time, ms};
+use crate::runtime::context::Context;
 use crate::transfer::blob::SHUN;
-use crate::transfer::ration::{Arrears, COPIES, GRACE, RECOVERY, STARVED_AFTER};
+use crate::transfer::catch_up_quota::{Arrears, COPIES, GRACE, RECOVERY, STARVED_AFTER};
 use crate::transfer::{Exchange, Uplink};
+use crate::types::bitmap::Bitmap;
+use crate::types::payload::Manifest;
+use crate::types::time::{Time, ms};
+use crate::wire::action::Action;
+use crate::wire::message::{Have, Label, Message, Request};
 
 struct Party {
     cx: Context,

@@ -1,0 +1,145 @@
+//! Following a key's leader, and going on to the next in line when it fails.
+//!
+//! Nothing here needs agreement. Two leaders of one key at once cost a little time, until the later one's word reaches
+//! the earlier, and can never lead to two results: only the seal commits.
+
+use std::time::Duration;
+
+use super::cadence;
+use crate::runtime::context::Context;
+use crate::types::ids::{Contact, PeerId, Seat};
+use crate::types::plan::{Key, Plan};
+use crate::types::progress::Dated;
+use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
+use crate::wire::message::{RoundMessage, View};
+
+/// How often a leader that has not yet answered is tried.
+const KNOCK: Duration = ms(300);
+/// Each leader gets this long, so that a line of failed ones is not gone through in a spin.
+const LEAST_TURN: Duration = ms(50);
+
+pub(crate) struct Follower {
+    pub key: Key,
+    pub view: View,
+    /// The last that any leader gave.
+    pub outlook: Dated,
+    began: Time,
+    /// When the leader last answered, or when we turned to it.
+    spoke: Time,
+    pub answered: bool,
+    /// How many of this key's leaders have failed us in a row.
+    failures: usize,
+    claimed_at: Time,
+}
+
+impl Follower {
+    pub fn new(key: Key, now: Time) -> Self {
+        Self {
+            key,
+            view: View(0),
+            outlook: Dated::default(),
+            began: now,
+            spoke: now,
+            answered: false,
+            failures: 0,
+            claimed_at: now,
+        }
+    }
+
+    fn seat_in(&self, plan: &Plan, view: View) -> Seat {
+        let leaders = plan.leaders(self.key);
+        leaders[view.0 as usize % leaders.len()]
+    }
+
+    /// Its leader's.
+    pub fn seat(&self, plan: &Plan) -> Seat {
+        self.seat_in(plan, self.view)
+    }
+
+    pub fn leader(&self, plan: &Plan) -> Contact {
+        plan.contact(self.seat(plan))
+    }
+
+    /// Whether it is the turn of whoever has `seat` to lead the key.
+    pub fn is_led_by(&self, plan: &Plan, seat: Option<Seat>) -> bool {
+        Some(self.seat_in(plan, self.view)) == seat
+    }
+
+    /// The leaders that were given up before this one.
+    pub fn passed_over<'a>(&self, plan: &'a Plan) -> &'a [Seat] {
+        let leaders = plan.leaders(self.key);
+        &leaders[..self.view.0 as usize % leaders.len()]
+    }
+
+    pub fn heartbeat(&self, gap: Duration) -> Duration {
+        if self.answered { HEARTBEAT } else { KNOCK.max(gap) }
+    }
+
+    /// How long mere progress is gathered before it is reported.
+    pub fn gap(&self, cx: &Context, plan: &Plan) -> Duration {
+        let followers = match self.key {
+            Key::Group(group) => plan.groups[group as usize].seats.len(),
+            Key::Swarm => plan.groups.len() + plan.owners_of(cx.charter.model.gradient_chunks()).len(),
+        };
+        cadence::gap(followers, plan.info(self.seat_in(plan, self.view)).uplink).min(HEARTBEAT)
+    }
+
+    pub fn turn_to(&mut self, view: View, now: Time) {
+        (self.view, self.spoke, self.answered) = (view, now, false);
+    }
+
+    /// Goes on to the next leader if this one is gone, and to the next group's key if all are. True if it did.
+    pub fn check(&mut self, cx: &Context, plan: &Plan, seat: Option<Seat>) -> bool {
+        let leader = self.leader(plan).id;
+        // One that has already failed this peer in another role is not waited for again, while others are in line.
+        let is_last = self.failures + 1 >= plan.leaders(self.key).len();
+        let has_failed = !self.answered && !is_last && cx.fell_mute_after(leader, self.began);
+        let there = if leader == cx.me.id { seat.is_some() } else { cx.is_present(leader, self.spoke) && !has_failed };
+        if there || !self.answered && cx.now - self.spoke < LEAST_TURN {
+            return false;
+        }
+        self.failures += 1;
+        match self.key {
+            Key::Group(group) if self.failures >= plan.leaders(self.key).len() && plan.groups.len() > 1 => {
+                let next = Key::Group((group + 1) % plan.groups.len() as u32);
+                *self = Self { outlook: self.outlook, ..Self::new(next, cx.now) };
+            }
+            _ => self.turn_to(self.view.next(), cx.now),
+        }
+        true
+    }
+
+    /// Takes a leader's answer. False if it is not from our leader.
+    pub fn on_answer(&mut self, cx: &Context, plan: &Plan, from: PeerId, view: View) -> bool {
+        let ours = self.leader(plan).id == from && self.seat_in(plan, view) == self.seat_in(plan, self.view);
+        if ours {
+            (self.view, self.spoke, self.answered, self.failures) = (view, cx.now, true, 0);
+        }
+        ours
+    }
+
+    /// Whether a redirect changes our leader. We believe our own about who has the key, and a later one about itself.
+    pub fn is_moved_by(&self, plan: &Plan, from: PeerId, view: View) -> bool {
+        let claimed = view > self.view && plan.contact(self.seat_in(plan, view)).id == from;
+        (claimed || self.leader(plan).id == from) && self.seat_in(plan, view) != self.seat_in(plan, self.view)
+    }
+
+    /// Sends back someone who has come to us although our own leader is well. If we have doubts too, they are left to
+    /// knock again: by then it may be our turn.
+    pub fn redirect(&self, cx: &mut Context, plan: &Plan, to: PeerId) {
+        if self.answered && cx.now - self.spoke < HEARTBEAT + KNOCK {
+            cx.send_in(plan.id, to.into(), RoundMessage::Redirect(self.key, self.view));
+        }
+    }
+
+    /// As a leader that has taken over and been followed, tells the others in line.
+    pub fn claim(&mut self, cx: &mut Context, plan: &Plan) {
+        if self.view > View(0) && cx.now - self.claimed_at >= HEARTBEAT {
+            self.claimed_at = cx.now;
+            for &seat in plan.leaders(self.key).iter().filter(|&&seat| !self.is_led_by(plan, Some(seat))) {
+                cx.send_in(plan.id, plan.contact(seat), RoundMessage::Redirect(self.key, self.view));
+            }
+        }
+    }
+}

@@ -1,0 +1,502 @@
+//! The leader of a group's key, who is also the group's proposer. A group is whoever has checked in here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use swarmstep_tensor::{Hash, Stage};
+
+use super::allowance::Allowance;
+use super::leading::{MAX_ENTRIES, Tenure, Told};
+use super::outliers::Outliers;
+use super::reducer::{REPORT_PATIENCE, Reducer};
+use super::round_leader::Dropouts;
+use crate::runtime::context::Context;
+use crate::training::quota;
+use crate::training::quota::Size;
+use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
+use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, Samples, Seat};
+use crate::types::layout::Layout;
+use crate::types::norms::MedianNorm;
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::progress::{Curve, Outlook, Pace};
+use crate::types::receipt::{Receipt, ReceiptError, Set, Terms};
+use crate::types::roster::PeerInfo;
+use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
+use crate::wire::message::{
+    Ask, CheckIn, Churn, Counts, GroupTally, Lagging, Notice, Orders, RoundMessage, Screening, View,
+};
+use crate::wire::note::{Note, Refusal};
+
+const MAX_COMPLAINTS: usize = 64;
+/// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
+const FEEDING_PATIENCE: Duration = ms(6000);
+/// How many own a group's chunks under [`Churn::FewOwners`].
+const FEW_OWNERS: usize = 3;
+/// While churn is high, a set gets this long, and the time to send its sum, before a larger one is named.
+const NAMING_GAP: Duration = ms(1500);
+
+struct Entry {
+    check_in: CheckIn,
+    seat: Option<Seat>,
+    at: Time,
+    /// Whether it has offered anything, even if that was refused. It then offers more only when asked to top up.
+    has_cut: bool,
+    /// Samples a second, by its last pace in this round. A peer has no pace once it has cut its last contribution.
+    rate: Option<f64>,
+    /// Since when it has said that all it offered is uploaded.
+    sent_at: Option<Time>,
+    /// Since when it has said so of each contribution. A top-up does not start this again.
+    taken_at: BTreeMap<Hash, Time>,
+    /// Since when it has said the same of its chunks of the set that it vouches for.
+    fed_at: Option<(Hash, Time)>,
+    /// Since when it has been unable to feed the second round.
+    stuck_at: Option<Time>,
+    told: Told<(Orders, Option<Layout>, bool)>,
+}
+
+/// What has come down from the swarm's key, to be passed on.
+pub(crate) struct Word<'a> {
+    pub ask: &'a Ask,
+    pub dropouts: Dropouts,
+    pub swarm_layout: Option<&'a Layout>,
+    pub outlook: Outlook,
+    pub median_norm: Option<MedianNorm>,
+    pub last_median_norm: Option<MedianNorm>,
+    pub outliers: &'a [PeerKey],
+    pub working: Option<(Time, u32)>,
+    pub mark: Epoch,
+    pub copies: Option<(Epoch, u32)>,
+    pub draft: Option<&'a (Hash, Manifest)>,
+}
+
+pub(crate) struct GroupLeader {
+    group: u32,
+    tenure: Tenure,
+    entries: BTreeMap<PeerId, Entry>,
+    /// Every contribution offered here, by id. They are valid for this epoch and share no sample.
+    offers: BTreeMap<Hash, (PeerId, Contribution)>,
+    samples: SampleSet,
+    /// For their spans. An invitation has as many as one machine can offer.
+    allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
+    reducer: Reducer,
+    outliers: Outliers,
+    /// The offers that every owner has, but for those that are `excluded` because they are outliers or another group has
+    /// them, or for which the sum has no room.
+    complete: Vec<Hash>,
+    excluded: Vec<Hash>,
+    /// For the named set, with its stamp.
+    receipt: Option<(Hash, Receipt)>,
+    named_at: Time,
+}
+
+impl GroupLeader {
+    pub fn new(cx: &Context, group: u32, seat: Seat, failed: &[Seat], layout: Option<&Layout>) -> Self {
+        Self {
+            group,
+            tenure: Tenure::new(cx.now, failed),
+            entries: BTreeMap::new(),
+            offers: BTreeMap::new(),
+            samples: SampleSet::default(),
+            allowance: Allowance::default(),
+            reducer: Reducer::new(seat, layout),
+            outliers: Outliers::new(&cx.charter),
+            complete: Vec::new(),
+            excluded: Vec::new(),
+            receipt: None,
+            named_at: cx.now,
+        }
+    }
+
+    pub fn on_check_in(&mut self, cx: &mut Context, plan: &Plan, terms: Terms, from: PeerId, mut check_in: CheckIn) {
+        let entry = &mut check_in.entry;
+        if entry.offered.len() > MAX_CONTRIBUTIONS
+            || !entry.info.is_own(from, cx.invitation_of(from))
+            || check_in.group != self.group
+        {
+            return cx.refuse(Some(from), Refusal::Malformed);
+        }
+        if self.entries.len() >= MAX_ENTRIES && !self.entries.contains_key(&from) {
+            return;
+        }
+        for complaints in [&mut entry.stuck_in_group, &mut entry.stuck_in_swarm] {
+            complaints.truncate(MAX_COMPLAINTS);
+            complaints.shrink_to_fit();
+        }
+        // Nobody skips to such a mark, so its peer can never take part.
+        if entry.mark > cx.anchors.newest().epoch_limit().max(terms.epoch) {
+            (entry.ready, entry.mark) = (false, Epoch(0));
+        }
+        let seat = plan.seat_of(from).filter(|_| entry.seated);
+        let (holding, mut offered) = (entry.holding.take(), std::mem::take(&mut entry.offered));
+        let has_cut = !offered.is_empty();
+        let fed = holding.as_ref().and_then(|holding| Some(holding.voucher.as_ref()?.set)).filter(|_| check_in.has_fed);
+        let mut ids = BTreeSet::new();
+        if let Some(seat) = seat {
+            self.tenure.on_report(seat);
+            self.reducer.on_holding(cx, from, seat, holding);
+            let mut norms = entry.norms.offered.iter().copied();
+            offered.retain(|contribution| {
+                let (id, norm) = (contribution.id(), norms.next().flatten());
+                let is_admitted = self.admit(cx, terms, from, id, contribution);
+                if let Some(norm) = norm.filter(|_| is_admitted) {
+                    self.outliers.enter(id, norm);
+                }
+                is_admitted && ids.insert(id)
+            });
+            offered.shrink_to_fit();
+            entry.offered = offered;
+        }
+        entry.norms.offered = Vec::new();
+        let (done, stuck) = (check_in.sending_for.get().is_zero(), !check_in.entry.stuck_in_swarm.is_empty());
+        let before = self.entries.remove(&from);
+        let since = |holds: bool, at: Option<Time>| holds.then(|| at.unwrap_or(cx.now));
+        let sent_at =
+            since(done && !check_in.entry.offered.is_empty(), before.as_ref().and_then(|entry| entry.sent_at));
+        let stuck_at = since(stuck, before.as_ref().and_then(|entry| entry.stuck_at));
+        let fed_at = before.as_ref().and_then(|entry| entry.fed_at).filter(|(set, _)| Some(*set) == fed);
+        let fed_at = fed_at.or(fed.map(|set| (set, cx.now)));
+        let mut taken_at = before.as_ref().map(|entry| entry.taken_at.clone()).unwrap_or_default();
+        // With nothing new to send, one that is not done is sending again.
+        let is_resending = !done && taken_at.len() >= ids.len();
+        taken_at.retain(|id, at| !is_resending && ids.contains(id) && *at > self.reducer.dealt_at());
+        ids.into_iter().filter(|_| done).for_each(|id| _ = taken_at.entry(id).or_insert(cx.now));
+        let rate = check_in.pace.map(Pace::rate).or(before.as_ref().and_then(|entry| entry.rate));
+        let told = before.map(|entry| entry.told).unwrap_or_default();
+        self.entries.insert(
+            from,
+            Entry { check_in, seat, at: cx.now, has_cut, rate, sent_at, taken_at, fed_at, stuck_at, told },
+        );
+    }
+
+    /// Whether a contribution may count here.
+    fn admit(&mut self, cx: &mut Context, terms: Terms, from: PeerId, id: Hash, contribution: &Contribution) -> bool {
+        if self.offers.contains_key(&id) {
+            return true;
+        }
+        let before = self.offers.values().filter(|(contributor, _)| *contributor == from);
+        let spans = before.clone().map(|(_, offer)| offer.spans.len()).sum::<usize>() + contribution.spans.len();
+        let is_own = contribution.contributor == from.key;
+        if !is_own || before.count() >= MAX_CONTRIBUTIONS || !self.allowance.set(cx, from, spans) {
+            cx.refuse(Some(from), Refusal::Malformed);
+            return false;
+        }
+        if let Err(error) =
+            contribution.check(terms.epoch, terms.bases).and_then(|()| self.samples.insert(contribution))
+        {
+            cx.refuse(Some(from), ReceiptError::from(error));
+            return false;
+        }
+        self.offers.insert(id, (from, contribution.clone()));
+        self.reducer.fix();
+        true
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
+        self.entries.retain(|&peer, entry| cx.is_present(peer, entry.at));
+        let candidates = self.candidates(cx, plan);
+        // To dismiss an owner would have every member send those chunks again, and some members have gone.
+        let owners = self.reducer.fixed_owners();
+        let kept = candidates.iter().filter(|(seat, _)| owners.contains(seat)).count();
+        self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
+        self.bar_stuck_owners(cx, plan);
+        self.bar_silent_owners(cx, plan);
+        self.reducer.bar_overdue(cx, plan);
+        for failing in self.reducer.staff(cx, candidates) {
+            cx.note(Note::Replaced { second_round: false, failing });
+        }
+        let seated = self.entries.values().filter(|entry| entry.seat.is_some());
+        self.outliers.judge(
+            seated.filter_map(|entry| entry.check_in.entry.norms.usual),
+            word.median_norm,
+            word.last_median_norm,
+        );
+        self.reduce(cx, word.ask, word.dropouts.churn);
+        self.notify(cx, plan, view, word);
+    }
+
+    /// Names what is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
+    fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
+        self.excluded.clone_from(&ask.exclude);
+        self.excluded.extend(self.outliers.contributions());
+        let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
+        let (mut samples, mut spans) = (Samples(0), 0);
+        self.complete.clear();
+        for (&id, (_, offer)) in self.offers.iter().filter(|(id, _)| counts(id)) {
+            if sum_has_room(samples, spans + offer.spans.len(), cx.charter.target) {
+                (samples, spans) = (samples + offer.samples(), spans + offer.spans.len());
+                self.complete.push(id);
+            }
+        }
+        if self.named().iter().any(|id| self.excluded.contains(id)) {
+            self.reducer.name(None);
+        }
+        let named = self.samples_in(self.named());
+        let gap = NAMING_GAP + self.reducer.time_to_send(cx.charter.bytes(Stage::GroupSum));
+        let is_recent = churn != Churn::Low && named > Samples(0) && cx.now - self.named_at < gap;
+        let wanted = ask.samples.min(cx.charter.target);
+        if named < wanted && named < self.samples_in(&self.complete) && !is_recent {
+            self.named_at = cx.now;
+            self.reducer.name(Some(Set { inputs: self.without_surplus(wanted), divisor: None }));
+        }
+        let set = self.reducer.set().map(Set::id);
+        self.receipt.take_if(|(_, receipt)| receipt.vouchers.first().map(|voucher| voucher.set) != set);
+        // A receipt says whose parts the second round takes, so it is made anew when an owner has been replaced.
+        if let Some((vouchers, _)) = self.reducer.vouchers(cx)
+            && self.receipt.as_ref().is_none_or(|(_, receipt)| receipt.vouchers != vouchers)
+        {
+            let contributions = self.named().iter().map(|id| self.offers[id].1.clone()).collect();
+            let receipt = Receipt { contributions, vouchers };
+            self.receipt = Some((receipt.stamp(), receipt));
+        }
+    }
+
+    /// The complete contributions, less those that are not needed. Top-ups go first, and others as their ids fall.
+    fn without_surplus(&self, wanted: Samples) -> Vec<Hash> {
+        let describe = |&id: &Hash| {
+            let (peer, contribution) = &self.offers[&id];
+            let check_in = self.entries.get(peer).map(|entry| &entry.check_in);
+            let place = check_in.and_then(|it| it.entry.offered.iter().position(|offer| offer == contribution));
+            let batch = check_in.and_then(|it| it.pace).filter(|_| place == Some(0)).map_or(0, |pace| pace.batch);
+            (place, id, contribution.samples(), Samples(batch.into()))
+        };
+        let mut inputs: Vec<_> = self.complete.iter().map(describe).collect();
+        inputs.sort_unstable();
+        quota::trim(&mut inputs, wanted, |&(_, _, samples, batch)| Size { samples, batch });
+        self.complete.iter().copied().filter(|id| inputs.iter().any(|(_, kept, ..)| kept == id)).collect()
+    }
+
+    /// Suspects an owner that most of those who are sending cannot feed, or else one that cannot feed the second round.
+    fn bar_stuck_owners(&mut self, cx: &Context, plan: &Plan) {
+        let mut complaints = BTreeMap::<Seat, usize>::new();
+        let senders = self.entries.values().filter(|entry| !entry.check_in.entry.offered.is_empty());
+        let owners = self.reducer.owners();
+        for entry in senders.clone() {
+            // One who complains of most owners has a fault of its own.
+            let stuck = &entry.check_in.entry.stuck_in_group;
+            if stuck.len() <= owners.len().div_ceil(2) {
+                stuck.iter().for_each(|&seat| *complaints.entry(seat).or_default() += 1);
+            }
+        }
+        let enough = senders.count().div_ceil(2).min(3);
+        let blamed = complaints.into_iter().filter(|(seat, count)| *count >= enough && owners.contains(seat));
+        let worst = blamed.max_by_key(|(_, count)| *count).map(|(seat, _)| seat);
+        let failing =
+            self.entries.values().filter(|entry| entry.stuck_at.is_some_and(|at| cx.since(at) > FEEDING_PATIENCE));
+        let failing = failing.filter_map(|entry| entry.seat).find(|seat| owners.contains(seat));
+        // Few can reach a stand-in, and nobody could take its place.
+        self.reducer.suspect(cx, worst.or(failing).filter(|&seat| plan.contact(seat).address.is_some()));
+    }
+
+    /// Bars an owner that does not report what half of those who have finished sending say it has taken. They are counted
+    /// by invitation. If fewer miss their parts, the others can make up the target.
+    fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan) {
+        let (mut senders, mut accusers) = (BTreeSet::new(), BTreeMap::<Seat, BTreeSet<_>>::new());
+        for entry in self.entries.values().filter(|entry| entry.sent_at.is_some()) {
+            let invitation = entry.check_in.entry.info.invitation;
+            senders.insert(invitation);
+            let is_due = |at: Time| at > self.reducer.dealt_at() && entry.at - at > REPORT_PATIENCE;
+            for (&id, &at) in entry.taken_at.iter().filter(|(_, at)| is_due(**at)) {
+                for owner in self.reducer.lacking(cx, plan, id, entry.at - at) {
+                    accusers.entry(owner).or_default().insert(invitation);
+                }
+            }
+        }
+        for (owner, accusers) in accusers.into_iter().filter(|(_, accusers)| 2 * accusers.len() >= senders.len()) {
+            self.reducer.bar_silent(plan, owner, &accusers);
+        }
+    }
+
+    /// See [`GroupTally::is_delivered`].
+    fn is_delivered(&self) -> bool {
+        let Some(receipt) = self.receipt() else { return false };
+        receipt.vouchers.iter().all(|voucher| {
+            let mut lives = self.entries.iter().filter(|(peer, _)| peer.key == voucher.owner);
+            lives.any(|(_, it)| it.fed_at.is_some_and(|(set, at)| set == voucher.set && it.at - at > REPORT_PATIENCE))
+        })
+    }
+
+    /// The members that everyone can dial.
+    fn candidates(&self, cx: &Context, plan: &Plan) -> Vec<(Seat, BytesPerSecond)> {
+        let candidate = |&seat: &Seat| {
+            let entry = self.entries.get(&plan.contact(seat).id).filter(|entry| entry.seat.is_some());
+            let reported = entry.map(|entry| (&entry.check_in.entry.info, entry.check_in.entry.may_own));
+            self.tenure.candidate(cx, plan, seat, reported).filter(|_| entry.is_some() || self.reducer.presumes(seat))
+        };
+        let seats = plan.groups[self.group as usize].seats.iter();
+        let mut candidates: Vec<_> =
+            seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect();
+        if candidates.is_empty() {
+            let able = self.entries.values().filter(|entry| entry.check_in.entry.may_own);
+            // The leader may have no samples of its own.
+            let trains = |entry: &Entry| entry.has_cut || entry.check_in.pace.is_some();
+            let any_trains = able.clone().any(trains);
+            let able = able.filter(|entry| trains(entry) || !any_trains);
+            let able = able.filter_map(|entry| Some((entry.seat?, &entry.check_in.entry.info)));
+            candidates.extend(self.tenure.stand_in(cx, able));
+        }
+        candidates
+    }
+
+    /// Those who lack the state, and could have it from the strong members that cannot be dialled.
+    fn dialable_newcomers(&self) -> Vec<Contact> {
+        let behind = self.entries.values().map(|entry| &entry.check_in.entry).filter(|entry| !entry.ready);
+        let dialable = behind.map(|entry| entry.info.contact).filter(|contact| contact.address.is_some());
+        dialable.take(Notice::MAX_NEWCOMERS).collect()
+    }
+
+    fn notify(&mut self, cx: &mut Context, plan: &Plan, view: View, word: &Word) {
+        let newcomers = if cx.one_state { self.dialable_newcomers() } else { Vec::new() };
+        let strong = plan.strong_uplink(self.group);
+        let rate = |entry: &Entry| entry.rate.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms));
+        let total_rate: f64 = self.entries.values().filter_map(rate).sum();
+        let is_closing = matches!(word.outlook, Outlook::Closing | Outlook::Drafted);
+        let mut outliers = if is_closing { [&self.outlying_peers()[..], word.outliers].concat() } else { Vec::new() };
+        outliers.sort_unstable();
+        outliers.dedup();
+        // Shares that were dealt before all had checked in would be too large.
+        let has_all = self.seated() >= plan.groups[self.group as usize].seats.len() || !self.tenure.is_early(cx);
+        let dealt = Some(word.ask.samples.min(cx.charter.target)).filter(|&wanted| has_all && wanted > Samples(0));
+        for (&peer, entry) in &mut self.entries {
+            let info = &entry.check_in.entry.info;
+            let is_spare = info.contact.address.is_none() && info.uplink.0 >= strong;
+            let owns = entry.seat.is_some_and(|seat| self.reducer.is_owner(seat));
+            let Some(orders) = self.reducer.orders(owns) else { return };
+            let swarm_layout = word.swarm_layout.filter(|_| owns).cloned();
+            let gist = (orders.clone(), swarm_layout.clone(), word.working.is_some());
+            if entry.told.is_due(cx, gist, word.outlook, entry.seat.is_some()) {
+                let working = word.working.map(|(at, heads)| ((cx.now - at).into(), heads));
+                let newcomers = if is_spare { newcomers.clone() } else { Vec::new() };
+                let mut outliers = outliers.clone();
+                outliers.sort_by_key(|key| *key != peer.key);
+                outliers.truncate(Notice::MAX_OUTLIERS);
+                let notice = Notice {
+                    view,
+                    orders,
+                    dropout: word.dropouts.recent(cx.now),
+                    swarm_layout,
+                    outlook: word.outlook,
+                    share: dealt.zip(rate(entry)).map(|(all, rate)| quota::share(all, rate, total_rate)),
+                    working,
+                    mark: word.mark,
+                    copies: word.copies,
+                    screening: self.outliers.median.filter(|_| is_closing).map(|median| Screening { median, outliers }),
+                    newcomers,
+                };
+                cx.send_in(plan.id, peer.into(), RoundMessage::Notice(notice));
+            }
+            if let Some((root, manifest)) = word.draft
+                && entry.seat.is_some()
+                && entry.told.is_new_draft(Some(*root))
+            {
+                cx.send_in(plan.id, peer.into(), RoundMessage::Draft(manifest.clone()));
+            }
+        }
+    }
+
+    /// The pace on which the swarm can count.
+    fn pace_of(&self, entry: &Entry) -> Option<Pace> {
+        entry.check_in.pace.filter(|_| !self.outliers.expects(&entry.check_in.entry.norms))
+    }
+
+    fn outlying_peers(&self) -> Vec<PeerKey> {
+        let peers: BTreeSet<PeerKey> = self.outliers.contributions().map(|id| self.offers[&id].0.key).collect();
+        peers.into_iter().collect()
+    }
+
+    fn named(&self) -> &[Hash] {
+        self.reducer.set().map_or(&[], |set| &set.inputs)
+    }
+
+    fn samples_in(&self, ids: &[Hash]) -> Samples {
+        ids.iter().map(|id| self.offers[id].1.samples()).sum()
+    }
+
+    pub fn counts(&self) -> Counts {
+        let entries = self.entries.values().map(|entry| &entry.check_in.entry);
+        let lagging = entries.clone().filter(|entry| entry.lag.is_some());
+        let lagging = lagging.map(|entry| Lagging { lag: entry.lag, is_seated: entry.seated || entry.ready });
+        let stuck: BTreeSet<Seat> = entries.clone().flat_map(|entry| entry.stuck_in_swarm.iter().copied()).collect();
+        Counts {
+            offered: Samples(
+                self.samples.count().0 - self.samples_in(&Vec::from_iter(self.outliers.contributions())).0,
+            ),
+            complete: self.samples_in(&self.complete),
+            named: self.samples_in(self.named()),
+            receipt: self.receipt.as_ref().map(|(id, _)| *id),
+            lagging: Lagging::of(lagging),
+            unfit: self.entries.values().filter(|it| !it.check_in.entry.ready).filter_map(|it| it.seat).collect(),
+            outliers: self.outlying_peers().into_iter().take(Notice::MAX_OUTLIERS).collect(),
+            mark: entries.map(|entry| entry.mark).max().unwrap_or_default(),
+            stuck: stuck.into_iter().take(MAX_COMPLAINTS).collect(),
+        }
+    }
+
+    /// The members that are fit for the next roster, each with whether it is seated.
+    pub fn roll(&self) -> impl Iterator<Item = (&PeerInfo, bool)> {
+        let ready = self.entries.values().filter(|entry| entry.check_in.entry.ready);
+        ready.map(|entry| (&entry.check_in.entry.info, entry.seat.is_some()))
+    }
+
+    /// How many members can be forecast.
+    pub fn paces(&self) -> usize {
+        self.entries.values().filter_map(|entry| self.pace_of(entry)).count()
+    }
+
+    /// The group's totals, without its roll and its receipt.
+    pub fn tally(&self, cx: &Context, horizon: Duration) -> GroupTally {
+        let (mut first, mut extra) = (vec![(Duration::ZERO, self.samples_in(&self.complete))], Vec::new());
+        let under_way = self.offers.iter().filter(|(id, _)| !self.complete.contains(id) && !self.excluded.contains(id));
+        for (_, (contributor, contribution)) in under_way {
+            let sending = |entry: &&Entry| entry.check_in.entry.offered.contains(contribution);
+            let Some(entry) = self.entries.get(contributor).filter(sending) else { continue };
+            // What should have arrived and has not is expected to be as late again.
+            let late = entry.sent_at.map(|at| cx.since(at).saturating_sub(SILENCE)).unwrap_or_default();
+            first.push((
+                entry.check_in.sending_for.get().saturating_sub(cx.now - entry.at) + late,
+                contribution.samples(),
+            ));
+        }
+        for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
+            let curve = if entry.has_cut { &mut extra } else { &mut first };
+            curve.extend(self.pace_of(entry).iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
+        }
+        GroupTally {
+            counts: self.counts(),
+            first: Curve::of(first),
+            extra: Curve::of(extra),
+            median_norm: self.outliers.own_median,
+            is_delivered: self.is_delivered(),
+            roll: None,
+            receipt: None,
+        }
+    }
+
+    pub fn receipt(&self) -> Option<&Receipt> {
+        self.receipt.as_ref().map(|(_, receipt)| receipt)
+    }
+
+    pub fn is_proposing(&self) -> bool {
+        self.reducer.set().is_some() && self.receipt.is_none()
+    }
+
+    pub fn seated(&self) -> usize {
+        self.entries.values().filter(|entry| entry.seat.is_some()).count()
+    }
+
+    pub fn key(&self, plan: &Plan) -> Hash {
+        plan.groups[self.group as usize].key
+    }
+
+    /// The members that have the newest state and cannot be dialled.
+    pub fn hidden_donors(&self) -> impl Iterator<Item = Contact> {
+        let current =
+            self.entries.values().map(|entry| &entry.check_in.entry).filter(|it| it.ready && it.lag.is_none());
+        current.map(|entry| entry.info.contact).filter(|contact| contact.address.is_none())
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = Contact> {
+        self.entries.keys().map(|&peer| peer.into())
+    }
+}

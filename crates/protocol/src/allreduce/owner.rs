@@ -1,0 +1,273 @@
+//! An owner of chunks: holds each input's parts apart, and sums only the set that the proposer names.
+//!
+//! Nothing is added up as it arrives. So a contribution counts in every chunk or in none, whoever dies in mid-upload,
+//! and a replacement owner that sums the same set gets the same bits (promise 3).
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use swarmstep_tensor::{Hash, Stage};
+
+use crate::runtime::context::Context;
+use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS};
+use crate::types::ids::{PeerId, PeerKey, Seat};
+use crate::types::layout::{Layout, SliceId};
+use crate::types::payload::Payload;
+use crate::types::receipt::{Receipt, Set, Voucher};
+use crate::types::weight::Amount;
+use crate::wire::action::{Action, JobId, Work};
+use crate::wire::message::{Churn, Holding, Level, Orders, Part};
+use crate::wire::note::Refusal;
+
+/// The most group sums of which one peer's parts are kept. A further one takes the place of its oldest.
+const MAX_SUMS_PER_SENDER: usize = 32;
+
+#[derive(Default)]
+#[cfg_attr(test, derive(Clone, Debug))]
+pub(crate) struct Owner {
+    layout: Option<Layout>,
+    /// The chunks that it owns, in rising order.
+    slice: Vec<u32>,
+    set: Option<Set>,
+    /// In the second round, whose part counts for each of the set's inputs and each of its chunks.
+    senders: Vec<Vec<PeerKey>>,
+    /// By input, sender and chunk. Anybody can send a part of a group's sum, and only the receipt tells whose is true.
+    /// Kept until the round ends, even for chunks that it no longer owns: their senders believe them delivered.
+    parts: BTreeMap<Hash, BTreeMap<PeerKey, BTreeMap<u32, Payload>>>,
+    part_bytes: u64,
+    /// The samples and the weight of each input. Its id covers both, so every sender of its parts has said the same.
+    amounts: BTreeMap<Hash, Amount>,
+    /// The inputs of which each peer has sent parts, oldest first.
+    inputs_from: BTreeMap<PeerId, Vec<Hash>>,
+    /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
+    has_seen_churn: bool,
+    summing: Option<(JobId, Hash, Amount, Vec<u32>)>,
+    sums: Option<Sums>,
+    holding: Option<Holding>,
+}
+
+/// The chunks of one set's sum.
+#[cfg_attr(test, derive(Clone, Debug))]
+pub(crate) struct Sums {
+    pub set: Hash,
+    pub amount: Amount,
+    pub chunks: Vec<(u32, Payload)>,
+    voucher: Voucher,
+}
+
+impl Owner {
+    pub fn obey(&mut self, seat: Option<Seat>, orders: &Orders) {
+        if self.layout.as_ref() != Some(&orders.layout) {
+            self.layout = Some(orders.layout.clone());
+            self.slice = seat.and_then(|seat| orders.layout.slices().remove(&seat)).unwrap_or_default();
+            self.holding = (!self.slice.is_empty()).then(|| Holding {
+                slice: SliceId::of(&self.slice),
+                inputs: self.parts.keys().copied().filter(|&input| self.has_all_of(input)).collect(),
+                voucher: None,
+            });
+        }
+        self.set.clone_from(&orders.set);
+        self.has_seen_churn |= orders.churn != Churn::Low;
+    }
+
+    /// See [`Brief::senders`](crate::wire::message::Brief::senders).
+    pub fn expect_from(&mut self, senders: Vec<Vec<PeerKey>>) {
+        self.senders = senders;
+    }
+
+    /// Whether somebody has sent each of its chunks of an input.
+    fn has_all_of(&self, input: Hash) -> bool {
+        let Some(by_sender) = self.parts.get(&input) else { return false };
+        by_sender.values().map(BTreeMap::len).sum::<usize>() >= self.slice.len()
+            && self.slice.iter().all(|index| by_sender.values().any(|parts| parts.contains_key(index)))
+    }
+
+    /// The parts of its `nth` chunk, if each has come from its true sender.
+    fn column(&self, set: &Set, nth: usize) -> Option<Vec<Payload>> {
+        let part = |(at, input): (usize, &Hash)| {
+            let by_sender = self.parts.get(input)?;
+            let parts = match set.divisor {
+                // A contribution's id is worked out from its sender, so it has only the one.
+                None => by_sender.values().next()?,
+                Some(_) => by_sender.get(self.senders.get(at)?.get(nth)?)?,
+            };
+            parts.get(&self.slice[nth]).cloned()
+        };
+        set.inputs.iter().enumerate().map(part).collect()
+    }
+
+    /// Takes a part, and says whether it is kept.
+    pub fn on_part(&mut self, cx: &mut Context, from: PeerId, part: Part, payload: Payload) -> bool {
+        if self.slice.binary_search(&part.index).is_err() {
+            return false;
+        }
+        let amount = Amount { samples: part.samples.unwrap_or_default(), weight: part.weight };
+        let (input, most_inputs) = match part.level {
+            Level::Group => (Contribution::id_from(from.key, amount, part.input), MAX_CONTRIBUTIONS),
+            Level::Swarm => (Receipt::id_from(amount, part.input), MAX_SUMS_PER_SENDER),
+        };
+        let new = !self.parts.get(&input).is_some_and(|by_sender| by_sender.contains_key(&from.key));
+        let is_excess = new && self.inputs_from.get(&from).is_some_and(|inputs| inputs.len() >= most_inputs);
+        if !cx.charter.fits(part.level.parts(), part.index, &payload) || is_excess && part.level == Level::Group {
+            cx.refuse(Some(from), Refusal::Malformed);
+            return false;
+        }
+        if payload.peak() > cx.charter.peak_limit(part.level.parts(), amount) {
+            cx.refuse(Some(from), Refusal::UnsoundGradient);
+            return false;
+        }
+        if is_excess && !self.evict_oldest(from) {
+            return false;
+        }
+        self.inputs_from.entry(from).or_default().extend(new.then_some(input));
+        self.amounts.insert(input, amount);
+        if let Entry::Vacant(place) =
+            self.parts.entry(input).or_default().entry(from.key).or_default().entry(part.index)
+        {
+            self.part_bytes += payload.bytes();
+            if cx.one_state && self.part_bytes > cx.charter.most_part_bytes() {
+                cx.act(Action::Shelve(vec![payload.clone()]));
+            }
+            place.insert(payload);
+        }
+        if self.has_all_of(input)
+            && let Some(holding) = &mut self.holding
+            && let Err(at) = holding.inputs.binary_search(&input)
+        {
+            holding.inputs.insert(at, input);
+            cx.wake_soon();
+        }
+        true
+    }
+
+    /// Forgets a sender's oldest input that is not in the named set. False if there is none.
+    fn evict_oldest(&mut self, sender: PeerId) -> bool {
+        let is_unnamed = |input: &Hash| self.set.as_ref().is_none_or(|set| !set.inputs.contains(input));
+        let inputs = self.inputs_from.entry(sender).or_default();
+        let Some(oldest) = inputs.iter().position(is_unnamed).map(|at| inputs.remove(at)) else { return false };
+        // Only its own parts go, or it could make an owner forget those of others.
+        let by_sender = self.parts.entry(oldest).or_default();
+        self.part_bytes -= by_sender.remove(&sender.key).unwrap_or_default().values().map(Payload::bytes).sum::<u64>();
+        if by_sender.is_empty() {
+            self.parts.remove(&oldest);
+            self.amounts.remove(&oldest);
+        }
+        if !self.has_all_of(oldest) {
+            self.holding.iter_mut().for_each(|holding| holding.inputs.retain(|&input| input != oldest));
+        }
+        true
+    }
+
+    /// Sums the named set, once all its parts are here.
+    pub fn advance(&mut self, cx: &mut Context) {
+        let Some(holding) = &mut self.holding else { return };
+        let Some(set) = self.set.as_ref().filter(|set| !set.inputs.is_empty()) else { return holding.voucher = None };
+        let id = set.id();
+        let done = |sums: &&Sums| sums.set == id && sums.chunks.iter().map(|(index, _)| index).eq(&self.slice);
+        holding.voucher = self.sums.as_ref().filter(done).map(|sums| sums.voucher.clone());
+        // A true set names each input once. A longer one could make the columns as large as it liked.
+        let ready = set.inputs.len() <= holding.inputs.len()
+            && set.inputs.iter().all(|input| holding.inputs.binary_search(input).is_ok());
+        if holding.voucher.is_none()
+            && self.summing.is_none()
+            && ready
+            && let Some(columns) = (0..self.slice.len()).map(|nth| self.column(set, nth)).collect()
+        {
+            let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
+            let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
+            let divisor = set.divisor.map(|_| amount.weight());
+            let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage };
+            self.summing = Some((cx.run(work), id, amount, self.slice.clone()));
+        }
+    }
+
+    /// Takes a job's result if the job is this owner's, and gives the new sums.
+    pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) -> Option<&Sums> {
+        let (_, set, amount, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
+        let chunks: Vec<(u32, Payload)> = slice.into_iter().zip(output?.iter().cloned()).collect();
+        let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
+        Some(self.sums.insert(Sums {
+            set,
+            amount,
+            chunks,
+            voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer),
+        }))
+    }
+
+    pub fn holding(&self) -> Option<Holding> {
+        self.holding.clone()
+    }
+
+    /// The set whose sums it has signed.
+    pub fn vouched(&self) -> Option<Hash> {
+        Some(self.holding.as_ref()?.voucher.as_ref()?.set)
+    }
+
+    pub fn slice(&self) -> &[u32] {
+        &self.slice
+    }
+
+    pub fn sums(&self) -> Option<&Sums> {
+        self.sums.as_ref()
+    }
+
+    /// Whether its chunks were taken from it after it had begun to receive them.
+    pub fn is_evicted(&self) -> bool {
+        self.slice.is_empty() && self.has_parts() && !self.has_seen_churn
+    }
+
+    pub fn has_parts(&self) -> bool {
+        !self.parts.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use swarmstep_tensor::Model;
+
+    use super::*;
+    use crate::fixtures::{CHARTER, chunks, context, peer};
+    use crate::{BytesPerSecond, Charter, RoundId, Samples};
+
+    /// How many of five parts an owner shelves, if it has room for three.
+    fn shelved(one_state: bool) -> usize {
+        let (mut cx, mut owner) = (context(peer(0)), Owner::default());
+        cx.charter = Arc::new(Charter { model: Model::flat(48, 1.0).with_chunk_len(1), ..Charter::clone(&CHARTER) });
+        cx.one_state = one_state;
+        let layout = Layout::deal(48, &[(Seat(0), BytesPerSecond(0))], None);
+        owner.obey(Some(Seat(0)), &Orders { layout, set: None, churn: Churn::Low });
+        for index in [0, 0, 1, 2, 3, 4] {
+            let (input, samples) = (Hash::default(), Some(Samples(1)));
+            let part = Part { round: RoundId::default(), level: Level::Group, input, samples, weight: None, index };
+            assert!(owner.on_part(&mut cx, peer(1), part, chunks(1.0).remove(0)));
+        }
+        cx.actions.iter().filter(|action| matches!(action, Action::Shelve(_))).count()
+    }
+
+    #[test]
+    fn a_senders_newest_sum_takes_the_place_of_its_oldest_that_is_not_named() {
+        let (mut cx, mut owner) = (context(peer(0)), Owner::default());
+        let layout = Layout::deal(cx.charter.model.gradient_chunks(), &[(Seat(0), BytesPerSecond(0))], None);
+        let sum = |nth: usize| Hash::of_value("sum", &nth);
+        let input = |nth| Receipt::id_from(Samples(1).into(), sum(nth));
+        let set = Some(Set { inputs: vec![input(0)], divisor: None });
+        owner.obey(Some(Seat(0)), &Orders { layout, set, churn: Churn::Low });
+        for nth in 0..=MAX_SUMS_PER_SENDER {
+            for (index, chunk) in (0..).zip(chunks(1.0)) {
+                let (round, samples) = (RoundId::default(), Some(Samples(1)));
+                let part = Part { round, level: Level::Swarm, input: sum(nth), samples, weight: None, index };
+                assert!(owner.on_part(&mut cx, peer(1), part, chunk));
+            }
+        }
+        let held = owner.holding().unwrap().inputs;
+        assert_eq!([0, 1, 2, MAX_SUMS_PER_SENDER].map(|nth| held.contains(&input(nth))), [true, false, true, true]);
+        assert_eq!(owner.parts.len(), MAX_SUMS_PER_SENDER);
+    }
+
+    #[test]
+    fn only_beside_a_large_state_do_parts_beyond_a_bound_go_to_the_disk() {
+        assert_eq!([shelved(true), shelved(false)], [2, 0]);
+    }
+}

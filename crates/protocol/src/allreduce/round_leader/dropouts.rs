@@ -1,0 +1,129 @@
+//! Noticing that owners keep dropping out, and what the round leader then aims for.
+//!
+//! A sum needs all its owners at one moment, and it takes seconds to replace one. Where one is lost every few seconds,
+//! that moment never comes. So a round with high [`Churn`] has as few owners as its links allow, asks for more samples
+//! than it needs, and holds no absence against an owner that is back.
+
+use std::time::Duration;
+
+use swarmstep_tensor::Stage;
+
+use crate::runtime::context::Context;
+use crate::types::ids::{BytesPerSecond, PeerKey, Samples};
+use crate::types::plan::Plan;
+use crate::types::time::{Millis, Time, ms};
+use crate::wire::message::Churn;
+
+/// Churn is high once two owners have dropped out this far apart. Any closer, and they had one cause.
+const APART: std::ops::Range<Duration> = ms(500)..ms(20_000);
+/// It is low again after this long without a dropout.
+const CALM_AFTER: Duration = ms(30_000);
+/// Few owners will do if they can send the update to every group and decider in this long.
+const SENDING_TIME: Duration = ms(8000);
+/// The aim is a quarter over the target, and a quarter more each time that this has passed since the target was offered.
+const RAISE_EVERY: Duration = ms(8000);
+
+/// Every peer is told, and keeps it from round to round, since any may be the next leader.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Dropouts {
+    pub churn: Churn,
+    /// Who last dropped out, and when.
+    last: Option<(PeerKey, Time)>,
+}
+
+impl Dropouts {
+    pub fn as_told(now: Time, churn: Churn, last: Option<(PeerKey, Millis)>) -> Self {
+        Self { churn, last: last.map(|(peer, ago)| (peer, now - ago.get())) }
+    }
+
+    /// Who last dropped out and how long ago, if that still matters.
+    pub fn recent(self, now: Time) -> Option<(PeerKey, Millis)> {
+        self.last.filter(|&(_, at)| now - at <= CALM_AFTER).map(|(peer, at)| (peer, (now - at).into()))
+    }
+
+    /// One who could own in the second round has gone. One that keeps going counts once, since it is only replaced.
+    pub fn on_dropout(&mut self, now: Time, peer: PeerKey) {
+        if self.last.is_some_and(|(last, at)| last == peer || now - at < APART.start) {
+            return;
+        }
+        let is_second = self.last.replace((peer, now)).is_some_and(|(_, at)| APART.contains(&(now - at)));
+        if is_second && self.churn == Churn::Low {
+            self.churn = Churn::High;
+        }
+    }
+
+    /// Decides anew, given the `uplinks` of those present who could own.
+    pub fn advance(&mut self, cx: &Context, plan: &Plan, uplinks: impl Iterator<Item = BytesPerSecond>) {
+        if self.recent(cx.now).is_none() {
+            self.churn = Churn::Low;
+        } else if self.churn == Churn::High {
+            let copies = (plan.groups.len() + plan.deciders.len()) as u64;
+            if sendable(uplinks, few_owners(plan)) >= copies * cx.charter.bytes(Stage::Update) {
+                self.churn = Churn::FewOwners;
+            }
+        }
+    }
+}
+
+/// The bytes that the `few` strongest can send in time, without the strongest of all. That one may be the next to go,
+/// or may only claim to be strong.
+fn sendable(uplinks: impl Iterator<Item = BytesPerSecond>, few: usize) -> u64 {
+    let mut bytes: Vec<u64> = uplinks.map(|uplink| uplink.bytes_in(SENDING_TIME)).collect();
+    bytes.sort_unstable();
+    bytes.iter().rev().skip(1).take(few).sum()
+}
+
+/// How many own in the second round under [`Churn::FewOwners`].
+pub(super) fn few_owners(plan: &Plan) -> usize {
+    (plan.groups.len() / 6).max(3)
+}
+
+/// How many samples to ask for, up to twice the target, in a round that has been offered the target for so long.
+pub(super) fn aim(target: Samples, churn: Churn, offered_for: Duration) -> Samples {
+    let quarters = match churn {
+        Churn::Low => 0,
+        Churn::High | Churn::FewOwners => (1 + offered_for.as_secs() / RAISE_EVERY.as_secs()).min(4),
+    };
+    target + Samples(target.0 / 4 * quarters)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn churn_is_high_after_two_dropouts_that_are_neither_together_nor_far_apart() {
+        let is_high = |times: &[u64]| {
+            let mut dropouts = Dropouts::default();
+            times.iter().zip(0..).for_each(|(&at, nth)| dropouts.on_dropout(Time(ms(at)), PeerKey([nth; 32])));
+            dropouts.churn == Churn::High
+        };
+        assert!(is_high(&[0, 5000]) && is_high(&[0, 300, 600]));
+        assert!(!is_high(&[0, 0, 300]) && !is_high(&[0, 25_000, 50_000]));
+    }
+
+    #[test]
+    fn one_peer_neither_makes_churn_high_nor_keeps_it_so() {
+        let (mut dropouts, [one, other]) = (Dropouts::default(), [1, 2].map(|nth| PeerKey([nth; 32])));
+        let mut on_dropout = |at, peer| {
+            let now = Time(ms(at));
+            dropouts = Dropouts::as_told(now, dropouts.churn, dropouts.recent(now));
+            dropouts.on_dropout(now, peer);
+            (dropouts.churn, dropouts.recent(now + ms(15_000)).is_some())
+        };
+        assert_eq!([on_dropout(0, one), on_dropout(5000, one)], [(Churn::Low, true); 2]);
+        assert_eq!([on_dropout(6000, other), on_dropout(25_000, other)], [(Churn::High, true), (Churn::High, false)]);
+    }
+
+    #[test]
+    fn one_strong_uplink_is_no_reason_to_have_few_owners() {
+        let with = |strongest| sendable([100, strongest, 100, 100, 100].into_iter().map(BytesPerSecond), 3);
+        assert_eq!([with(100), with(u32::MAX)], [2400; 2]);
+    }
+
+    #[test]
+    fn the_aim_rises_only_under_churn_and_no_further_than_twice_the_target() {
+        let aims = |churn| [0, 8000, 600_000].map(|waited| aim(Samples(400), churn, ms(waited)).0);
+        assert_eq!([aims(Churn::Low), aims(Churn::High)], [[400; 3], [500, 600, 800]]);
+    }
+}

@@ -1,0 +1,59 @@
+//! When the round leader expects the close, and how far ahead it has the groups look.
+
+use std::time::Duration;
+
+use crate::runtime::context::Context;
+use crate::types::ids::Samples;
+use crate::types::progress::{FIRST_HORIZON, Outlook};
+use crate::types::time::{Time, ms};
+use crate::types::timing::HEARTBEAT;
+use crate::wire::message::GroupTally;
+
+const MAX_HORIZON: Duration = ms(7 * 86_400_000);
+
+pub(super) struct Forecast {
+    pub outlook: Outlook,
+    /// When the outlook was last anything but unknown.
+    pub known_at: Time,
+    pub horizon: Duration,
+    horizon_set_at: Time,
+}
+
+impl Forecast {
+    pub fn new(now: Time) -> Self {
+        Self { outlook: Outlook::Unknown, known_at: now, horizon: FIRST_HORIZON, horizon_set_at: now }
+    }
+
+    pub fn set(&mut self, now: Time, outlook: Outlook) {
+        self.outlook = outlook;
+        if outlook != Outlook::Unknown {
+            self.known_at = now;
+        }
+    }
+
+    /// Adds up the groups' curves, to the `aim` if they reach it. If they do not reach the target,
+    /// the groups are to look further ahead.
+    pub fn update<'a>(
+        &mut self,
+        cx: &Context,
+        aim: Samples,
+        heads: usize,
+        groups: impl Iterator<Item = &'a GroupTally>,
+    ) {
+        let (mut first, mut extra) = (Vec::new(), Vec::new());
+        // Curves are not aged: what a peer has yet to offer comes no nearer by waiting.
+        for group in groups {
+            first.extend(group.first.steps());
+            extra.extend(group.extra.steps());
+        }
+        let ample = (aim > cx.charter.target).then(|| Outlook::forecast(aim, heads, first.clone(), extra.clone()));
+        let ample = ample.filter(|&outlook| outlook != Outlook::Unknown);
+        self.set(cx.now, ample.unwrap_or_else(|| Outlook::forecast(cx.charter.target, heads, first, extra)));
+        self.horizon = match self.outlook.within() {
+            Some(within) => within + within / 2 + ms(6000),
+            None if cx.now - self.horizon_set_at >= HEARTBEAT => MAX_HORIZON.min(self.horizon * 3),
+            None => return,
+        };
+        self.horizon_set_at = cx.now;
+    }
+}

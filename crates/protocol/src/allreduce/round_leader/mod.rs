@@ -1,0 +1,453 @@
+//! The round leader, who is also the swarm's proposer.
+//!
+//! The delegates' tallies go into its [`entries`], its [`register`] and its [`receipts`]. It makes a [`forecast`] until
+//! the target and the [`reserve`] are there, then leads the second round's [`sum`], and may hold the seal back for
+//! [`stragglers`]. All that it wants of the others goes out in briefs.
+
+mod copies;
+mod deadline;
+mod delay_budget;
+mod dropouts;
+mod entries;
+mod forecast;
+mod newcomers;
+mod receipts;
+mod register;
+mod spare_samples;
+mod stragglers;
+mod sum;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use self::copies::Copies;
+pub(crate) use self::deadline::Deadline;
+pub(crate) use self::delay_budget::DelayBudget;
+pub(crate) use self::dropouts::Dropouts;
+use self::entries::Entries;
+use self::forecast::Forecast;
+use self::newcomers::Newcomers;
+use self::register::Register;
+use self::spare_samples::Reserve;
+use self::stragglers::Stragglers;
+pub(crate) use self::sum::Draft;
+use self::sum::Sum;
+use super::allowance::Allowance;
+use super::cadence;
+use super::cadence::Stocktaking;
+use super::delegate::Delegate;
+use super::leading::{MAX_ENTRIES, Tenure};
+use super::past::Past;
+use crate::runtime::context::Context;
+use crate::transfer::{Exchange, Uplink};
+use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
+use crate::types::norms::MedianNorm;
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::progress::Outlook;
+use crate::types::receipt::Terms;
+use crate::types::roster::{MAX_ROSTER, PeerInfo};
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::types::timing::{HEARTBEAT, SILENCE};
+use crate::wire::message::{Brief, Churn, GroupTally, Notice, RoundMessage, Tally, View};
+use crate::wire::note::{Hold, Note, Refusal, Stage};
+
+/// A round that has been about to close for this long, and a few transfers and jobs besides, is no longer called
+/// working. Its peers then change view, which deals every role anew.
+const CLOSING_PATIENCE: Duration = ms(25_000);
+/// Owners that claim to need longer than this for one upload between them are not believed.
+const MAX_OWNERS_UPLOAD: Duration = ms(600_000);
+/// How many who are next in line are given a draft's evidence.
+const HEIRS: usize = 2;
+
+pub(crate) struct RoundLeader {
+    seat: Seat,
+    tenure: Tenure,
+    entries: Entries,
+    pub register: Register,
+    /// For the lines of its rolls.
+    allowance: Allowance<MAX_ROSTER>,
+    pub newcomers: Newcomers,
+    copies: Copies,
+    forecast: Forecast,
+    reserve: Reserve,
+    dropouts: Dropouts,
+    deadline: Deadline,
+    /// See [`Past::long_rounds`].
+    long_rounds: u32,
+    /// See [`Past::median_norm`].
+    last_median_norm: Option<MedianNorm>,
+    sum: Sum,
+    /// The update that each decider last said it had rehearsed, and the state that it got.
+    pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
+    stragglers: Stragglers,
+    /// As last told to the user.
+    noted_hold: Option<Hold>,
+    /// When the close was last more than a moment away, or a chunk of the draft last arrived.
+    distant_at: Time,
+    /// When a majority of the deciders, and some group, were last present.
+    quorate_at: Time,
+    stocktaking: Stocktaking,
+}
+
+/// How long a leader may say that its round works and is about to close. An honest one has sealed it or given it up long
+/// before. `upload` is the time that this peer needs for a contribution.
+pub(crate) fn longest_close(cx: &Context, plan: &Plan, upload: Duration) -> Duration {
+    // All who wait should give up together, so they go by the roster where it has measured uplinks.
+    let mut speeds: Vec<_> = plan.deciders.iter().map(|&seat| plan.info(seat).uplink).collect();
+    speeds.sort_unstable();
+    let middle = Some(speeds[speeds.len() / 2]).filter(|speed| speed.0 > 0);
+    let upload = middle.map_or(upload, |it| it.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution)));
+    stragglers::patience(plan, cx.charter.bytes(swarmstep_tensor::Stage::Update))
+        + 2 * (CLOSING_PATIENCE + 8 * upload + cx.slowness())
+}
+
+impl RoundLeader {
+    pub fn new(cx: &Context, plan: &Plan, parent: &Seal, seat: Seat, delegate: &Delegate, past: Past) -> Self {
+        let (failed, layout) = (delegate.follower.passed_over(plan), delegate.layout_in_use(cx.now));
+        Self {
+            seat,
+            tenure: Tenure::new(cx.now, failed),
+            entries: Entries::default(),
+            register: Register::default(),
+            allowance: Allowance::default(),
+            newcomers: Newcomers::default(),
+            copies: Copies::default(),
+            forecast: Forecast::new(cx.now),
+            reserve: Reserve::new(cx.charter.target, plan.groups.len()),
+            dropouts: past.dropouts,
+            long_rounds: past.long_rounds,
+            last_median_norm: past.median_norm,
+            deadline: delegate.deadline,
+            sum: Sum::new(cx, seat, layout),
+            rehearsals: BTreeMap::new(),
+            stragglers: Stragglers::new(cx, plan, parent),
+            noted_hold: None,
+            distant_at: cx.now,
+            quorate_at: cx.now,
+            stocktaking: Stocktaking::default(),
+        }
+    }
+
+    pub fn on_tally(&mut self, cx: &mut Context, plan: &Plan, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
+        let Tally { info, may_own, holding, mut group } = tally;
+        if !info.is_own(from, cx.invitation_of(from)) || !group.as_ref().is_none_or(is_well_formed) {
+            return cx.refuse(Some(from), Refusal::Malformed);
+        }
+        self.tenure.on_report(seat);
+        self.sum.reducer.on_holding(cx, from, seat, holding);
+        if let Some(roll) = group.as_mut().and_then(|group| group.roll.take())
+            && self.allowance.set(cx, from, roll.len())
+        {
+            self.newcomers.greet(cx, plan, roll.iter().map(|(info, _)| info));
+            self.register.enter(cx.now, from, roll);
+        }
+        if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
+            self.sum.receipts.file(cx, plan, terms, from, receipt);
+        }
+        self.entries.enter(cx.now, seat, info, may_own, group);
+    }
+
+    /// Everyone present, for the next roster. A peer that has moved between proposers may be there twice, the newer peer info last.
+    pub fn believed_infos(&self, cx: &Context, plan: &Plan) -> Vec<PeerInfo> {
+        self.register.rolls().flat_map(|roll| self.newcomers.believe(cx, plan, roll)).collect()
+    }
+
+    /// Whether it is time to [`advance`](Self::advance) and to [`brief`](Self::brief).
+    pub fn is_due(&mut self, cx: &mut Context) -> bool {
+        self.stocktaking.is_due(cx, self.entries.0.len())
+    }
+
+    /// Moves the round on. Each new draft is left as the `bequest`, since its chunks may yet arrive here after one of
+    /// their owners has been given up.
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange, bequest: &mut Option<Draft>) {
+        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.has_sound_update(cx, draft.root)) {
+            self.inherit(cx, plan, draft);
+        }
+        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        for peer in self.entries.expire(cx) {
+            self.register.strike(peer);
+            if plan.seat_of(peer).is_some_and(|seat| owners.contains(&seat)) {
+                self.dropouts.on_dropout(cx.now, peer.key);
+            }
+        }
+        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, owners));
+        self.sum.reducer.set_churn(self.dropouts.churn, dropouts::few_owners(plan));
+        self.register.expire(cx);
+        self.copies.advance(cx, &self.register);
+        // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
+        let fetched = self.draft().is_some_and(|draft| exchange.has_sound_update(cx, draft.root));
+        // A downlink may be far thinner than any uplink. The draft's chunks are few, so this cannot last.
+        if let Some(at) = self.draft().and_then(|draft| exchange.arrival_of(draft.root)) {
+            self.distant_at = self.distant_at.max(at);
+        }
+        if !fetched && self.rehearsed(plan).is_none() {
+            self.staff(cx, plan, exchange);
+            self.entries.acknowledge(&self.sum.receipts);
+            self.sum.keep_named(cx, self.entries.receipts());
+            if let Some(draft) = self.sum.try_draft(cx) {
+                *bequest = Some(draft.clone());
+            }
+        }
+        if self.draft().is_some() {
+            self.forecast.set(cx.now, Outlook::Drafted);
+        } else if self.is_proposing() || self.ask_for_sums(cx) {
+            self.forecast.set(cx.now, Outlook::Closing);
+        } else {
+            self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), self.entries.groups());
+            self.stragglers.on_open(cx.now);
+        }
+        if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
+            self.deadline.start(cx.now, within);
+        }
+    }
+
+    /// How many samples to have with the groups' owners.
+    fn aim(&self, cx: &Context) -> Samples {
+        dropouts::aim(cx.charter.target, self.dropouts.churn, self.deadline.running_for(cx.now))
+    }
+
+    /// Goes on with an earlier draft, which this peer holds whole, once it knows who is there for the roster.
+    fn inherit(&mut self, cx: &Context, plan: &Plan, draft: &Draft) {
+        let missing = plan.roster.0.len().saturating_sub(self.register.heads());
+        let new_view = missing <= 1 + plan.roster.0.len() / 20 || self.age(cx) > SILENCE;
+        // No brief can go out until the chunks have been dealt.
+        if new_view && self.sum.reducer.layout().is_some() {
+            self.sum.draft.get_or_insert_with(|| draft.clone());
+        }
+    }
+
+    /// Keeps every chunk of the second round with an owner that works.
+    fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
+        self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
+        self.sum.reducer.bar_overdue(cx, plan);
+        self.sum.bar_silent_owners(cx, plan, self.entries.delivered());
+        self.sum.bar_barren_owners(cx, exchange);
+        let candidate = |&seat: &Seat| {
+            let entry = self.entries.0.get(&plan.contact(seat).id);
+            let candidate = self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.info, entry.may_own)));
+            candidate.filter(|_| entry.is_some() || self.sum.reducer.presumes(seat))
+        };
+        let mut candidates: Vec<_> =
+            plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
+        if candidates.is_empty() {
+            let able = self.entries.0.values().filter(|entry| entry.may_own).map(|entry| (entry.seat, &entry.info));
+            candidates.extend(self.tenure.stand_in(cx, able));
+        }
+        for failing in self.sum.reducer.staff(cx, candidates) {
+            cx.note(Note::Replaced { second_round: true, failing });
+        }
+    }
+
+    /// Tells the groups to sum what they have, if that is enough. True if it is.
+    fn ask_for_sums(&mut self, cx: &Context) -> bool {
+        let complete = self.entries.counts().map(|counts| counts.complete).sum();
+        if self.dropouts.churn != Churn::Low {
+            // Some group is always mending, so each sums what it has while it can.
+            if self.offered() >= cx.charter.target {
+                self.entries.ask_for_everything();
+                self.sum.reducer.fix();
+            }
+            return complete >= self.aim(cx);
+        }
+        let ripe = self.reserve.is_ripe(cx.now, complete);
+        if ripe {
+            self.entries.ask_for_sums(cx.charter.target);
+            self.sum.reducer.fix();
+        }
+        ripe
+    }
+
+    /// Tells each delegate how things are, if that is due.
+    pub fn brief(&mut self, cx: &mut Context, plan: &Plan, view: View, uplink: &Uplink) {
+        let heads = self.turnout(cx, plan, uplink);
+        let (outlook, horizon) = (self.forecast.outlook, self.forecast.horizon.into());
+        let (offered, copies) = (self.deadline.to_brief(cx.now), self.copies.count);
+        let dropout = self.dropouts.recent(cx.now);
+        let heirs = self.draft().map(|_| self.heirs(plan)).unwrap_or_default();
+        let mark = self.mark(cx.anchors.newest().epoch_limit());
+        let median_norm =
+            MedianNorm::of(self.entries.groups().filter_map(|group| group.median_norm), self.last_median_norm);
+        let outliers = self.entries.counts().flat_map(|counts| &counts.outliers).take(Notice::MAX_OUTLIERS);
+        let outliers: Vec<_> = outliers.copied().collect();
+        let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
+        for (&peer, entry) in &mut self.entries.0 {
+            let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
+            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some());
+            if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
+                let senders = self.sum.senders(entry.seat);
+                let ask = entry.ask.clone();
+                let brief = Brief {
+                    view,
+                    orders,
+                    senders,
+                    ask,
+                    outlook,
+                    median_norm,
+                    outliers: outliers.clone(),
+                    horizon,
+                    dropout,
+                    offered,
+                    heads,
+                    mark,
+                    copies,
+                };
+                cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
+            }
+            if entry.told.is_new_draft(draft.map(|draft| draft.root))
+                && let Some(draft) = draft
+            {
+                cx.send_in(plan.id, peer.into(), RoundMessage::Draft(draft.manifest.clone()));
+                if heirs.contains(&peer) {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Bequest(draft.update.clone()));
+                }
+            }
+        }
+    }
+
+    /// How many peers are present, if the round works: it has a quorum, and has not been about to close for too long.
+    fn turnout(&mut self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Option<u32> {
+        if self.outlook().within().is_none_or(|within| within > HEARTBEAT) || self.awaits_stragglers() {
+            self.distant_at = cx.now;
+        }
+        // The seal needs a majority of the deciders, so it comes at the pace of the middle one's link.
+        let infos = plan.deciders.iter().filter_map(|&seat| self.entries.0.get(&plan.contact(seat).id));
+        let mut speeds: Vec<_> = infos.map(|entry| entry.info.uplink).filter(|speed| speed.0 > 0).collect();
+        speeds.sort_unstable();
+        let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
+        let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
+        // And they fetch the draft from the owners, who may be slower than any of them.
+        let owners = self.sum.reducer.time_to_send(bytes).min(MAX_OWNERS_UPLOAD);
+        let upload = uplink.time_for(bytes).max(middle.unwrap_or_default()).max(owners);
+        let patience = CLOSING_PATIENCE + 8 * upload + cx.slowness();
+        let wedged = cx.since(self.distant_at) > patience
+            || self.deadline.has_passed(cx.now, 2 * patience + self.stragglers.patience, self.long_rounds);
+        let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();
+        let quorate = 2 * deciders > plan.deciders.len() && self.entries.groups().next().is_some();
+        if quorate {
+            self.quorate_at = cx.now;
+        }
+        // A count that is still filling up would make the round look smaller than it is.
+        let presumed = if self.tenure.is_early(cx) { plan.roster.0.len() } else { 0 };
+        (quorate && !wedged).then(|| self.register.peers().max(presumed) as u32)
+    }
+
+    /// Those present who stand next in line for this key.
+    fn heirs(&self, plan: &Plan) -> Vec<PeerId> {
+        let line = plan.deciders.split(|&seat| seat == self.seat).rev().flatten();
+        line.map(|&seat| plan.contact(seat).id).filter(|&heir| self.entries.has(heir)).take(HEIRS).collect()
+    }
+
+    pub fn draft(&self) -> Option<&Draft> {
+        self.sum.draft.as_ref()
+    }
+
+    /// The state that the draft leads to, if a majority of the deciders are present and have said the same. It is
+    /// empty if their steps failed.
+    pub fn rehearsed(&self, plan: &Plan) -> Option<&Manifest> {
+        let root = self.draft()?.root;
+        let present = self.rehearsals.iter().filter(|(seat, _)| self.entries.has(plan.contact(**seat).id));
+        let states = present.filter(|(_, (update, _))| *update == root).map(|(_, (_, state))| state);
+        states.clone().find(|&state| 2 * states.clone().filter(|&other| other == state).count() > plan.deciders.len())
+    }
+
+    /// Decides whether to hold the seal back, and tells the user why whenever a draft waits for a new reason.
+    pub fn attend_stragglers(&mut self, cx: &mut Context, plan: &Plan, epoch: Epoch, delay_budget: &mut DelayBudget) {
+        self.stragglers.advance(cx, plan, (&self.entries, &self.register), self.age(cx), delay_budget);
+        let held = self.stragglers.held().filter(|_| self.draft().is_some());
+        if std::mem::replace(&mut self.noted_hold, held) != held
+            && let Some(reason) = held
+        {
+            cx.note(Note::Held { epoch, reason });
+        }
+    }
+
+    pub fn expect_straggler(&mut self) {
+        self.stragglers.is_expected = true;
+    }
+
+    /// Whether to hold the seal back.
+    pub fn awaits_stragglers(&self) -> bool {
+        self.stragglers.held().is_some()
+    }
+
+    /// Whether it has more followers than its uplink can lead, while one who stands behind it in line has a far better.
+    /// That happens in a run's first round, whose roles were dealt before any uplink was measured.
+    pub fn is_outclassed(&self, cx: &Context, plan: &Plan) -> bool {
+        let uplink = |seat: &Seat| Some(self.entries.0.get(&plan.contact(*seat).id)?.info.uplink.0);
+        let Some(own) = uplink(&self.seat).filter(|&own| own > 0) else { return false };
+        let behind = plan.deciders.iter().skip_while(|&&seat| seat != self.seat).filter_map(uplink);
+        // Earlier, uplinks are still being measured. Later, a new leader would have to gather everything again.
+        let timely = self.age(cx) > 2 * SILENCE && self.stage().is_none();
+        timely
+            && self.entries.0.len() > cadence::requests_per_s(BytesPerSecond(own)) as usize
+            && behind.max() > Some(own.saturating_mul(3))
+    }
+
+    /// The highest mark that anyone present has, of those up to `limit`.
+    pub fn mark(&self, limit: Epoch) -> Epoch {
+        self.entries.counts().map(|counts| counts.mark).filter(|&mark| mark <= limit).max().unwrap_or_default()
+    }
+
+    pub fn offered(&self) -> Samples {
+        self.entries.counts().map(|counts| counts.offered).sum()
+    }
+
+    pub fn outlook(&self) -> Outlook {
+        self.forecast.outlook
+    }
+
+    pub fn lacks_forecast_for(&self, cx: &Context) -> Duration {
+        cx.since(self.forecast.known_at)
+    }
+
+    pub fn lacks_quorum_for(&self, cx: &Context) -> Duration {
+        cx.since(self.quorate_at)
+    }
+
+    pub fn age(&self, cx: &Context) -> Duration {
+        self.tenure.age(cx)
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        match self.outlook() {
+            Outlook::Drafted => Some(Stage::Drafted),
+            Outlook::Closing if self.is_proposing() => Some(Stage::Gathered),
+            Outlook::Closing => Some(Stage::Uploaded),
+            Outlook::Unknown | Outlook::Due { .. } => None,
+        }
+    }
+
+    pub fn is_proposing(&self) -> bool {
+        self.sum.reducer.set().is_some()
+    }
+
+    /// The groups' proposers and the deciders.
+    pub fn relays(&self, plan: &Plan) -> impl Iterator<Item = Contact> {
+        let deciders = plan.decider_ids();
+        let entries = self.entries.0.iter();
+        entries
+            .filter(move |(peer, entry)| entry.group.is_some() || deciders.contains(peer))
+            .map(|(&peer, _)| peer.into())
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = Contact> {
+        self.entries.0.keys().map(|&peer| peer.into())
+    }
+}
+
+fn is_well_formed(group: &GroupTally) -> bool {
+    let roll = group.roll.as_deref().unwrap_or_default();
+    roll.len() <= MAX_ENTRIES
+        && roll.iter().all(|(info, _)| info.is_well_formed())
+        && group.first.is_well_formed()
+        && group.extra.is_well_formed()
+        && group.counts.stuck.len() <= MAX_ENTRIES
+        && group.counts.outliers.len() <= Notice::MAX_OUTLIERS
+        && group.counts.unfit.len() <= MAX_ENTRIES
+}

@@ -1,0 +1,147 @@
+//! The second round's sum, from the groups' receipts to a draft of the update.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use swarmstep_tensor::Hash;
+
+use super::receipts::{Filed, Receipts};
+use crate::allreduce::reducer::{REPORT_PATIENCE, Reducer};
+use crate::runtime::context::Context;
+use crate::training::quota;
+use crate::training::quota::Size;
+use crate::transfer::Exchange;
+use crate::types::contribution::{Contribution, SampleSet};
+use crate::types::ids::{Samples, Seat};
+use crate::types::layout::Layout;
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::receipt::Set;
+use crate::types::seal::Update;
+use crate::types::time::Time;
+use crate::types::timing::SILENCE;
+
+/// An update that the owners have summed.
+#[derive(Clone)]
+pub(crate) struct Draft {
+    pub update: Update,
+    pub manifest: Manifest,
+    pub root: Hash,
+}
+
+impl Draft {
+    pub fn new(update: Update, manifest: Manifest) -> Self {
+        Self { update, root: manifest.root(), manifest }
+    }
+}
+
+pub(super) struct Sum {
+    pub receipts: Receipts,
+    pub reducer: Reducer,
+    /// The receipts in the named set.
+    named: Vec<Arc<Filed>>,
+    /// How often one of them has given way to a newer one for the same sum.
+    pub renewals: u32,
+    pub draft: Option<Draft>,
+    drafted_at: Time,
+    /// Since when each receipt's group has said that all its parts were taken.
+    delivered_at: BTreeMap<Hash, Time>,
+}
+
+impl Sum {
+    pub fn new(cx: &Context, seat: Seat, layout: Option<&Layout>) -> Self {
+        let reducer = Reducer::new(seat, layout);
+        Self {
+            receipts: Receipts::default(),
+            reducer,
+            named: Vec::new(),
+            renewals: 0,
+            draft: None,
+            drafted_at: cx.now,
+            delivered_at: BTreeMap::new(),
+        }
+    }
+
+    /// Takes the chunks from an owner that vouched for them, and does not serve them, serves other bytes, or made them
+    /// unsound.
+    pub fn bar_barren_owners(&mut self, cx: &Context, exchange: &Exchange) {
+        let Some(&Draft { root, .. }) = self.draft.as_ref() else { return };
+        if let Some(update) = exchange.whole(root) {
+            self.reducer.bar_owners_of(cx.charter.unsound_chunks(update));
+        } else if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
+            let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
+            self.reducer.bar_owners_of(missing);
+        }
+    }
+
+    /// Takes the chunks from the owners that do not report one of these receipts' sums. The swarm may need every one.
+    pub fn bar_silent_owners(&mut self, cx: &Context, plan: &Plan, delivered: impl Iterator<Item = Hash>) {
+        let mut accusers = BTreeMap::<Seat, BTreeSet<_>>::new();
+        let delivered: Vec<Hash> = delivered.collect();
+        self.delivered_at.retain(|stamp, _| delivered.contains(stamp));
+        for filed in delivered.into_iter().filter_map(|stamp| self.receipts.get(stamp)) {
+            // The group has waited for that long before it said so.
+            let taken_for = cx.since(*self.delivered_at.entry(filed.stamp).or_insert(cx.now)) + REPORT_PATIENCE;
+            let invitation = plan.info_of(&filed.proposer.key).and_then(|info| info.invitation);
+            for owner in self.reducer.lacking(cx, plan, filed.id, taken_for) {
+                accusers.entry(owner).or_default().insert(invitation);
+            }
+        }
+        accusers.into_iter().for_each(|(owner, accusers)| self.reducer.bar_silent(plan, owner, &accusers));
+    }
+
+    /// Names a set if there is none, preferring the `current` receipts. A draft lapses with its set.
+    pub fn keep_named(&mut self, cx: &Context, current: impl Iterator<Item = Hash>) {
+        let current: BTreeSet<Hash> = current.collect();
+        if self.reducer.set().is_none() {
+            self.draft = None;
+            self.name(cx, &current);
+        }
+        for named in self.named.iter_mut().filter(|named| !current.contains(&named.stamp)) {
+            if let Some(newer) = self.receipts.iter().find(|it| it.id == named.id && current.contains(&it.stamp)) {
+                (*named, self.renewals) = (newer.clone(), self.renewals.wrapping_add(1));
+            }
+        }
+    }
+
+    /// See [`Brief::senders`](crate::wire::message::Brief::senders).
+    pub fn senders(&self, owner: Seat) -> Vec<Vec<Seat>> {
+        let (Some(_), Some(layout)) = (self.reducer.set(), self.reducer.layout()) else { return Vec::new() };
+        let Some(slice) = layout.slices().remove(&owner) else { return Vec::new() };
+        self.named.iter().map(|filed| slice.iter().map(|&index| filed.senders[index as usize]).collect()).collect()
+    }
+
+    /// Drafts the update once every owner has vouched for the set, and gives the draft if it is new.
+    pub fn try_draft(&mut self, cx: &Context) -> Option<&Draft> {
+        if self.draft.is_some() {
+            return None;
+        }
+        let (vouchers, manifest) = self.reducer.vouchers(cx)?;
+        let groups = self.named.iter().map(|filed| filed.receipt.contributions.clone()).collect();
+        self.drafted_at = cx.now;
+        Some(self.draft.insert(Draft::new(Update { groups, vouchers }, manifest)))
+    }
+
+    /// Names a set if disjoint receipts with the target in them are at every owner (promise 2).
+    fn name(&mut self, cx: &Context, current: &BTreeSet<Hash>) {
+        let mut complete: Vec<_> = self.receipts.iter().filter(|filed| self.reducer.is_complete(filed.id)).collect();
+        // Of two for the same sum that their groups no longer stand by, the newer names the owners that lasted.
+        complete.reverse();
+        complete.sort_by_key(|it| (!current.contains(&it.stamp), std::cmp::Reverse(it.receipt.contributions.len())));
+        let mut samples = SampleSet::default();
+        let joins = |filed: &&Arc<Filed>| {
+            let contributions = &filed.receipt.contributions;
+            samples.has_room_for(contributions, cx.charter.target) && samples.insert_all(contributions)
+        };
+        let mut disjoint: Vec<Arc<Filed>> = complete.into_iter().filter(joins).cloned().collect();
+        if samples.count() >= cx.charter.target {
+            quota::trim(&mut disjoint, cx.charter.target, |filed| Size {
+                samples: filed.receipt.contributions.iter().map(Contribution::samples).sum(),
+                batch: Samples(0),
+            });
+            self.named = disjoint;
+            self.reducer.name(Some(Set::of_swarm(self.named.iter().map(|it| &it.receipt.contributions[..]))));
+            self.reducer.fix();
+        }
+    }
+}

@@ -1,0 +1,285 @@
+//! The organiser's visit for an order, which overrules the log: what it should say, what it may give up, and whether it has
+//! taken effect.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
+
+use super::Visitor;
+use super::warrants::successors;
+use crate::client::request::Wish;
+use crate::client::survey::SILENCE;
+use crate::types::anchor::{Anchor, AnchorBody, AnchorId, MAX_SUPERSEDED, Order, Tier, Voter};
+use crate::types::branch::Rank;
+use crate::types::ids::{Epoch, PeerId, SealName};
+use crate::types::seal::Seal;
+use crate::wire::message::Message;
+
+/// What the peers in reach know of the organiser's earlier orders and warrants. The key's folder compares it with its own lists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Basis {
+    /// The run's id.
+    pub run: Hash,
+    /// The place of their last handover.
+    pub handover: AnchorId,
+    /// The ids of the orders and warrants that they have shown, and of those that these supersede.
+    pub signed_ids: BTreeSet<u64>,
+}
+
+/// Whether the last rollback went back to the checkpoint that is wished for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// It did not, or the wish is for a recovery.
+    No,
+    /// A recovery has followed it, and the anchors no longer say where it went.
+    Perhaps,
+    /// It did, and is the last order that the peers have.
+    Yes,
+}
+
+/// An order for the organiser to sign, and what it will do.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    /// The order, in the era after the newest that is known here.
+    pub order: AnchorBody,
+    /// The state that was verified for it.
+    pub state: Rank,
+    /// The newest anchor, which it overrules.
+    pub overruled: AnchorBody,
+    /// The newest epoch that the anchored history is known to have reached.
+    pub run_epoch: Epoch,
+    /// How many voters there are so far.
+    pub voters: usize,
+    /// How many of them make a quorum.
+    pub quorum: usize,
+    /// Whether a quorum was at work.
+    pub is_at_work: bool,
+    /// What the peers in reach have shown of earlier orders.
+    pub basis: Basis,
+    /// The newest backed epoch, if this is a recovery whose state lacks more than one backed update.
+    pub lacks_backed: Option<Epoch>,
+    /// What it does to saved checkpoints.
+    pub stakes: Stakes,
+}
+
+/// What is known of the saved checkpoints that an order may give up.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stakes {
+    /// The newest that it is known to give up. For a rollback, those of the anchored history do not count.
+    pub given_up: Option<Epoch>,
+    /// Whether it is a recovery from a state that the last rollback may have undone.
+    pub undoes_rollback: bool,
+    /// Whether some peer has another log of anchors, whose history it ends.
+    pub has_conflict: bool,
+    /// Whether so many voters have answered that they can have saved nothing which is unknown here.
+    pub is_complete: bool,
+    /// The voters who have not answered, or have lost their vote files.
+    pub silent: Vec<Voter>,
+}
+
+impl Draft {
+    /// Whether its head is a working quorum's, and not the state that was verified. Nobody in reach need have it.
+    pub fn is_head_unverified(&self) -> bool {
+        self.order.head != self.state
+    }
+}
+
+impl Stakes {
+    /// Whether something saved, or a rollback, is known to be lost.
+    pub fn is_loss(&self) -> bool {
+        self.given_up.is_some() || self.undoes_rollback || self.has_conflict
+    }
+}
+
+/// How far an order has got.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// Its voters have made an anchor.
+    InEffect,
+    /// The swarm has an order that supersedes it, or conflicts with it.
+    Outranked,
+    /// Neither, so far.
+    Pending {
+        /// How many peers in reach have taken it. Others may have, and have gone out of reach since.
+        taken: usize,
+        /// How many of its voters must vote.
+        needed: usize,
+        /// Those of its voters who have not taken it, are out of reach, or have no state that it allows.
+        missing: Vec<Voter>,
+    },
+}
+
+impl Visitor {
+    /// What the peers in reach know of earlier orders and warrants.
+    pub fn basis(&self) -> Basis {
+        let signed_ids = self.survey.signed_ids().into_iter().rev().take(MAX_SUPERSEDED).collect();
+        Basis { run: self.charter.id(), handover: self.survey.anchors.handover_id(), signed_ids }
+    }
+
+    /// The place of the newest anchor in reach.
+    pub fn newest(&self) -> AnchorId {
+        self.survey.anchors.id()
+    }
+
+    /// The order that goes on from the state which it has [verified](Self::verify): a rollback to a checkpoint that was
+    /// wished for, or else a recovery. `None` if no peer in reach may vote.
+    pub fn draft(&self) -> Option<Draft> {
+        let (seal, log) = (&self.download.as_ref()?.seal, &self.survey.anchors);
+        let newest = log.newest();
+        let (floor, head) = match self.wish? {
+            Wish::Saved | Wish::Epoch(_) | Wish::Seal(_) => (seal.checkpoint(), None),
+            // The holders of a fresh anchor's floor and head were there a moment ago, and may be back in time.
+            _ if self.survey.is_fresh() => (newest.floor, Some(head_beside_quorum(newest, seal))),
+            _ if newest.tier(seal) > Tier::BelowFloor => (newest.floor, Some(seal.rank())),
+            _ => (seal.checkpoint(), Some(seal.rank())),
+        };
+        let marks = self.survey.holdings().map(|(_, holdings)| holdings.mark);
+        let reached = marks.filter(|&mark| mark <= newest.epoch_limit()).fold(seal.epoch, Epoch::max);
+        let voters = successors(log, &Vec::from_iter(self.survey.candidates()));
+        let voters = Some(voters).filter(|voters| !voters.list().is_empty())?;
+        let order = Order { era: newest.id.era.saturating_add(1), floor, head, reached, voters };
+        // Epoch numbers do not show that, as a stale branch skips to the run's.
+        let is_lacking = head.is_some() && newest.lacks_lasting(seal);
+        let mut draft = Draft {
+            order: newest.overruled(&self.charter, order),
+            state: seal.rank(),
+            overruled: newest.clone(),
+            run_epoch: self.survey.run_epoch(),
+            voters: log.voters().list().len(),
+            quorum: log.voters().quorum(),
+            is_at_work: self.survey.is_fresh(),
+            basis: self.basis(),
+            lacks_backed: is_lacking.then_some(newest.lasting.epoch),
+            stakes: Stakes::default(),
+        };
+        draft.stakes = self.stakes(&draft, seal);
+        Some(draft)
+    }
+
+    /// Whether the wish repeats a rollback. That is known even if the checkpoint is no longer to be had.
+    pub fn repeat(&self) -> Repeat {
+        let (last, seal) = (self.survey.anchors.first(), self.download.as_ref().map(|download| &download.seal));
+        let is_same = match (self.wish, seal) {
+            (None | Some(Wish::Newest | Wish::Best), _) => return Repeat::No,
+            (_, Some(seal)) => seal.checkpoint() == last.floor,
+            (Some(Wish::Epoch(epoch)), None) if epoch > last.reached => return Repeat::No,
+            (Some(Wish::Epoch(epoch)), None) => epoch == last.floor.rank.epoch,
+            (Some(Wish::Seal(name)), None) => name == SealName::of(last.floor.rank.seal),
+            (Some(Wish::Saved), None) => false,
+        };
+        match last.is_rollback() {
+            true if is_same => Repeat::Yes,
+            false if seal.map_or(0, |seal| seal.eras.rollback) < last.rollback => Repeat::Perhaps,
+            _ => Repeat::No,
+        }
+    }
+
+    /// What the order of a draft, whose state is that of `seal`, would give up by all that is known now.
+    fn stakes(&self, draft: &Draft, seal: &Seal) -> Stakes {
+        let (survey, order, newest) = (&self.survey, &draft.order, self.survey.anchors.newest());
+        let keeps_floor = newest.floor == order.floor;
+        // Beside a quorum the order's floor may be beyond the state that was verified.
+        let is_kept = |saved: Rank| keeps_floor && newest.has_passed(saved) == Some(true);
+        let leaves_floor = !keeps_floor && !order.is_rollback();
+        let is_past = seal.epoch == Epoch(0) || newest.has_passed(seal.rank()) == Some(true);
+        let undoes_rollback = leaves_floor && seal.eras.rollback < newest.rollback && !is_past;
+        // An undone state is below the floor even if it descends from it, as it may until something later is saved.
+        let may_have_floor = undoes_rollback
+            && newest.floor.rank.rollback < newest.rollback
+            && seal.descent_from(&newest.floor) != Some(false);
+        let floor = Some(newest.floor.rank).filter(|_| leaves_floor && !may_have_floor);
+        // These are only the peers' word, but one may be all that is left of a later anchor, or of another log.
+        let is_lost = |saved: &Rank| match order.is_rollback() {
+            true => saved.closed > newest.floor.rank.closed,
+            // A peer that has long been off names one that is older than the floor, and than the lineage remembers.
+            false if saved.closed < order.floor.rank.closed && !seal.lineage.reaches_back_to(saved.epoch) => false,
+            false => !(seal.has_behind_it(*saved) || is_kept(*saved)),
+        };
+        let claimed = survey.claims().filter(|saved| !self.is_anchored(saved) && is_lost(saved));
+        Stakes {
+            given_up: claimed.chain(floor).map(|saved| saved.epoch).max(),
+            undoes_rollback,
+            has_conflict: survey.has_conflict,
+            is_complete: survey.knows_last_floor(),
+            silent: survey.silent_voters(),
+        }
+    }
+
+    /// Asks everybody anew, after a wait for the organiser. See [`Self::still_holds`].
+    pub fn look_again(&mut self) {
+        self.survey.renew();
+    }
+
+    /// Whether the order of a draft would still do what was said of it, once the survey is complete. Its state must be on
+    /// loan, so that it cannot be deleted, and there must have been no other order or warrant, no new anchor, and no news of a
+    /// greater loss.
+    pub fn still_holds(&self, draft: &Draft) -> Option<bool> {
+        let newest = self.survey.anchors.newest();
+        let lent = self.download.as_ref().filter(|it| it.seal.rank() == draft.state && it.lenders().len() > 0);
+        let (said, is_at_work) = (&draft.stakes, draft.is_at_work && self.survey.is_fresh());
+        let is_as_said = |now: Stakes| {
+            // An anchor stays fresh for a while behind a cut, where voters who are silent may be saving more.
+            let quorum = self.survey.anchors.voters().quorum();
+            let has_lost_voters =
+                !draft.order.is_rollback() && now.silent.len() >= quorum && said.silent.len() < draft.quorum;
+            let is_as_sure = (now.is_complete || !said.is_complete || is_at_work) && !has_lost_voters;
+            now.given_up <= said.given_up && now.has_conflict == said.has_conflict && is_as_sure
+        };
+        // A quorum that was at work goes on making anchors. The organiser was told that a rollback undoes those, but a
+        // recovery must not put the floor back.
+        let keeps_floor = draft.order.is_rollback() || newest.floor == draft.overruled.floor;
+        let is_unchanged = newest.id == draft.overruled.id || draft.is_at_work && keeps_floor;
+        let is_same = is_unchanged && self.basis().signed_ids.is_subset(&draft.basis.signed_ids);
+        self.survey.is_complete().then(|| is_same && lent.is_some_and(|it| is_as_said(self.stakes(draft, &it.seal))))
+    }
+
+    /// Begins to hand a signed order to every peer in reach, which checks it. The state's lenders get it first: once they
+    /// have it, they keep that state for good.
+    pub fn deliver(&mut self, order: Anchor) {
+        self.order = Some((order, self.survey.now));
+        self.survey.hurry();
+    }
+
+    /// How far the order has got, if there is one.
+    pub fn delivery(&self) -> Option<Delivery> {
+        let (signed, ours) = (&self.order.as_ref()?.0, self.survey.anchors.id());
+        let order = &signed.body;
+        let voters = order.voters.as_ref()?;
+        let taken = self.survey.holdings().filter(|(_, holdings)| holdings.anchor.era == order.id.era);
+        let ready = taken.clone().filter(|(_, it)| it.held.is_some_and(|(tier, _)| tier > Tier::BelowFloor));
+        let missing = voters.list().iter().filter(|voter| ready.clone().all(|(peer, _)| peer.key != voter.peer));
+        Some(match ours {
+            AnchorId { era, number: 1.. } if era == order.id.era => Delivery::InEffect,
+            AnchorId { era, .. } if era > order.id.era || self.survey.anchors.is_rival(signed) => Delivery::Outranked,
+            _ => {
+                Delivery::Pending { taken: taken.count(), needed: voters.quorum(), missing: missing.copied().collect() }
+            }
+        })
+    }
+
+    /// Gives a peer that has just answered the order if it lacks that. Before there is one, it gives the anchors to a peer
+    /// that has no quorum to get them from, which can then say whether its state descends from the floor, and any warrant.
+    pub(super) fn bring_up_to_date(&mut self, peer: PeerId) {
+        let Some((order, since)) = &self.order else {
+            if self.is_for_order() && !self.survey.is_fresh() && self.survey.is_complete() {
+                self.survey.inform(peer);
+            }
+            if let Some(warrant) = self.warrant.clone().filter(|it| it.handover == self.survey.anchors.handover()) {
+                self.survey.send(peer, Message::warrant(warrant));
+            }
+            return;
+        };
+        let has_it = |peer| self.survey.holdings().any(|(other, it)| other == peer && it.anchor >= order.body.id);
+        let lenders = || self.download.iter().flat_map(|download| download.lenders());
+        let is_due = lenders().any(|lender| lender == peer || has_it(lender)) || self.survey.now - *since > SILENCE;
+        if is_due && !has_it(peer) {
+            self.survey.send(peer, Message::order(order.clone()));
+        }
+    }
+}
+
+/// The head for a recovery while a quorum is at work. The anchors may have passed the verified `seal`, or left its branch.
+fn head_beside_quorum(newest: &AnchorBody, seal: &Seal) -> Rank {
+    if newest.tier(seal) >= Tier::HasHead { seal.rank() } else { newest.head }
+}

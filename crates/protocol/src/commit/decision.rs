@@ -1,0 +1,243 @@
+//! What the swarm's proposer makes of a round: a seal, a skip, or a new roster.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use crate::allreduce::round_leader::RoundLeader;
+use crate::membership::turns::Turns;
+use crate::runtime::context::Context;
+use crate::types::anchor::SHORT_GRACE;
+use crate::types::ids::{Epoch, Samples, Seat};
+use crate::types::payload::Manifest;
+use crate::types::plan::Plan;
+use crate::types::roster::{PeerInfo, Roster};
+use crate::types::seal::{Body, Eras, Seal, Update};
+use crate::types::time::ms;
+
+/// A round this young has computed little, and so loses little by being given up.
+const YOUNG: Duration = ms(3000);
+/// A close further off than this is not worth waiting for when others could help.
+const DISTANT: Duration = ms(12_000);
+/// A round that has had no forecast for this long cannot close as it is.
+const HOPELESS: Duration = ms(40_000);
+/// A round is begun again for the sake of its holders and voters no oftener than this.
+const UPKEEP_GAP: Duration = ms(15_000);
+/// A round that has contributions is begun again for a member that has woken no oftener than this. It is over [`HOPELESS`],
+/// so that a member that keeps pausing cannot put off a skip.
+const WAKING_GAP: Duration = ms(60_000);
+/// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
+const QUORUM_PATIENCE: Duration = ms(7000);
+
+/// The epoch to skip to, if the round should end without an update.
+pub(crate) fn skip_to(cx: &Context, leader: &RoundLeader, parent: &Seal) -> Option<Epoch> {
+    // A mark that is further ahead is reached in several skips, with an anchor between them.
+    let anchor = cx.anchors.newest();
+    let mark = leader.mark(anchor.epoch_limit()).min(anchor.skip_limit(parent));
+    let held_back = mark > parent.epoch;
+    let cheap = leader.age(cx) < YOUNG || leader.outlook().within().is_none_or(|within| within > 2 * DISTANT);
+    // Every peer may have made all the contributions that it is allowed. A new tag lets them begin again.
+    let spent = leader.lacks_forecast_for(cx) > HOPELESS && leader.offered() > Samples(0);
+    match leader.draft() {
+        None if held_back && cheap => Some(mark),
+        // A leader that meets the target by itself always has a draft. It is dropped unless its own seal reaches the mark.
+        Some(_) if held_back && mark > parent.epoch.next() && leader.age(cx) < YOUNG => Some(mark),
+        None if spent => Some(parent.epoch.next()),
+        _ => None,
+    }
+}
+
+/// Whether a round that works may be begun again at all, after so many `restarts` of this epoch that have cost uploads. Every
+/// reason for that rests on rolls, which any member can invent. So each such round is left for twice as long as the last,
+/// and one soon lasts until its seal or its skip.
+pub(crate) fn may_restart(cx: &Context, leader: &RoundLeader, restarts: u32) -> bool {
+    leader.offered() == Samples(0) || leader.age(cx) > YOUNG.saturating_mul(2u32.saturating_pow(restarts))
+}
+
+/// Whether the newest anchor names this round though its roster lacks a quorum. Then there are voters among its guests,
+/// which no roll can fake, and nobody who has just started can answer until they are seated.
+pub(crate) fn is_anchored_by_guests(cx: &Context, plan: &Plan) -> bool {
+    cx.anchors.newest().round == plan.id && !cx.anchors.voters().have_quorum_in(plan)
+}
+
+/// Whether so many guests are waiting that the round should begin again with them in it, as at the start of a run.
+pub(crate) fn should_regroup(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
+    let (guests, heads) = (leader.register.guests(), leader.register.heads());
+    let further = |wait: Duration| leader.outlook().within().is_none_or(|within| within > wait);
+    let crowd = 3 * guests >= heads && further(DISTANT / 2);
+    // A view change may have missed the few who do most of the computing.
+    let missed = plan.term > 0 && further(4 * DISTANT) && leader.age(cx) > 2 * YOUNG;
+    // What has been computed is kept, so this costs a roster, and the uploads that have begun.
+    let cheap = leader.age(cx) > YOUNG && (leader.offered() == Samples(0) || further(DISTANT + 16 * upload));
+    // Survivors of a cut who come just too late for its view change may bring what they had computed before it.
+    let splintered = crowd && plan.term > 0 && leader.age(cx) > YOUNG && further(DISTANT);
+    let gains = (crowd || missed) && cheap || splintered || leader.lacks_forecast_for(cx) > HOPELESS / 2;
+    guests > 0 && is_gathered(cx, leader, plan) && gains
+}
+
+/// Whether the round should begin again so that holders or voters who have gone are replaced, which only a new roster
+/// does. It should not if the next seal will soon bring one anyway.
+pub(crate) fn needs_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
+    // With every disk full the next roster would be the same, and no round would last long enough to be anchored.
+    let is_futile = leader.register.heads() == 0 && plan.roster.0.len() == 1;
+    if is_futile || !is_time_for_upkeep(cx, leader, plan, upload) {
+        return false;
+    }
+    let voters = cx.anchors.voters();
+    let is_fit = |holder: &&PeerInfo| {
+        let mut infos = leader.register.present().filter(|info| info.contact.id == holder.contact.id);
+        infos.any(|info| holder.disk_failed || !info.disk_failed)
+    };
+    let rostered = voters.list().iter().filter_map(|voter| plan.info_of(&voter.peer));
+    let gone = rostered.filter(|info| !leader.register.has(info.contact.id)).count();
+    voters.is_worth_a_handover(gone) || !voters.holders(plan).iter().all(is_fit)
+}
+
+/// Whether the round should begin again for a guest, or a peer that has woken since its roster was made. Neither is
+/// backed until there is another. That is so only if no seal will soon bring one. For one that has woken there must also
+/// be a quorum to anchor it. A member that can no longer be dialled needs a new peer info too.
+pub(crate) fn needs_new_infos(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
+    let gap = if leader.offered() == Samples(0) { UPKEEP_GAP } else { WAKING_GAP };
+    let has_woken = |info: &PeerInfo| {
+        plan.info_of(&info.contact.id.key).is_some_and(|it| it.contact.id == info.contact.id && it.wakes < info.wakes)
+    };
+    // One that has started may have given its first answer already, and then its peer info no longer says so.
+    let is_guest = |info: &PeerInfo| plan.seat_of(info.contact.id).is_none();
+    // Its roles would stay with a peer on whom nobody new can call.
+    let has_lapsed = |info: &PeerInfo| {
+        info.contact.address.is_none()
+            && plan.info_of(&info.contact.id.key).is_some_and(|it| it.contact.address.is_some())
+    };
+    leader.age(cx) >= gap
+        && is_time_for_upkeep(cx, leader, plan, upload)
+        && (leader.register.present().any(|info| is_guest(info) || has_lapsed(info))
+            || leader.register.present().any(has_woken) && cx.anchors.voters().have_quorum_in(plan))
+}
+
+/// Whether the round should begin again because its guests bring the quorum that some of its members wait for. Those
+/// sum nothing meanwhile, so the seal that would seat the guests may never come, however near the forecast puts it.
+/// It does come while one that can be dialled is running. No other member's roll can hide that one, whatever guests it invents.
+pub(crate) fn guests_bring_quorum(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    let (voters, is_seated) = (cx.anchors.voters(), |info: &PeerInfo| plan.seat_of(info.contact.id).is_some());
+    let count = |counts: &dyn Fn(&PeerInfo) -> bool| {
+        let keys = leader.register.present().filter(|info| counts(info)).map(|info| info.contact.id.key);
+        keys.filter(|key| voters.get(key).is_some()).collect::<BTreeSet<_>>().len()
+    };
+    let sums = |info: &PeerInfo| info.started.is_none() && info.contact.address.is_some() && is_seated(info);
+    leader.age(cx) > YOUNG
+        && leader.register.guests() > 0
+        && is_gathered(cx, leader, plan)
+        && leader.register.present().any(|info| info.started.is_some() && is_seated(info))
+        && !leader.register.present().any(sums)
+        && count(&is_seated) < voters.quorum()
+        && count(&|_| true) >= voters.quorum()
+}
+
+/// Whether the round should begin again because nobody can call on its leader, and a member has since become dialable.
+pub(crate) fn is_shut(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    plan.servers.is_empty()
+        && cx.me.address.is_none()
+        && leader.age(cx) > YOUNG
+        && leader.believed_infos(cx, plan).iter().any(|info| info.contact.address.is_some())
+}
+
+fn is_time_for_upkeep(cx: &Context, leader: &RoundLeader, plan: &Plan, upload: Duration) -> bool {
+    let uploads = if leader.offered() == Samples(0) { Duration::ZERO } else { 16 * upload };
+    let is_distant = leader.outlook().within().is_none_or(|within| within > 2 * DISTANT + uploads);
+    leader.age(cx) >= UPKEEP_GAP && is_distant && is_gathered(cx, leader, plan)
+}
+
+/// A large roster takes a while to reach everyone, and a new one would leave out those who have yet to check in.
+fn is_gathered(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    let head_of_line = || 2 * cx.longest_head_of_line(plan.roster.0.iter().map(|member| member.info.contact.id));
+    let time = YOUNG + Turns::time_for(plan.roster.0.len());
+    leader.register.heads() >= plan.roster.0.len() || leader.age(cx) > time && leader.age(cx) > time + head_of_line()
+}
+
+/// Whether the roster of a round that waits for an anchor no longer says who is there, or how they stand.
+pub(crate) fn is_outdated(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    let others = || plan.roster.0.iter().map(|member| member.info.contact.id).filter(|&id| id != cx.me.id);
+    let has_changed = |info: &PeerInfo| {
+        plan.info_of(&info.contact.id.key)
+            .is_none_or(|it| it.started != info.started || it.contact.address != info.contact.address)
+    };
+    leader.age(cx) > YOUNG
+        && is_gathered(cx, leader, plan)
+        && (others().any(|id| !leader.register.has(id)) || leader.believed_infos(cx, plan).iter().any(has_changed))
+}
+
+/// Whether the round should begin again because voters that have just started wait for a head that nobody has, though
+/// all seem to be back. Only a new roster shows them so, and no seal will soon bring one.
+pub(crate) fn must_show_all_are_back(cx: &Context, leader: &RoundLeader, plan: &Plan, parent: &Seal) -> bool {
+    let is_present = |peer| plan.info_of(peer).is_some_and(|info| leader.register.has(info.contact.id));
+    // The voters count from when they came into the round, which is a little later.
+    leader.age(cx) > SHORT_GRACE + YOUNG
+        && cx.anchors.lacks_head(parent)
+        && !cx.anchors.awaits_backed(plan, parent)
+        && leader.outlook().within().is_none_or(|within| within > DISTANT)
+        && is_gathered(cx, leader, plan)
+        && leader.register.present().any(|info| info.started.is_some())
+        && cx.anchors.keepers(parent).all(is_present)
+}
+
+/// Whether a rollback has come since the round's parent. Only a view change's round may seal under it.
+pub(crate) fn predates_rollback(cx: &Context, leader: &RoundLeader, plan: &Plan, parent: &Seal) -> bool {
+    plan.term == 0 && parent.eras.rollback < cx.anchors.newest().rollback && is_gathered(cx, leader, plan)
+}
+
+/// Whether the deciders are lost, and enough of the roster have found this leader for it to begin the round again. With
+/// fewer, most who are left will have lost their group's leaders as well. They meet in the lobby, and a round begun here
+/// would split them.
+pub(crate) fn has_lost_quorum(cx: &Context, leader: &RoundLeader, plan: &Plan) -> bool {
+    // They hear of the round, and then report, behind whatever chunks are under way.
+    let head_of_line = cx.longest_head_of_line(plan.deciders.iter().map(|&seat| plan.contact(seat).id));
+    leader.lacks_quorum_for(cx) > QUORUM_PATIENCE + 2 * head_of_line
+        && 8 * leader.register.heads().max(1) >= plan.roster.0.len()
+}
+
+/// Everyone who is present, and this peer in any case. A skip comes before all have checked in, so it keeps the
+/// `unheard` too. The `idle` leaders that were passed over are demoted.
+pub(crate) fn next_roster(
+    cx: &Context,
+    leader: &RoundLeader,
+    plan: &Plan,
+    own: &PeerInfo,
+    epoch: Epoch,
+    unheard: bool,
+    idle: &[Seat],
+) -> Roster {
+    let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.info.clone());
+    plan.roster.demoting(idle).succeed(before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]), epoch)
+}
+
+/// How a round ends.
+pub(crate) enum Ending {
+    /// With this update, which leads to this state.
+    Update(Update, Manifest),
+    /// With the number moved up.
+    Skip(Epoch),
+}
+
+pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, roster: Roster) -> Body {
+    let (epoch, update, state) = match ending {
+        Ending::Update(update, state) => (parent.epoch.next(), Some(update), state),
+        Ending::Skip(epoch) => (epoch, None, parent.state.clone()),
+    };
+    Body {
+        epoch,
+        closed: parent.closed + u64::from(update.is_some()),
+        parent: parent.hash(),
+        round: plan.id,
+        lineage: match plan.term {
+            0 => parent.lineage.clone(),
+            _ => parent.lineage.fork(plan.id, parent.rank()).trimmed_to(cx.anchors.newest().head),
+        },
+        ancestry: parent.next_ancestry(),
+        deciders: plan.decider_ids(),
+        bases: parent.next_bases(cx.charter.staleness),
+        update,
+        state,
+        roster,
+        floor: cx.anchors.newest().floor.rank,
+        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback },
+    }
+}

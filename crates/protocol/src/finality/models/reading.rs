@@ -1,0 +1,260 @@
+//! Voters never confirm a round that lacks a saved checkpoint.
+//!
+//! The next anchor either saves a checkpoint, or hands over to voters who then do. Its votes are cast in any order, and
+//! anybody may miss the anchor. Voters lose their vote files, and one goes back to a snapshot. At any time a peer
+//! may start beside any of them, on a branch that lacks the checkpoint. What they say and how it is judged is the real code.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stateright::{Model, Property};
+
+use super::{decide, refute, voter};
+use crate::fixtures::{CHARTER, ORGANISER, chunks, closing, explore, sealed};
+use crate::types::anchor::confirmation::would_know;
+use crate::types::anchor::{AnchorLog, Certificate, Knowledge, Lock, Voters};
+use crate::types::charter::Charter;
+use crate::types::ids::RoundId;
+use crate::types::seal::{Ballot, Seal};
+
+const NEVER_STALE: &str = "no round is confirmed that lacks a saved checkpoint";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Knows {
+    #[default]
+    Nothing,
+    Lock,
+    Anchor,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+struct Machine {
+    knows: Knows,
+    has_precommitted: bool,
+    has_signed_as_successor: bool,
+    has_lost_file: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Hash)]
+struct State {
+    machines: Vec<Machine>,
+    old_disks: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Precommit,
+    LearnAnchor,
+    SignAsSuccessor,
+    Revert,
+    LoseFile,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    Real,
+    IgnoresLocks,
+    IgnoresNextVoters,
+    IgnoresNewerAnchors,
+    IgnoresTheSteward,
+    HasNobodyToSpare,
+    WarrantsAnyBlockingSet,
+    CountsLostFiles,
+}
+
+struct Reading {
+    rules: Rules,
+    /// The voters are the first so many machines.
+    size: usize,
+    /// The next voters, if the next anchor is a handover. Those beyond the machines always sign.
+    successors: Option<Vec<usize>>,
+    /// Whether the first voter is the steward.
+    has_steward: bool,
+    /// Whether the organiser signs warrants.
+    recovers: bool,
+    max_old_disks: usize,
+    log: AnchorLog,
+    lock: Lock,
+    stale_head: Seal,
+}
+
+impl Reading {
+    fn new(rules: Rules, size: usize, successors: Option<&[usize]>, has_steward: bool) -> Self {
+        let mut charter = Charter::clone(&CHARTER);
+        charter.clauses.steward = (has_steward && rules != Rules::IgnoresTheSteward).then(|| voter(0).peer);
+        let (genesis, mut log) = (Seal::genesis(&charter), AnchorLog::new(&charter, ORGANISER));
+        let voters = Voters::new((0..size).map(voter));
+        let first = log.next(&genesis, RoundId::default(), genesis.checkpoint(), Some(voters));
+        decide(&mut log, first, false);
+        let [head, stale_head] = [1, 2].map(|term| sealed(closing(&genesis, term, &chunks(term as f32))));
+        let body = match successors {
+            Some(next) => {
+                let next = Voters::new(next.iter().copied().map(voter));
+                log.next(&head, RoundId::default(), genesis.checkpoint(), Some(next))
+            }
+            None => log.next(&head, RoundId::default(), head.checkpoint(), None),
+        };
+        let lock = Lock { body: Arc::new(body), certificate: Certificate { ballot: Ballot(1), votes: Arc::new([]) } };
+        Self {
+            rules,
+            size,
+            successors: successors.map(Vec::from),
+            has_steward,
+            recovers: false,
+            max_old_disks: 1,
+            log,
+            lock,
+            stale_head,
+        }
+    }
+
+    /// Whether those of these `voters` who have `signed` are a quorum, or enough with the steward.
+    fn can_decide(&self, voters: &[usize], signed: impl Fn(usize) -> bool) -> bool {
+        let (list, count) =
+            (Voters::new(voters.iter().copied().map(voter)), voters.iter().filter(|&&it| signed(it)).count());
+        count >= list.quorum()
+            || self.has_steward && voters.contains(&0) && signed(0) && count >= list.fewest_with_steward()
+    }
+
+    fn is_decided(&self, state: &State) -> bool {
+        let has_signed = |index: usize| state.machines[index].has_precommitted;
+        let signers = Vec::from_iter((0..self.size).filter(|&index| has_signed(index)).map(|index| voter(index).peer));
+        let may_have_warrant = self.log.is_blocking(|peer| signers.contains(peer))
+            && (self.rules == Rules::WarrantsAnyBlockingSet || !self.log.could_others_confirm(&signers));
+        self.can_decide(&Vec::from_iter(0..self.size), has_signed) || self.recovers && may_have_warrant
+    }
+
+    fn is_saved(&self, state: &State) -> bool {
+        let has_signed = |index: usize| state.machines.get(index).is_none_or(|it| it.has_signed_as_successor);
+        self.is_decided(state) && self.successors.as_ref().is_none_or(|next| self.can_decide(next, has_signed))
+    }
+
+    fn says(&self, machine: &Machine) -> Option<Knowledge> {
+        let lock = Some(&self.lock).filter(|_| machine.knows == Knows::Lock && self.rules != Rules::IgnoresLocks);
+        let mut knowledge = Knowledge::of(&self.log, lock, &self.stale_head)?;
+        if machine.knows == Knows::Anchor && self.rules != Rules::IgnoresNewerAnchors {
+            knowledge.newest = self.lock.body.id;
+        }
+        knowledge.next.take_if(|_| self.rules == Rules::IgnoresNextVoters);
+        Some(knowledge).filter(|_| !machine.has_lost_file || self.rules == Rules::CountsLostFiles)
+    }
+
+    /// Whether any set of the voters would confirm the stale round.
+    fn is_confirmed(&self, state: &State) -> bool {
+        let said = Vec::from_iter(state.machines.iter().map(|machine| self.says(machine)));
+        (0..1 << self.size).any(|set: usize| {
+            let heard = said.iter().enumerate().filter(|(index, _)| set >> index & 1 == 1);
+            let known = heard.filter_map(|(index, it)| Some((voter(index).peer, it.as_ref()?)));
+            let known = BTreeMap::from_iter(known);
+            match self.rules {
+                Rules::HasNobodyToSpare => {
+                    self.log.is_blocking(|peer| known.get(peer).is_some_and(|it| it.newest == self.log.id()))
+                }
+                _ => would_know(&self.log, &known),
+            }
+        })
+    }
+}
+
+impl Model for Reading {
+    type State = State;
+    type Action = (usize, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State { machines: vec![Machine::default(); self.size], old_disks: 0 }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<(usize, Step)>) {
+        for (index, machine) in state.machines.iter().enumerate().filter(|(_, it)| !it.has_lost_file) {
+            let is_successor = self.successors.as_ref().is_some_and(|next| next.contains(&index));
+            let possible = [
+                (Step::Precommit, machine.knows == Knows::Nothing),
+                (Step::LearnAnchor, self.is_decided(state)),
+                (Step::SignAsSuccessor, machine.knows == Knows::Anchor && is_successor),
+                (Step::Revert, state.old_disks < self.max_old_disks),
+                (Step::LoseFile, state.machines.iter().all(|it| !it.has_lost_file)),
+            ];
+            steps.extend(possible.into_iter().filter(|(_, is_possible)| *is_possible).map(|(step, _)| (index, step)));
+        }
+    }
+
+    fn next_state(&self, state: &State, (index, step): (usize, Step)) -> Option<State> {
+        let mut state = state.clone();
+        let machine = &mut state.machines[index];
+        match step {
+            Step::Precommit => (machine.knows, machine.has_precommitted) = (Knows::Lock, true),
+            Step::LearnAnchor => machine.knows = Knows::Anchor,
+            Step::SignAsSuccessor => machine.has_signed_as_successor = true,
+            Step::Revert | Step::LoseFile => {
+                machine.knows = Knows::Nothing;
+                machine.has_lost_file = step == Step::LoseFile;
+                state.old_disks += usize::from(step == Step::Revert);
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NEVER_STALE, |model: &Self, state| !(model.is_saved(state) && model.is_confirmed(state))),
+            Property::sometimes("a checkpoint is saved", Self::is_saved),
+            Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
+                // Two voters must both confirm. So must a few with a steward, who go on by its warrant instead.
+                model.size == 2
+                    || model.has_steward
+                    || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
+            }),
+        ]
+    }
+}
+
+/// The last of four stays, and three others come.
+const SUCCESSORS: &[usize] = &[3, 4, 5, 6];
+
+#[test]
+fn no_round_is_confirmed_that_lacks_a_saved_checkpoint() {
+    for has_steward in [false, true] {
+        for (size, successors) in [(2, None), (3, None), (4, None), (3, Some(&[0, 1][..])), (4, Some(SUCCESSORS))] {
+            explore(Reading::new(Rules::Real, size, successors, has_steward));
+        }
+    }
+}
+
+#[test]
+fn a_confirmation_must_go_by_the_voters_lock_and_newest_anchor() {
+    refute(Reading::new(Rules::IgnoresLocks, 4, None, false), NEVER_STALE);
+    refute(Reading::new(Rules::IgnoresNewerAnchors, 4, None, false), NEVER_STALE);
+}
+
+#[test]
+fn confirmations_must_meet_the_quorums_of_the_next_voters_and_of_the_steward() {
+    refute(Reading::new(Rules::IgnoresNextVoters, 4, Some(SUCCESSORS), false), NEVER_STALE);
+    refute(Reading::new(Rules::IgnoresTheSteward, 4, None, true), NEVER_STALE);
+}
+
+#[test]
+fn confirmations_must_not_rest_on_a_lost_vote_file_or_on_one_restarted_voter() {
+    refute(Reading::new(Rules::CountsLostFiles, 4, None, false), NEVER_STALE);
+    refute(Reading::new(Rules::HasNobodyToSpare, 4, None, false), NEVER_STALE);
+}
+
+#[test]
+fn confirmations_meet_every_warrant_that_recover_signs_without_force() {
+    let recovered = |rules, size, has_steward| Reading {
+        recovers: true,
+        max_old_disks: 0,
+        ..Reading::new(rules, size, None, has_steward)
+    };
+    for has_steward in [false, true] {
+        for size in 2..=5 {
+            explore(recovered(Rules::Real, size, has_steward));
+        }
+    }
+    refute(recovered(Rules::WarrantsAnyBlockingSet, 5, false), NEVER_STALE);
+    refute(recovered(Rules::HasNobodyToSpare, 4, false), NEVER_STALE);
+}
+
+#[test]
+fn two_old_disks_can_confirm_a_round_that_lacks_a_saved_checkpoint() {
+    refute(Reading { max_old_disks: 2, ..Reading::new(Rules::Real, 4, None, false) }, NEVER_STALE);
+}

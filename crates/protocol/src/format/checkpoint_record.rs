@@ -1,0 +1,27 @@
+//! What a peer has noted about each checkpoint on its disk. The notes are kept in its vote file.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
+
+/// By the hash of the checkpoint's seal.
+pub(crate) type Records = BTreeMap<Hash, Record>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Record {
+    /// No anchor or lock is known to have named it, and there has been no order since it was sealed or stored.
+    Unnamed {
+        era: u64,
+        /// Whether this peer has been in a round with a quorum, on a seal that descends from it.
+        had_quorum: bool,
+    },
+    /// An anchor or a lock has named it, or voters whom an order has overruled may have, or those of another log.
+    MaybeSaved,
+    /// The same, and a quorum has gone on from a state that is not known to descend from it. Only its user deletes it.
+    SetAside,
+    /// A newer saved checkpoint is proved to descend from it.
+    Superseded,
+    /// A rollback has undone it.
+    Undone,
+}

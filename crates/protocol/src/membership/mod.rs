@@ -1,0 +1,6 @@
+//! Finding the swarm: known addresses, their gossip, and the view change that makes a roster when no round works.
+
+pub(crate) mod address_book;
+pub(crate) mod gossip;
+pub(crate) mod lobby;
+pub(crate) mod turns;

@@ -1,0 +1,135 @@
+//! Hails: how peers compare where they stand, and so learn of a better seal or a greater round to ask the papers of.
+
+use std::time::Duration;
+
+use super::Peer;
+use crate::round::LIVELY_FOR;
+use crate::runtime::witnesses::Witnesses;
+use crate::types::anchor::Tier;
+use crate::types::ids::{Contact, PeerId};
+use crate::types::time::ms;
+use crate::types::timing::HEARTBEAT;
+use crate::wire::message::{Hail, Message, Standing, Turnout};
+use crate::wire::note::Refusal;
+
+/// Papers are asked for no more often than this, and nor are anchors.
+pub(super) const ASK_GAP: Duration = ms(700);
+
+impl Peer {
+    pub(super) fn turnout(&self) -> Option<Turnout> {
+        self.round.as_ref()?.turnout(&self.cx)
+    }
+
+    /// Whether to leave for another round on the same seal.
+    fn is_drawn_to(&self, theirs: Turnout) -> bool {
+        match self.turnout() {
+            Some(_) if self.stays_in_round() => false,
+            // Just after a regrouping, the round that it replaced still looks lively.
+            Some(_) if self.cx.now - self.desk.view_changed_at <= LIVELY_FOR => false,
+            Some(ours) => {
+                theirs.draws_from(ours) || theirs.lively && theirs.id != ours.id && self.is_held_by_quorum(theirs.id)
+            }
+            None => theirs.lively && self.round.as_ref().is_none_or(|round| round.plan.id != theirs.id),
+        }
+    }
+
+    /// Whether `peer` is a leader of its round, and has gone on to another. It told only those who had checked in by then.
+    fn is_left_by(&self, peer: PeerId, theirs: Turnout) -> bool {
+        self.round.as_ref().is_some_and(|round| round.is_led_by(peer) && theirs.lively && theirs.id != round.plan.id)
+    }
+
+    fn standing(&self) -> Standing {
+        let round = self.turnout();
+        let tier = self.tier(round.is_some_and(|round| round.lively));
+        let usable = tier > Tier::BelowFloor && (!self.checkpoints.is_reading() || self.leaders_unread());
+        let held = self.replica.position().filter(|_| usable).map(|seal| seal.rank());
+        Standing { info: self.info(), tip: self.replica.tip().rank(), anchor: self.cx.anchors.id(), tier, held, round }
+    }
+
+    pub(super) fn hail(&mut self, to: Contact, answer: bool) {
+        let standing = self.standing();
+        let plan = self.round.as_ref().filter(|_| standing.round.is_some()).map(|round| &*round.plan);
+        let hints = self.lobby.hints(&self.cx, standing.tip, plan, to.id);
+        let turn_in = self.lobby.turn_of(self.cx.now, to.id).into();
+        let hail = Hail { standing, answer, enlist: false, turn_in, busy: self.is_too_busy_for(to.id), hints };
+        self.cx.send(to, Message::Hail(Box::new(hail)));
+    }
+
+    pub(super) fn on_met(&mut self, contact: Contact) {
+        if contact.id != self.cx.me.id {
+            self.leave_round_of_predecessor(contact);
+            self.lobby.on_met(self.cx.now, contact);
+            self.hail(contact, true);
+        }
+    }
+
+    pub(super) fn on_hail(&mut self, from: PeerId, hail: Hail) {
+        let Standing { info, tip, anchor, held, round, .. } = &hail.standing;
+        if !info.is_own(from, self.cx.invitation_of(from)) {
+            return self.cx.refuse(Some(from), Refusal::Malformed);
+        }
+        self.lobby.on_hail(&mut self.cx, from, &hail);
+        Witnesses::on_contact(&mut self.cx, info.contact);
+        let mark = info.started.map_or(tip.epoch, |started| started.mark.max(tip.epoch));
+        self.hearsay.hear(self.cx.anchors.newest(), mark);
+        if hail.answer {
+            self.hail(info.contact, false);
+        }
+        let (now, ours) = (self.cx.now, self.replica.tip().rank());
+        self.ask_for_anchors(info.contact, *anchor);
+        self.send_warrants(from);
+        let ahead = self.may_be_better(&hail.standing) && !self.replica.has_given_up(now, *tip, *held == Some(*tip));
+        let greater = *tip == ours && round.is_some_and(|theirs| self.is_drawn_to(theirs));
+        let is_left = *tip == ours && round.is_some_and(|theirs| self.is_left_by(from, theirs));
+        if (ahead || greater) && !self.has_refused(from, *anchor) {
+            self.replica.forgive(*tip);
+            if self.desk.shunned != Some(tip.branch) {
+                self.lobby.hope(now);
+            }
+            if hail.busy {
+                self.desk.asked.take_if(|(_, whom)| *whom == from);
+                self.lobby.hold_off(now);
+            } else if self.desk.asked.is_none_or(|(at, _)| now - at >= ASK_GAP) {
+                self.desk.asked = Some((now, from));
+                self.cx.send(info.contact, Message::AskPapers(self.cx.anchors.id(), ours));
+            }
+        } else if is_left && !hail.busy && !self.has_refused(from, *anchor) {
+            // This is not noted as asked, so the answer counts as the leader's own word would: only for a higher term.
+            self.cx.send(info.contact, Message::AskPapers(self.cx.anchors.id(), ours));
+        }
+        if (ahead || greater) && hail.busy || round.is_none() && self.turnout().is_none() {
+            self.lobby.greet(&mut self.cx, &hail.hints);
+        }
+        if *held > self.replica.position().map(|seal| seal.rank()) || *held == Some(ours) && !self.replica.is_ready() {
+            self.exchange.suggest(&self.cx, info.contact);
+        }
+    }
+
+    pub(super) fn tell_waiting(&mut self) {
+        self.lobby.waiting(self.cx.now).into_iter().for_each(|caller| self.hail(caller, false));
+    }
+
+    /// Looks for other branches while the round works, and for a round when it does not.
+    pub(super) fn look_around(&mut self) {
+        let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
+        self.lobby.share(&mut self.cx, &plan);
+        if let Some(turnout) = self.turnout() {
+            // Its round may have died, perhaps while it slept. Members that have restarted are at the roster's addresses
+            // under new ids, so they hear nothing that it sends, and may be waiting for its state.
+            let alive_at = self.round.as_ref().map_or(self.cx.now, |round| round.alive_at());
+            let awake_for = self.cx.since(alive_at);
+            let has_slept = !turnout.lively && awake_for < self.cx.now - alive_at && awake_for > HEARTBEAT;
+            if has_slept || self.has_lost_deciders() {
+                self.lobby.greet_roster(&mut self.cx, &plan);
+            }
+            return self.lobby.probe(&mut self.cx, &plan, turnout.heads);
+        }
+        let standing = self.standing();
+        if let Some(infos) = self.lobby.search(&mut self.cx, &standing, &plan) {
+            let idle = self.round.as_ref().map(|round| round.idle_leaders(&self.cx)).unwrap_or_default();
+            self.start_view(plan.roster.demoting(&idle).succeed(infos, standing.tip.epoch), false);
+        } else if self.lobby.has_new_leader(&self.cx) {
+            self.tell_waiting();
+        }
+    }
+}

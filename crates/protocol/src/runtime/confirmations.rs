@@ -1,0 +1,102 @@
+//! Confirmations: how a peer that has just started learns, with no quorum in reach, that it has all that was saved.
+//!
+//! To read the log takes fewer voters than to write it. A *blocking* set has a member of every set that could make an
+//! anchor. So if each of them signs that its newest anchor is this one, and that a round's head descends from the floor
+//! of that anchor and of its lock, then nothing else has been saved. A peer that the round lists knows that they signed
+//! after it started. It may then answer and train. Its epochs are not backed, and saving waits for a quorum.
+//!
+//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them.
+//!
+//! Voters cannot know of a warrant that they have missed. So unless it is forced, `recover` signs none that leaves out
+//! enough voters to confirm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use super::context::Context;
+use super::recent_rounds::Rounds;
+use crate::types::anchor::confirmation::{holds_without_any_one, would_know};
+use crate::types::anchor::{AnchorLog, Confirmation, Knowledge};
+use crate::types::branch::Rank;
+use crate::types::ids::{Epoch, PeerKey, RoundId};
+use crate::types::seal::Seal;
+use crate::types::time::Time;
+use crate::types::timing::{HEARTBEAT, SILENCE};
+
+/// A voter repeats its confirmation this often, for members that came late.
+const REPEAT_EVERY: Duration = SILENCE;
+
+impl AnchorLog {
+    /// Whether the voters who are not among a warrant's `signers` could confirm a round, if they never heard of it.
+    pub fn could_others_confirm(&self, signers: &[PeerKey]) -> bool {
+        let others = self.voters().list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer));
+        holds_without_any_one(&Vec::from_iter(others), |counts| self.is_blocking_among(self.voters(), counts))
+    }
+}
+
+fn digest(log: &AnchorLog, round: RoundId, knowledge: &Knowledge) -> Hash {
+    Hash::of_value("confirmation", &(log.handover(), round, knowledge))
+}
+
+struct Received {
+    confirmation: Confirmation,
+    /// Its round's head, if that round lists this life of this peer.
+    head: Option<Rank>,
+    at: Time,
+}
+
+/// The last confirmation that a peer has of each voter.
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    received: BTreeMap<PeerKey, Received>,
+    /// The last round that enough voters have confirmed. It may close epochs though all its members have just started.
+    pub round: Option<RoundId>,
+}
+
+impl Confirmations {
+    /// Signs this voter's confirmation of a round, unless it has just done so.
+    pub fn sign(cx: &Context, round: RoundId, knowledge: Knowledge) -> Option<Confirmation> {
+        let voter = cx.me.id.key;
+        cx.confirmations.received.get(&voter).is_none_or(|last| cx.now - last.at >= REPEAT_EVERY).then(|| {
+            let signature = cx.signer.sign(&digest(&cx.anchors, round, &knowledge));
+            Confirmation { voter, round, knowledge, signature }
+        })
+    }
+
+    /// Takes in a genuine confirmation of one of this peer's `rounds`. True if that should be passed on.
+    pub fn receive(cx: &mut Context, rounds: &Rounds, confirmation: &Confirmation) -> bool {
+        let Confirmation { voter, round, knowledge, signature } = confirmation;
+        let is_voter = cx.anchors.voters().get(voter).is_some_and(|it| !cx.passes.knows_revoked(it.invitation));
+        let is_echo = cx.confirmations.received.get(voter).is_some_and(|last| cx.now - last.at < HEARTBEAT);
+        let Some(entered) = rounds.get(*round).filter(|_| is_voter && !is_echo) else { return false };
+        if !cx.signer.verify(voter, &digest(&cx.anchors, *round, knowledge), signature) {
+            return false;
+        }
+        let head = entered.plan.seat_of(cx.me.id).map(|_| entered.head.rank());
+        cx.confirmations.received.insert(*voter, Received { confirmation: confirmation.clone(), head, at: cx.now });
+        if would_know(&cx.anchors, &cx.confirmations.known(|it| it.confirmation.round == *round)) {
+            cx.confirmations.round = Some(*round);
+        }
+        cx.wake_soon();
+        true
+    }
+
+    pub fn on_new_anchor(&mut self) {
+        self.received.clear();
+    }
+
+    /// If `seal` is known to have all that was saved before this peer started: the highest epoch that was anchored by then,
+    /// and who says so.
+    pub fn of_seal(&self, log: &AnchorLog, seal: &Seal) -> Option<(Epoch, Vec<PeerKey>)> {
+        let known = self.known(|it| it.head.is_some_and(|head| seal.has_behind_it(head)));
+        let reached = known.values().map(|it| it.reached).max()?;
+        would_know(log, &known).then(|| (reached, known.into_keys().collect()))
+    }
+
+    fn known(&self, counts: impl Fn(&Received) -> bool) -> BTreeMap<PeerKey, &Knowledge> {
+        let counted = self.received.iter().filter(|(_, it)| counts(it));
+        counted.map(|(voter, it)| (*voter, &it.confirmation.knowledge)).collect()
+    }
+}

@@ -1,0 +1,72 @@
+//! The rounds that a peer has lately been in. It votes for no other, and an anchor that names one speaks of its branch.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::context::Context;
+use crate::types::ids::RoundId;
+use crate::types::plan::Plan;
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::types::timing::SLOW_BALLOT_LIFE;
+
+/// A round is remembered for this long after the next one began, which is longer than an anchor stays fresh.
+const KEPT_FOR: Duration = ms(30_000);
+/// Or for this long, if this peer has stayed on its branch and no later round is anchored. With slow disks each phase may
+/// take a ballot's whole life, and two anchors in a row may name one round.
+const KEPT_ON_BRANCH_FOR: Duration = SLOW_BALLOT_LIFE.saturating_mul(4);
+const MAX_KEPT: usize = 512;
+
+pub(crate) struct Entered {
+    /// The seal that it went on from.
+    pub head: Seal,
+    pub plan: Arc<Plan>,
+    pub at: Time,
+}
+
+impl Entered {
+    /// The branch of the seal that it makes.
+    fn branch(&self) -> RoundId {
+        if self.plan.term == 0 { self.head.rank().branch } else { self.plan.id }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Rounds(VecDeque<Entered>);
+
+impl Rounds {
+    pub fn enter(&mut self, cx: &Context, head: Seal, plan: Arc<Plan>) {
+        self.0.push_back(Entered { head, plan, at: cx.now });
+        while self.0.len() > MAX_KEPT || !self.is_recent_at(cx, 0) {
+            self.0.pop_front();
+        }
+    }
+
+    pub fn get(&self, round: RoundId) -> Option<&Entered> {
+        self.0.iter().rfind(|entered| entered.plan.id == round)
+    }
+
+    /// Whether this peer is in a round, or has only lately left it.
+    pub fn is_recent(&self, cx: &Context, round: RoundId) -> bool {
+        self.0.iter().rposition(|entered| entered.plan.id == round).is_some_and(|place| self.is_recent_at(cx, place))
+    }
+
+    fn is_recent_at(&self, cx: &Context, place: usize) -> bool {
+        let Some(left_for) = self.0.get(place + 1).map(|next| cx.now - next.at) else { return true };
+        let (branch, anchored) = (self.0[place].branch(), cx.anchors.newest().round);
+        let may_be_named = || self.0.range(place + 1..).all(|it| it.branch() == branch && it.plan.id != anchored);
+        left_for <= KEPT_FOR || left_for <= KEPT_ON_BRANCH_FOR && may_be_named()
+    }
+
+    /// Whether the newest anchor is fresh, and names a round that this peer is in or has only lately left. A quorum that
+    /// cannot train stays in one round, and goes on naming it long after the others have gone their own way.
+    pub fn was_lately_anchored(&self, cx: &Context) -> bool {
+        cx.anchors.age(cx.now).is_some() && self.is_recent(cx, cx.anchors.newest().round)
+    }
+
+    /// The round that the newest anchor names, if that is fresh and this peer has been in it.
+    pub fn anchored(&self, cx: &Context) -> Option<&Entered> {
+        cx.anchors.age(cx.now).and_then(|_| self.get(cx.anchors.newest().round))
+    }
+}

@@ -1,0 +1,288 @@
+//! Going on from this peer's own disk: loading the best stored state, and replaying the journal's updates on it.
+//!
+//! That is done after a start, after a rollback, when a wrong step has cost the peer its only state, and when the disk has
+//! backed epochs that the peer's branch lacks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::scrub::Retry;
+use super::{Checkpoints, Condition};
+use crate::replica::Replica;
+use crate::runtime::context::Context;
+use crate::types::anchor::{Tier, is_far_behind};
+use crate::types::branch::Rank;
+use crate::types::ids::Epoch;
+use crate::types::payload::{Manifest, Payload};
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::types::timing::work_patience;
+use crate::wire::action::{JobId, Work};
+use crate::wire::note::{Note, Refusal};
+
+/// A machine that has so often got another state from a sound update gives that update up.
+const MAX_WRONG_STEPS: u32 = 3;
+/// A peer waits this long for a file that cannot be read. Then it goes on from the best state that it can get.
+const FILE_PATIENCE: Duration = ms(20_000);
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    /// The disk has not been looked at since the start, or since the last try ended.
+    Planning,
+    Loading(Rank),
+    /// It has this seal's state, verified, and is reading the next update.
+    Reading(JobId, Seal, Arc<[Payload]>),
+    Stepping(JobId),
+}
+
+#[derive(Default)]
+pub(super) struct Resume {
+    stage: Stage,
+    /// The seals that are still to be replayed.
+    updates: VecDeque<Seal>,
+    /// The update that could not be read or applied, if one could not.
+    unreadable_update: Option<(Rank, Retry)>,
+    /// How often that one has led to a wrong state.
+    wrong_steps: u32,
+    /// The epoch that the disk would lead to, while a file on the way there cannot be read.
+    awaited: Option<Epoch>,
+    /// When it began to wait for such a file.
+    awaited_since: Option<Time>,
+    /// Whether it has stopped waiting, and has a state that the run may go on from.
+    does_without: bool,
+    /// The read that it waits for, and since when.
+    read: Option<(JobId, Time)>,
+    /// Whether one has taken far too long, since it began to read.
+    has_hung: bool,
+}
+
+impl Resume {
+    pub fn new(has_states: bool) -> Self {
+        Self { stage: if has_states { Stage::Planning } else { Stage::Idle }, ..Self::default() }
+    }
+
+    /// The disk has turned out to have more than was known.
+    pub fn look_again(&mut self) {
+        if matches!(self.stage, Stage::Idle) {
+            self.stage = Stage::Planning;
+        }
+    }
+
+    /// What it needs read from the disk.
+    pub fn wants(&self) -> Option<Rank> {
+        if let Stage::Loading(rank) = self.stage { Some(rank) } else { None }
+    }
+
+    pub fn on_loaded(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        rank: Rank,
+        it: Option<(Seal, Arc<[Payload]>)>,
+    ) {
+        if self.wants() == Some(rank) {
+            self.stage = Stage::Planning;
+            it.into_iter().for_each(|(seal, state)| self.go_on(cx, replica, seal, state));
+        }
+    }
+
+    /// Notes that an update could not be read or applied.
+    fn try_later(&mut self, cx: &Context, update: &Seal) {
+        self.retry_of(update).fail(cx);
+    }
+
+    /// Notes that an update was not found, and says whether it is still to be waited for.
+    fn look_later(&mut self, cx: &Context, update: &Seal) -> bool {
+        let retry = self.retry_of(update);
+        retry.miss(cx);
+        retry.may_be_back()
+    }
+
+    fn retry_of(&mut self, update: &Seal) -> &mut Retry {
+        if self.unreadable_update.take_if(|(rank, _)| *rank != update.rank()).is_some() {
+            self.wrong_steps = 0;
+        }
+        &mut self.unreadable_update.get_or_insert((update.rank(), Retry::default())).1
+    }
+
+    /// Takes the next update on a verified state, or gives that to the replica if there is none worth taking.
+    fn go_on(&mut self, cx: &mut Context, replica: &mut Replica, mut seal: Seal, state: Arc<[Payload]>) {
+        while let Some(skip) = self.updates.pop_front_if(|next| next.update.is_none() && next.state == seal.state) {
+            seal = skip;
+        }
+        match self.updates.front().filter(|_| self.updates.back().is_some_and(|end| is_worth_it(cx, replica, end))) {
+            Some(next) => self.stage = Stage::Reading(cx.run(Work::LoadUpdate(next.clone())), seal, state),
+            None => {
+                self.stage = Stage::Planning;
+                cx.note(Note::Journaled { epoch: seal.epoch, seal: seal.hash() });
+                replica.resume(cx, seal, state);
+            }
+        }
+    }
+}
+
+/// Replaying is slow, and for nothing if the swarm is known to be further on.
+fn is_worth_it(cx: &Context, replica: &Replica, end: &Seal) -> bool {
+    cx.anchors.merit(end) >= cx.anchors.merit(replica.tip())
+}
+
+/// Whether a quorum is going on, and this branch has all that it has anchored.
+pub(super) fn has_fresh_head(cx: &Context, seal: &Seal) -> bool {
+    cx.anchors.age(cx.now).is_some() && !cx.anchors.lacks_head(seal)
+}
+
+impl Checkpoints {
+    /// Whether the disk may yet turn out to hold a better state than the peer has.
+    pub fn is_reading(&self) -> bool {
+        !matches!(self.resume.stage, Stage::Idle)
+    }
+
+    /// Whether it is reading, and its disk has hung meanwhile.
+    pub fn has_hung(&self) -> bool {
+        self.resume.has_hung && self.is_reading()
+    }
+
+    pub(super) fn time_reading(&mut self, cx: &Context) {
+        let job = match self.resume.stage {
+            Stage::Loading(_) => self.loading.map(|(job, _)| job),
+            Stage::Reading(job, ..) => Some(job),
+            _ => None,
+        };
+        self.resume.read = job.map(|job| self.resume.read.filter(|(timed, _)| *timed == job).unwrap_or((job, cx.now)));
+        let is_overdue = |(_, at)| cx.since(at) > work_patience(cx.charter.state_bytes());
+        self.resume.has_hung = self.has_hung() || self.resume.read.is_some_and(is_overdue);
+    }
+
+    /// How far a file leads that it cannot read, if the peer waits for it or has no other state to go on from.
+    pub fn awaits_file(&self) -> Option<Epoch> {
+        self.resume.awaited.filter(|_| !self.resume.does_without)
+    }
+
+    /// Whether a file that it cannot read may lead to a better state than the peer has.
+    pub fn has_unreadable_file(&self) -> bool {
+        self.resume.awaited.is_some()
+    }
+
+    /// Whether files of which only the highest epoch is known may lead to a better state than `ours`. A branch that has got
+    /// as far may still lack what was anchored.
+    fn may_lead_beyond(&self, cx: &Context, unlisted: Epoch, ours: &Seal) -> bool {
+        let anchor = cx.anchors.newest();
+        let may_have_head = unlisted >= anchor.head.epoch || self.journal.has(anchor.head);
+        // Files from before the floor lead no further than the floor's own does. A state from another peer is no stand-in
+        // for that, since the journal may not replay on it.
+        let has_floor = self.stored.get(&anchor.floor.rank).is_some_and(|it| it.condition == Condition::Verified);
+        let is_passed = has_floor && unlisted < anchor.floor.rank.epoch && anchor.tier(ours) > Tier::BelowFloor;
+        let may_have_backed = anchor.lacks_lasting(ours) && !is_passed;
+        ours.epoch < unlisted || cx.anchors.lacks_head(ours) && (may_have_head || may_have_backed)
+    }
+
+    /// Begins on the best state that the disk can give, if the peer needs one and has none as good.
+    pub(super) fn plan_resuming(&mut self, cx: &mut Context, replica: &Replica) {
+        let is_gone = self.resume.wants().is_some_and(|rank| !self.stored.contains_key(&rank));
+        if !matches!(self.resume.stage, Stage::Idle | Stage::Planning) && !is_gone {
+            return;
+        }
+        let needs = replica.is_held_back && !replica.has_lost_state() || replica.is_bereft();
+        let merit = |seal: &Seal| cx.anchors.merit(seal);
+        // A running peer may have left a branch before it heard that epochs were backed there.
+        let lacks_backed = |seal: &Seal| cx.anchors.newest().lacks_lasting(seal);
+        let looks = needs || lacks_backed(replica.tip()) && replica.position().is_some();
+        let bases = self.stored.values().filter(|it| looks && !matches!(it.condition, Condition::Writing(_)));
+        let ends = bases.flat_map(|base| {
+            let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));
+            replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
+        });
+        let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_worth_it(cx, replica, end));
+        let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
+        let updates = |base, end| self.journal.between(base, end).into_iter();
+        let retries = |base, end| {
+            let unreadable = self.resume.unreadable_update;
+            let update = unreadable.filter(|(rank, _)| updates(base, end).any(|update| update.rank() == *rank));
+            [self.checks.retry_of(base.rank()), update.map(|(_, retry)| retry).unwrap_or_default()]
+        };
+        let has_failed = |base, end| retries(base, end).iter().any(|retry| retry.has_failed());
+        let is_due = |base, end| retries(base, end).iter().all(|retry| retry.is_due(cx));
+        // A file that cannot be read is of no use if a quorum is going on without it. Otherwise it is tried again.
+        let trained = replica.position().filter(|ours| ours.closed > 0);
+        let is_useless = trained.is_some_and(|ours| has_fresh_head(cx, ours));
+        let has_waited = self.resume.awaited_since.is_some_and(|at| cx.since(at) >= FILE_PATIENCE);
+        let useful = Vec::from_iter(better.filter(|&(base, end)| !(is_useless && has_failed(base, end))));
+        let worth = |&&(base, end): &&_| (merit(end), !has_failed(base, end), base.rank());
+        let unreadable = useful.iter().max_by_key(worth).filter(|&&(base, end)| has_failed(base, end));
+        let is_further = |&epoch: &Epoch| trained.is_none_or(|ours| self.may_lead_beyond(cx, epoch, ours));
+        let unlisted = self.checks.unlisted.filter(is_further).filter(|_| needs && !is_useless);
+        let awaited = unreadable.map(|(_, end)| end.epoch).max(unlisted);
+        let best = useful.iter().filter(|&&(base, end)| !has_waited || is_due(base, end)).max_by_key(worth).copied();
+        let stage = match best.filter(|&(base, end)| is_due(base, end)) {
+            Some((base, _)) => Stage::Loading(base.rank()),
+            None if awaited.is_some() && !has_waited => Stage::Planning,
+            None => Stage::Idle,
+        };
+        let awaited_since = self.resume.awaited_since.or(awaited.map(|_| cx.now)).filter(|_| looks);
+        let will_do = |ours: &Seal| merit(ours).0 > Tier::BelowFloor && !is_far_behind(cx.anchors.newest(), ours);
+        let does_without = has_waited && replica.position().is_some_and(will_do);
+        if self.is_reading() == matches!(stage, Stage::Idle) {
+            cx.wake_soon();
+        }
+        let updates = best.into_iter().flat_map(|(base, end)| updates(base, end)).cloned().collect();
+        self.resume = Resume { stage, updates, awaited, awaited_since, does_without, ..self.resume };
+    }
+
+    /// Takes a job's result if the job is the reading of an update, or the step with it.
+    pub(super) fn on_replayed(
+        &mut self,
+        cx: &mut Context,
+        replica: &mut Replica,
+        job: JobId,
+        output: Option<&[Payload]>,
+    ) {
+        let (Stage::Reading(ours, ..) | Stage::Stepping(ours)) = self.resume.stage else { return };
+        let Some(next) = self.resume.updates.front().filter(|_| ours == job).cloned() else { return };
+        let matching = |manifest: Option<&Manifest>| output.filter(|chunks| manifest == Some(&Manifest::of(chunks)));
+        match std::mem::replace(&mut self.resume.stage, Stage::Planning) {
+            Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
+                Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, next.closed)),
+                None if output.is_none() => {
+                    self.resume.try_later(cx, &next);
+                    replica.resume(cx, seal, state);
+                }
+                None if output.is_some_and(<[Payload]>::is_empty) && self.resume.look_later(cx, &next) => {
+                    replica.resume(cx, seal, state);
+                }
+                None => {
+                    cx.refuse(None, Refusal::DamagedState);
+                    self.journal.forget(next.rank());
+                    replica.resume(cx, seal, state);
+                }
+            },
+            _ => match matching(Some(&next.state)) {
+                Some(state) => {
+                    self.resume.updates.pop_front();
+                    self.resume.go_on(cx, replica, next, state.into());
+                }
+                // The state is still in its file, so a step reads from the disk too.
+                None if output.is_none() => self.resume.try_later(cx, &next),
+                None => {
+                    cx.refuse(None, Refusal::WrongStep);
+                    self.resume.try_later(cx, &next);
+                    self.resume.wrong_steps += 1;
+                    if self.resume.wrong_steps >= MAX_WRONG_STEPS {
+                        self.journal.forget(next.rank());
+                    }
+                }
+            },
+        }
+    }
+}
+
+fn step(cx: &mut Context, state: Arc<[Payload]>, update: &[Payload], number: u64) -> JobId {
+    let all = |chunks: &[Payload]| chunks.iter().cloned().map(Some).collect();
+    let work = match cx.one_state {
+        true => Work::Carry { state: all(&state), update: all(update), number },
+        false => Work::Step { state, update: update.into(), number },
+    };
+    cx.run(work)
+}

@@ -1,0 +1,470 @@
+//! Hands batches to the trainer, and cuts what it has computed into contributions.
+//!
+//! A batch gets its epoch tag here, when it is handed out, and keeps it: an accumulator that misses its epoch is discarded,
+//! never retagged (promise 1). The sample ids on offer only count up, from a random start in each life, so none is used
+//! twice. A trainer may use ids of its own instead, or have them follow from [`Fingerprints`], and those that collide
+//! with another peer's do not count.
+
+pub(crate) mod drops;
+pub(crate) mod fingerprints;
+pub(crate) mod quota;
+pub(crate) mod rows;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use swarmstep_tensor::{Hash, Stage};
+
+use self::drops::{DropReason, Drops, Unsealed};
+use self::fingerprints::{Fingerprints, Ids};
+use self::quota::{Shares, limit, quota};
+use crate::runtime::context::Context;
+use crate::types::charter::Staleness;
+use crate::types::contribution::{Computed, Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, Unsound};
+use crate::types::ids::{Epoch, Samples};
+use crate::types::norms::{Norm, NormReport, RecentNorms};
+use crate::types::payload::Payload;
+use crate::types::progress::{Outlook, Pace};
+use crate::types::seal::Seal;
+use crate::types::time::{Time, ms};
+use crate::types::timing::{SILENCE, work_patience};
+use crate::wire::action::{AccumulatorId, Action, JobId, Work};
+use crate::wire::note::{Note, Refusal};
+
+/// Ids stay below 2^53, so that any program can read them from JSON.
+const FIRST_SAMPLES: std::ops::Range<u64> = 0..1 << 52;
+
+/// After a refused contribution a peer stays out of the forecast for this long, and longer if it keeps happening. Not
+/// for good: if all stayed out, nobody would be asked for the sound gradient that ends it.
+const DISTRUST: Duration = ms(8000);
+/// So many unsound batches in a row put a peer out of the forecast too. Fewer cost only themselves.
+const UNSOUND_BATCHES: u32 = 3;
+
+/// A trainer that has left out every batch for so long, and for so many of its periods, is forecast to have no more.
+const FRUITLESS_TIME: Duration = ms(60_000);
+const FRUITLESS_PERIODS: u32 = 32;
+
+/// A trainer is no longer taken to be at work once a batch has taken this long, and so many of its periods.
+const OVERDUE_TIME: Duration = ms(10_000);
+const OVERDUE_PERIODS: u32 = 4;
+
+/// With no forecast for this long, which is time to go past three silent leaders, a trainer no longer stops at its quota.
+const FORECAST_PATIENCE: Duration = SILENCE.saturating_mul(4);
+
+/// A further contribution is cut no earlier than this before the last has left.
+const CUT_AHEAD: Duration = ms(500);
+
+/// What the trainer may do now.
+pub(crate) struct Task<'a> {
+    /// The newest state that this peer has announced.
+    pub state: Option<(&'a Seal, &'a Arc<[Payload]>)>,
+    /// Whether its mark allows it to offer under this epoch's tag.
+    pub may_offer: bool,
+    pub outlook: Outlook,
+    /// See [`Notice::share`](crate::wire::message::Notice::share).
+    pub share: Option<Samples>,
+    /// How many peers its roster has.
+    pub seats: usize,
+    /// How long a contribution cut now would take to reach its owners.
+    pub upload: Duration,
+    /// How much of that it would spend waiting behind this peer's earlier ones.
+    pub backlog: Duration,
+}
+
+/// A contribution with its gradient, which the peer keeps until the epoch is sealed (promise 3).
+pub(crate) struct Offer {
+    pub digest: Hash,
+    pub contribution: Contribution,
+    pub chunks: Vec<Payload>,
+    norm: Option<Norm>,
+}
+
+struct Batch {
+    epoch: Epoch,
+    state: Hash,
+    began: Time,
+}
+
+/// Unsound gradients in a row.
+#[derive(Clone, Copy)]
+struct Streak {
+    length: u32,
+    last: (Unsound, Time),
+}
+
+impl Streak {
+    fn after(before: Option<Self>, unsound: Unsound, now: Time) -> Self {
+        Self { length: before.map_or(1, |streak| streak.length.saturating_add(1)), last: (unsound, now) }
+    }
+
+    fn is_recent(&self, now: Time) -> bool {
+        now - self.last.1 < DISTRUST * self.length.min(4)
+    }
+}
+
+pub(crate) struct Training {
+    trains: bool,
+    next_sample: u64,
+    /// The epoch being closed, and the states that its gradients may be computed on, the newest first.
+    epoch: Epoch,
+    bases: Vec<Hash>,
+    running: Option<Batch>,
+    /// The size of the last batch that counted, and how long it takes to get one, with those that are left out between.
+    rhythm: Option<(u32, Duration)>,
+    /// The time that has gone on batches since that one.
+    fruitless: Duration,
+    /// How many spans its last batch had, of those that had any.
+    batch_spans: usize,
+    shares: Shares,
+    /// When it last had a forecast, or turned to a new epoch.
+    forecast_at: Time,
+    accumulators: Vec<(AccumulatorId, Contribution)>,
+    accumulator_count: u64,
+    gathering: Option<(JobId, Contribution)>,
+    /// The norm of what is being gathered, once that is known.
+    measured: Option<Norm>,
+    recent_norms: RecentNorms,
+    cut_at: Time,
+    offers: Vec<Offer>,
+    /// Batches that the trainer itself found unsound, and contributions that had one which it did not.
+    unsound_batches: Option<Streak>,
+    unsound_contributions: Option<Streak>,
+    pub batches_dropped: Drops,
+    unsealed: Unsealed,
+    fingerprints: Fingerprints,
+    /// How many seals have counted a batch of another peer's that this peer had computed too.
+    pub shared_epochs: u64,
+}
+
+impl Training {
+    pub fn new(cx: &mut Context, trains: bool) -> Self {
+        Self {
+            trains,
+            next_sample: cx.rng.random_range(FIRST_SAMPLES),
+            epoch: Epoch(0),
+            bases: Vec::new(),
+            running: None,
+            rhythm: None,
+            fruitless: Duration::ZERO,
+            batch_spans: 0,
+            shares: Shares::default(),
+            forecast_at: cx.now,
+            accumulators: Vec::new(),
+            accumulator_count: 0,
+            gathering: None,
+            measured: None,
+            recent_norms: RecentNorms::default(),
+            cut_at: cx.now,
+            offers: Vec::new(),
+            unsound_batches: None,
+            unsound_contributions: None,
+            batches_dropped: Drops::default(),
+            unsealed: Unsealed::default(),
+            fingerprints: Fingerprints::new(cx.charter.target),
+            shared_epochs: 0,
+        }
+    }
+
+    /// Turns to the epoch after `tip`, and drops whatever can no longer count.
+    pub fn follow(&mut self, cx: &mut Context, tip: &Seal) {
+        let own = self
+            .offers
+            .iter()
+            .map(|offer| &offer.contribution)
+            .chain(self.accumulators.iter().map(|(_, accumulator)| accumulator));
+        let counted = tip.update.iter().flat_map(|update| update.contributions());
+        self.shared_epochs +=
+            u64::from(self.fingerprints.shares_a_batch(own.filter(|own| own.epoch == tip.epoch), counted));
+        if self.epoch != tip.epoch.next() {
+            self.shares.on_new_epoch();
+        }
+        self.forecast_at = cx.now;
+        let offers = self.offers.iter().map(|offer| &offer.contribution);
+        self.unsealed.settle(tip, cx.me.id.key, offers, &mut self.batches_dropped);
+        (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
+        self.fingerprints.begin(self.epoch);
+        self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
+        // A view change on the same tip does not spoil what was computed ahead, for the epoch after this one.
+        let ahead = |accumulator: &Contribution| accumulator.check(self.epoch.next(), &self.bases[..1]).is_ok();
+        let spent = self.accumulators.extract_if(.., |(_, accumulator)| {
+            accumulator.check(self.epoch, &self.bases).is_err() && !ahead(accumulator)
+        });
+        spent.for_each(|(accumulator, _)| cx.act(Action::Discard(accumulator)));
+    }
+
+    pub fn offers(&self) -> &[Offer] {
+        &self.offers
+    }
+
+    /// How many of its gradients have been refused in a row, and why the last was.
+    pub fn refusals(&self) -> Option<(u32, Unsound)> {
+        self.unsound_batches.or(self.unsound_contributions).map(|streak| (streak.length, streak.last.0))
+    }
+
+    fn accumulated(&self, epoch: Epoch) -> Samples {
+        self.accumulators
+            .iter()
+            .filter(|(_, accumulator)| accumulator.epoch == epoch)
+            .map(|(_, accumulator)| accumulator.samples())
+            .sum()
+    }
+
+    /// Whether an epoch's accumulator should take no more batches: it has the target, or may lack room for another's spans.
+    fn is_full(&self, cx: &Context, epoch: Epoch) -> bool {
+        let is_full = |accumulator: &Contribution| {
+            accumulator.samples() >= cx.charter.target || accumulator.spans.len() + self.batch_spans > MAX_SPANS
+        };
+        self.accumulators.iter().any(|(_, accumulator)| accumulator.epoch == epoch && is_full(accumulator))
+    }
+
+    /// Whether an epoch's accumulator has reached this peer's [`quota`].
+    fn has_quota(&self, cx: &Context, task: &Task, epoch: Epoch) -> bool {
+        let (target, accumulated) = (cx.charter.target, self.accumulated(epoch));
+        if epoch != self.epoch {
+            return accumulated >= limit(target, self.shares.next_epoch);
+        }
+        // A peer stops only if a forecast could ask it to go on, and if it has a further contribution left for that.
+        let may_stop = cx.since(self.forecast_at) < FORECAST_PATIENCE && self.offers.len() + 1 < MAX_CONTRIBUTIONS;
+        let pace = self.pace(cx, task.upload).filter(|_| may_stop);
+        let quota =
+            pace.and_then(|pace| quota(target, task.seats, self.shares.this_epoch, self.has_cut(), task.outlook, pace));
+        quota.is_some_and(|quota| accumulated >= quota.max(self.least_samples(cx)))
+    }
+
+    fn cut_samples(&self) -> Samples {
+        let cut = self.offers.iter().map(|offer| &offer.contribution).chain(self.gathering.iter().map(|(_, cut)| cut));
+        cut.map(Contribution::samples).sum()
+    }
+
+    fn has_cut(&self) -> bool {
+        !self.offers.is_empty() || self.gathering.is_some()
+    }
+
+    pub fn on_computed(&mut self, cx: &mut Context, computed: &Computed) {
+        let Some(batch) = self.running.take() else { return };
+        self.fruitless += cx.since(batch.began);
+        if let Some(unsound) = computed.unsound {
+            self.unsound_batches = Some(Streak::after(self.unsound_batches, unsound, cx.now));
+            self.batches_dropped.count(unsound.into());
+            return cx.refuse(None, Refusal::UnsoundGradient);
+        }
+        let Ok(samples @ 1..) = u32::try_from(computed.samples().0) else { return };
+        (self.unsound_batches, self.batch_spans) = (None, computed.ids.len());
+        let accumulator = self
+            .accumulators
+            .iter()
+            .map(|(_, accumulator)| accumulator)
+            .find(|accumulator| accumulator.epoch == batch.epoch);
+        let ids = computed
+            .fingerprint
+            .map(|fingerprint| self.fingerprints.ids(fingerprint, batch.epoch, samples, accumulator));
+        let renamed = match ids.unwrap_or(Ids::Kept) {
+            Ids::Kept => {
+                self.next_sample += u64::from(samples);
+                None
+            }
+            Ids::Replaced(ids) => Some(Computed { ids: vec![ids], ..*computed }),
+            Ids::Repeated => return self.batches_dropped.count(DropReason::Repeated),
+        };
+        let took = std::mem::take(&mut self.fruitless);
+        self.rhythm = Some((samples, self.rhythm.map_or(took, |(_, period)| (period + took) / 2)));
+        let current = batch.epoch == self.epoch && self.bases.contains(&batch.state);
+        let early = batch.epoch == self.epoch.next() && self.bases.first() == Some(&batch.state);
+        if current || early {
+            self.accumulate(cx, &batch, renamed.as_ref().unwrap_or(computed));
+        } else {
+            self.batches_dropped.count(DropReason::MissedEpoch);
+        }
+    }
+
+    /// Adds a batch to its epoch's accumulator, unless that has one of its samples already, or no room for its spans.
+    fn accumulate(&mut self, cx: &mut Context, batch: &Batch, computed: &Computed) {
+        let empty =
+            Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None, weight: None };
+        let at = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == batch.epoch);
+        let Some(grown) = at.map_or(&empty, |at| &self.accumulators[at].1).with(computed, batch.state) else {
+            return self.batches_dropped.count(DropReason::Repeated);
+        };
+        self.unsealed.push(batch.epoch, computed.ids[0].start);
+        let at = at.unwrap_or_else(|| {
+            // Beside a large state there is room for one accumulator. The other is one that its epoch seemed not to need.
+            if cx.one_state {
+                self.accumulators.drain(..).for_each(|(accumulator, _)| cx.act(Action::Discard(accumulator)));
+            }
+            self.accumulator_count += 1;
+            self.accumulators.push((AccumulatorId(self.accumulator_count), empty));
+            self.accumulators.len() - 1
+        });
+        self.accumulators[at].1 = grown;
+        cx.act(Action::Accumulate(self.accumulators[at].0));
+    }
+
+    /// When the next batch for this epoch should be done. One that is late is expected to be as late again.
+    fn next_batch_in(&self, cx: &Context) -> Option<Duration> {
+        let (_, period) = self.rhythm?;
+        let is_ahead = self.running.as_ref().is_some_and(|batch| batch.epoch != self.epoch);
+        Some(period.abs_diff(self.spent_on_next(cx)) + if is_ahead { period } else { Duration::ZERO })
+    }
+
+    /// How long the trainer has worked since its last batch that counted.
+    fn spent_on_next(&self, cx: &Context) -> Duration {
+        self.fruitless + self.running.as_ref().map_or(Duration::ZERO, |batch| cx.since(batch.began))
+    }
+
+    /// Whether it keeps its last contribution back until that has the whole target. If all peers compute the same
+    /// batches, only one's count each time that they top up, and they would run out of contributions.
+    fn holds_back(&self) -> bool {
+        self.fingerprints.are_used() && self.offers.len() + 1 == MAX_CONTRIBUTIONS
+    }
+
+    /// The fewest samples for which it cuts its next contribution.
+    ///
+    /// Contributions of a data set's rows can collide. Top-ups that only just made up for that would shrink, and run
+    /// out short of the target. So the later half are each as large as the mean of those before.
+    fn least_samples(&self, cx: &Context) -> Samples {
+        let (count, cut) = (self.offers.len(), self.offers.iter().map(|offer| offer.contribution.samples()));
+        if self.holds_back() {
+            cx.charter.target
+        } else if cx.charter.rows.is_some() && 2 * count >= MAX_CONTRIBUTIONS {
+            Samples(cut.sum::<Samples>().0 / count as u64)
+        } else {
+            Samples(0)
+        }
+    }
+
+    /// How the next contribution is coming along, if there will be one.
+    pub fn pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
+        if self.gathering.is_some() && cx.since(self.cut_at) > work_patience(cx.charter.gradient_bytes()) {
+            return None;
+        }
+        let streaks =
+            [self.unsound_batches.filter(|streak| streak.length >= UNSOUND_BATCHES), self.unsound_contributions];
+        let distrusted = streaks.iter().flatten().any(|streak| streak.is_recent(cx.now));
+        let (batch, period) = self.rhythm.filter(|_| !distrusted && self.offers.len() < MAX_CONTRIBUTIONS)?;
+        if self.fruitless > FRUITLESS_TIME.max(period * FRUITLESS_PERIODS) {
+            return None;
+        }
+        let period = period.max(self.fruitless);
+        let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
+        let (samples, next_in) = (self.accumulated(self.epoch) + gathering.sum(), self.next_batch_in(cx)?);
+        let (samples, batch, period, next_in) = match self.least_samples(cx).0.saturating_sub(samples.0) {
+            // Nothing comes until the accumulator has so many, so it is forecast as one batch.
+            lacking @ 1.. => {
+                let batches = lacking.div_ceil(batch.into()) as f64;
+                let whole = u32::try_from(self.least_samples(cx).0).unwrap_or(u32::MAX);
+                (Samples(0), whole, period.mul_f64(batches), next_in + period.mul_f64(batches - 1.0))
+            }
+            _ => (samples, batch, period, next_in),
+        };
+        Some(Pace { samples, batch, period: period.into(), next_in: next_in.into(), upload: upload.into() })
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, task: &Task) {
+        if self.epoch == Epoch(1) {
+            self.shares = Shares::equal(cx.charter.target, task.seats);
+        }
+        self.shares.dealt = task.share.unwrap_or(self.shares.dealt);
+        if task.outlook != Outlook::Unknown {
+            self.forecast_at = cx.now;
+        }
+        let has_cut = self.has_cut();
+        let (invited, in_reach, last_call) = match task.outlook {
+            Outlook::Unknown => (!has_cut, true, false),
+            Outlook::Due { within, top_up } => {
+                // The forecast is a moment old, and counted on this peer if it could just have made it then.
+                let in_reach = task.upload <= within.get() + task.upload / 8 + ms(1200);
+                let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
+                cx.wake_by(cx.now + time_to_compute.max(ms(100)));
+                let is_out_of_time = self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute);
+                (!has_cut || top_up.is_some(), in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
+            }
+            Outlook::Closing | Outlook::Drafted => (false, false, false),
+        };
+        let accumulated = self.accumulated(self.epoch);
+        let open = matches!(task.outlook, Outlook::Unknown | Outlook::Due { .. });
+        let cut = self.cut_samples();
+        // A top-up that nobody has asked for ends where this peer has the target by itself.
+        let completes_target = cut < cx.charter.target && cut + accumulated >= cx.charter.target && !self.holds_back();
+        let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
+            || open && self.is_full(cx, self.epoch)
+            || task.outlook == Outlook::Unknown && completes_target;
+        let able = task.may_offer && self.gathering.is_none() && self.offers.len() < MAX_CONTRIBUTIONS;
+        // To cut while the uplink is still taken would bring nothing sooner, and each cut costs a whole upload.
+        let cuts = due && able && task.backlog < CUT_AHEAD && accumulated > Samples(0);
+        if cuts && let Some(at) = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == self.epoch)
+        {
+            let (accumulator, contribution) = self.accumulators.remove(at);
+            self.cut_at = cx.now;
+            self.gathering =
+                Some((cx.run(Work::Gather { accumulator, contribution: contribution.clone() }), contribution));
+        }
+        // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
+        // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
+        let short = self.cut_samples() < cx.charter.target;
+        let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
+        self.hand_out(cx, task, wanted, in_reach);
+    }
+
+    /// Starts a batch, for this epoch if it is `wanted` and `in_reach`, else for the next if staleness allows.
+    fn hand_out(&mut self, cx: &mut Context, task: &Task, wanted: bool, in_reach: bool) {
+        let Some((seal, state)) = task.state.filter(|_| self.trains && self.running.is_none()) else { return };
+        let root = seal.state_root();
+        let may_lead = cx.charter.staleness == Staleness::One && self.bases.first() == Some(&root);
+        let epoch = match wanted && (in_reach || !may_lead) {
+            true if self.bases.contains(&root) => self.epoch,
+            false if may_lead => self.epoch.next(),
+            _ => return,
+        };
+        if !self.is_full(cx, epoch) && !self.has_quota(cx, task, epoch) {
+            self.running = Some(Batch { epoch, state: root, began: cx.now });
+            cx.act(Action::Compute { epoch, first_sample: self.next_sample, state: state.clone() });
+        }
+    }
+
+    /// What to tell the group's leader. `has_pace` says whether this peer is in the forecast.
+    pub fn norms(&self, cx: &Context, has_pace: bool) -> NormReport {
+        let is_at_work = match self.rhythm.filter(|_| has_pace) {
+            Some((_, period)) => self.spent_on_next(cx) < OVERDUE_TIME.max(period * OVERDUE_PERIODS),
+            None => cx.since(self.cut_at) < OVERDUE_TIME,
+        };
+        NormReport {
+            offered: self.offers.iter().map(|offer| offer.norm).collect(),
+            last: self.recent_norms.last(),
+            usual: self.recent_norms.usual().filter(|_| is_at_work),
+        }
+    }
+
+    pub fn on_measured(&mut self, job: JobId, length: f32) {
+        if let Some((_, contribution)) = self.gathering.as_ref().filter(|(ours, _)| *ours == job) {
+            self.measured = Norm::of(length, contribution.weight().get() as f32);
+        }
+    }
+
+    /// Takes a job's result if the job is a gathering. An unsound gradient ends here, and never leaves this peer.
+    pub fn on_finished(&mut self, cx: &mut Context, job: JobId, output: Option<&[Payload]>) {
+        let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
+        let norm = self.measured.take();
+        let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
+        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.amount()));
+        let sound = |(index, chunk): (u32, &Payload)| {
+            cx.charter.fits(Stage::Contribution, index, chunk) && chunk.peak() <= limit
+        };
+        let before = self.unsound_contributions.take();
+        if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {
+            let is_finite = chunks.iter().all(|chunk| chunk.peak().is_finite());
+            let unsound = if is_finite { Unsound::TooLarge } else { Unsound::NotFinite };
+            self.unsound_contributions = Some(Streak::after(before, unsound, cx.now));
+            return cx.refuse(None, Refusal::UnsoundGradient);
+        }
+        cx.note(Note::Offered(contribution.clone()));
+        // The one before has left, and is needed again only if an owner fails.
+        if let Some(before) = self.offers.last().filter(|_| cx.one_state) {
+            cx.act(Action::Shelve(before.chunks.clone()));
+        }
+        if let Some(norm) = norm {
+            self.recent_norms.push(norm, contribution.samples());
+        }
+        self.offers.push(Offer { digest: contribution.digest(), contribution, chunks: chunks.to_vec(), norm });
+    }
+}

@@ -1,0 +1,70 @@
+//! Shuffles are permutations, and lanes share out every id once.
+
+use std::collections::BTreeSet;
+
+use proptest::prelude::*;
+use swarmstep_tensor::Hash;
+
+use super::*;
+use crate::fixtures::{CHARTER, roster};
+use crate::types::seal::Seal;
+
+fn seating(peers: u32, seat: usize) -> Seating {
+    Seating { parent: Seal::genesis(&CHARTER), roster: roster(peers), seat }
+}
+
+proptest! {
+    #[test]
+    fn a_shuffle_has_every_row_once(count in 1..3000_u64, run: u8) {
+        let shuffle = Shuffle::new(Hash::of(&[run]), count);
+        let rows: BTreeSet<u64> = (0..count).map(|position| shuffle.at(position)).collect();
+        prop_assert!(rows.into_iter().eq(0..count));
+    }
+
+    #[test]
+    fn every_id_is_in_one_lane(ring in 1..500_u64, peers in 1..40_u32) {
+        let lanes: Vec<Lane> = (0..peers as usize).map(|seat| Lane::of(&seating(peers, seat), ring)).collect();
+        prop_assert!((0..ring).all(|id| lanes.iter().filter(|lane| lane.offset_of(id) < lane.len).count() == 1));
+    }
+}
+
+#[test]
+fn neighbouring_ids_are_rows_from_all_over() {
+    let shuffle = Shuffle::new(Hash::of(b"run"), 1_000_000);
+    let mut tenths = [0; 10];
+    (0..10_000).for_each(|position| tenths[shuffle.at(position) as usize / 100_000] += 1);
+    assert!(tenths.iter().all(|count| (850..1150).contains(count)), "{tenths:?}");
+}
+
+#[test]
+fn a_row_counts_once_under_a_tag_and_again_under_the_next() {
+    let mut rows = Rows::new(&CHARTER, 1000, 0).unwrap();
+    rows.begin(Epoch(1), &seating(2, 0));
+    let batch = rows.draw(3).unwrap();
+    assert!(rows.admit(&batch) && !rows.admit(&batch));
+    rows.begin(Epoch(2), &seating(2, 0));
+    assert!(rows.admit(&batch));
+}
+
+#[test]
+fn a_data_set_that_is_too_small_or_not_the_runs_is_refused() {
+    assert!(matches!(Rows::new(&CHARTER, 15, 0), Err(RowsError::TooFew { rows: 15, fewest: 16, .. })));
+    let charter = Charter { rows: Some(100), ..(**CHARTER).clone() };
+    assert!(matches!(Rows::new(&charter, 99, 0), Err(RowsError::NotTheRuns { rows: 99, expected: 100 })));
+}
+
+/// How many batches a loop that leaves out every other one draws before it is refused, if it is within 5,000.
+fn refusal(target: u64, batch: u64) -> Option<(usize, RowsError)> {
+    let mut rows = Rows::new(&Charter { target: Samples(target), ..(**CHARTER).clone() }, 1 << 30, 0).unwrap();
+    (0..5000).find_map(|number| {
+        let drawn = rows.draw(batch).map(|ids| assert!(number % 2 == 0 || rows.admit(&ids)));
+        drawn.err().map(|error| (number, error))
+    })
+}
+
+#[test]
+fn gaps_are_refused_early_if_a_seal_could_not_hold_them_and_not_with_the_batches_that_are_advised() {
+    let refused = RowsError::TooManyGaps { kept: 3, fewest: 4, target: Samples(1_000_000) };
+    assert_eq!(refusal(1_000_000, 3), Some((2050, refused)));
+    assert_eq!((refusal(1_000_000, 4), refusal(MAX_GAPS, 1)), (None, None));
+}

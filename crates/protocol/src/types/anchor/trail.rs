@@ -1,0 +1,57 @@
+//! The branches on which a log's floors have been. By these a peer tells whether a floor of long ago is one of this log's.
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::bounded;
+use crate::types::branch::Rank;
+use crate::types::ids::Epoch;
+
+/// How many branches an anchor remembers. Only those count on which a checkpoint became the floor.
+const MAX_STRETCHES: usize = 48;
+
+/// The floors on one branch. A branch has one seal for each epoch, so the last floor descends from all before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Stretch {
+    /// The beginning of the branch's id, which is a hash.
+    branch: [u8; 8],
+    last: Epoch,
+}
+
+impl Stretch {
+    fn up_to(floor: Rank) -> Self {
+        Self { branch: *floor.branch.0.0.first_chunk().expect("a hash is longer"), last: floor.epoch }
+    }
+
+    fn covers(&self, seal: Rank) -> bool {
+        self.branch == Self::up_to(seal).branch && seal.epoch <= self.last
+    }
+}
+
+/// Where the floors before the newest were, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Trail(#[serde(deserialize_with = "bounded::list::<MAX_STRETCHES, _, _, _>")] Vec<Stretch>);
+
+impl Trail {
+    /// The trail once `floor` has been succeeded.
+    pub(crate) fn and(&self, floor: Rank) -> Self {
+        let newest = Stretch::up_to(floor);
+        let older = self.0.iter().filter(|it| it.branch != newest.branch);
+        let excess = older.clone().count().saturating_sub(MAX_STRETCHES - 1);
+        Self(older.skip(excess).copied().chain([newest]).collect())
+    }
+
+    /// The part that leads to `seal`, and the last epoch of that. `None` if no floor is known to have been on its branch.
+    pub(crate) fn leading_to(&self, seal: Rank) -> Option<(Self, Epoch)> {
+        let end = Stretch::up_to(seal);
+        let at = self.0.iter().position(|it| it.branch == end.branch)?;
+        let last = self.0[at].last.min(end.last);
+        Some((Self([&self.0[..at], &[Stretch { last, ..end }]].concat()), last))
+    }
+
+    /// True if `floor`, whose trail this is, descends from `seal`. False if that was never a floor before it. `None` if
+    /// the trail does not tell.
+    pub(crate) fn passes(&self, floor: Rank, seal: Rank) -> Option<bool> {
+        let is_covered = self.0.iter().chain([&Stretch::up_to(floor)]).any(|it| it.covers(seal));
+        (is_covered || self.0.first().is_some_and(|oldest| oldest.last < seal.epoch)).then_some(is_covered)
+    }
+}

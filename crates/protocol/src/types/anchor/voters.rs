@@ -1,0 +1,263 @@
+//! The voters: how many make a quorum, who succeeds whom, and which of them lead and hold checkpoints.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
+
+use super::Resignations;
+use super::body::AnchorId;
+use crate::types::bounded;
+use crate::types::branch::HOLDERS_TO_SAVE;
+use crate::types::ids::{FileId, InvitationId, PeerKey};
+use crate::types::keys::{Passes, Signature, Signer};
+use crate::types::plan::Plan;
+use crate::types::roster::PeerInfo;
+
+/// So many bear twelve that are away, and seven that lie or have old disks.
+pub(crate) const MAX_VOTERS: usize = 32;
+/// The fewest of whom one may be away.
+const MIN_VOTERS: usize = 4;
+/// The fewest that resignations may leave. The old disk of a sole voter would be a quorum.
+const MIN_REMAINING: usize = 2;
+/// Every newcomer checks every handover, so the voters are left as they are until one in so many would change.
+const HANDOVER_SHARE: usize = 8;
+/// How many peers should hold a checkpoint: two may leave at once, and it is still saved.
+pub(crate) const HOLDERS: usize = HOLDERS_TO_SAVE + 2;
+const MAX_PASS_BYTES: usize = 1024;
+
+/// One who votes on anchors. It stays the same across restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Voter {
+    /// The key that signs its votes.
+    pub peer: PeerKey,
+    /// Where it remembers them.
+    pub file: FileId,
+    /// Whose machine it is.
+    pub invitation: InvitationId,
+}
+
+impl Voter {
+    /// Whether it is in a round's roster, with an invitation that may vote.
+    pub(crate) fn is_in(&self, plan: &Plan) -> bool {
+        plan.info_of(&self.peer).is_some_and(|info| info.invitation.is_some())
+    }
+}
+
+/// A peer's signed word that it will vote: as a newcomer, with a new vote file, or though it has resigned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Consent {
+    /// As whom.
+    pub voter: Voter,
+    /// Its proof of its invitation. See [`Passes`](crate::Passes).
+    #[serde(deserialize_with = "bounded::list::<MAX_PASS_BYTES, _, _, _>")]
+    pub pass: Vec<u8>,
+    /// On the voter and the newest anchor's id, so that an old consent cannot bring back a lost file.
+    pub signature: Signature,
+}
+
+impl Consent {
+    pub(crate) fn sign(signer: &dyn Signer, passes: &dyn Passes, after: AnchorId, voter: Voter) -> Self {
+        Self { voter, pass: passes.own(), signature: signer.sign(&Self::digest(after, &voter)) }
+    }
+
+    pub(crate) fn is_genuine(&self, signer: &dyn Signer, passes: &dyn Passes, after: AnchorId) -> bool {
+        signer.verify(&self.voter.peer, &Self::digest(after, &self.voter), &self.signature)
+            && passes.invitation(&self.voter.peer, &self.pass) == Some(self.voter.invitation)
+    }
+
+    fn digest(after: AnchorId, voter: &Voter) -> Hash {
+        Hash::of_value("consent", &(after, voter))
+    }
+}
+
+/// The voters, in the order of their keys.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Voters(#[serde(deserialize_with = "bounded::list::<MAX_VOTERS, _, _, _>")] Arc<[Voter]>);
+
+impl Voters {
+    /// The first of these that there is room for, each peer once.
+    pub fn new(voters: impl IntoIterator<Item = Voter>) -> Self {
+        let mut seen = BTreeSet::new();
+        let mut list: Vec<_> = voters.into_iter().filter(|voter| seen.insert(voter.peer)).take(MAX_VOTERS).collect();
+        list.sort_unstable();
+        Self(list.into())
+    }
+
+    /// The voters of an order, from these peers in this order, by the same rule as in a handover.
+    pub(crate) fn chosen(candidates: &[Voter]) -> Self {
+        Self::new([]).succeed(|_| true, candidates)
+    }
+
+    /// All of them.
+    pub fn list(&self) -> &[Voter] {
+        &self.0
+    }
+
+    /// The voter with this key.
+    pub fn get(&self, peer: &PeerKey) -> Option<&Voter> {
+        self.0.binary_search_by_key(peer, |voter| voter.peer).ok().map(|place| &self.0[place])
+    }
+
+    /// Whether they are so few that none may be away.
+    pub fn are_few(&self) -> bool {
+        self.0.len() < MIN_VOTERS
+    }
+
+    /// Over three fifths. Of three it is all, or one old disk could fork the log.
+    pub fn quorum(&self) -> usize {
+        if self.are_few() { self.0.len() } else { self.0.len() * 3 / 5 + 1 }
+    }
+
+    /// The fewest who include a member of every quorum. See [`AnchorLog::is_blocking`](super::AnchorLog::is_blocking).
+    pub fn blocking(&self) -> usize {
+        self.0.len() + 1 - self.quorum()
+    }
+
+    /// Whether some distinct voters can make an anchor, given for each whether it has lost its vote file.
+    ///
+    /// If everybody votes, any quorum that has voted before is among them, and one of it still remembers.
+    pub fn suffice(&self, forgot: impl IntoIterator<Item = bool>) -> bool {
+        let (all, forgetful) = forgot.into_iter().fold((0, 0), |(all, lost), it| (all + 1, lost + usize::from(it)));
+        all - forgetful >= self.quorum() || all == self.0.len() && forgetful < self.quorum()
+    }
+
+    /// Whether a quorum of them is in a round's roster.
+    pub(crate) fn have_quorum_in(&self, plan: &Plan) -> bool {
+        self.0.iter().filter(|voter| voter.is_in(plan)).count() >= self.quorum()
+    }
+
+    /// Those whose invitations are not known to be revoked. No others stay at a handover, however few are left.
+    pub(crate) fn unrevoked(&self, passes: &dyn Passes) -> Self {
+        Self(self.0.iter().filter(|voter| !passes.knows_revoked(voter.invitation)).copied().collect())
+    }
+
+    pub(crate) fn has_revoked(&self, passes: &dyn Passes) -> bool {
+        self.0.iter().any(|voter| passes.knows_revoked(voter.invitation))
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        !self.0.is_empty() && self.0.windows(2).all(|pair| pair[0].peer < pair[1].peer)
+    }
+
+    /// The members of a round who are asked to fill the vacancies: one for each invitation, while there are enough.
+    /// Those whose disks fail come last, since they may never consent.
+    pub(crate) fn nominees(&self, plan: &Plan, resigned: &Resignations) -> Vec<PeerKey> {
+        let present = || self.0.iter().filter(|voter| voter.is_in(plan) && !resigned.has(&voter.peer));
+        let mut seated: BTreeSet<InvitationId> = present().map(|voter| voter.invitation).collect();
+        let vacancies = MAX_VOTERS - seated.len();
+        let elders = |failed: bool| plan.elders().filter(move |info| info.disk_failed == failed);
+        let others = || elders(false).chain(elders(true)).filter(|info| self.get(&info.contact.id.key).is_none());
+        let is_first = |info: &&PeerInfo| info.invitation.is_some_and(|invitation| seated.insert(invitation));
+        let mut nominees: Vec<&PeerInfo> = others().filter(is_first).take(vacancies).collect();
+        // A fourth invitation counts only once it votes, as it may never consent.
+        let listed: BTreeSet<InvitationId> = self.0.iter().map(|voter| voter.invitation).collect();
+        if seated.len().min(listed.len()) < MIN_VOTERS {
+            let further = others().filter(|info| info.invitation.is_some() && !nominees.contains(info));
+            let room = MAX_VOTERS.saturating_sub(present().count() + nominees.len());
+            nominees.extend(further.take(room).collect::<Vec<_>>());
+        }
+        nominees.into_iter().map(|info| info.contact.id.key).collect()
+    }
+
+    /// The next voters, given which of these stay, and the new or changed voters who have consented.
+    ///
+    /// Until four invitations are there at once, every machine that is there has a place, or the run would hang on one of
+    /// them. From then on each invitation has one, so that none gains by the absence of others. The absent keep their
+    /// places only rather than leave fewer than four voters.
+    pub(crate) fn succeed(&self, stays: impl Fn(&Voter) -> bool, consenting: &[Voter]) -> Self {
+        let renewed = |old: &Voter| *consenting.iter().find(|voter| voter.peer == old.peer).unwrap_or(old);
+        let (staying, absent): (Vec<Voter>, Vec<Voter>) = self.0.iter().map(renewed).partition(stays);
+        let joining = consenting.iter().filter(|voter| self.get(&voter.peer).is_none()).copied();
+        let mut invitations = BTreeSet::new();
+        let mut is_first = |voter: &Voter| invitations.insert(voter.invitation);
+        let (mut next, further): (Vec<Voter>, Vec<Voter>) = staying.into_iter().chain(joining).partition(&mut is_first);
+        let (mut absent, absent_further): (Vec<Voter>, Vec<Voter>) = absent.into_iter().partition(&mut is_first);
+        let listed: BTreeSet<InvitationId> = self.0.iter().map(|old| renewed(old).invitation).collect();
+        if next.len().max(listed.len()) < MIN_VOTERS {
+            next.extend(further);
+            // These are kept first, so that an absent invitation does not make up the four.
+            absent.splice(..0, absent_further);
+        }
+        next.extend(absent.into_iter().take(MIN_VOTERS.saturating_sub(next.len())));
+        Self::new(next)
+    }
+
+    /// The next voters, if those who have `resigned` do not stay either. `None` if the others would be no quorum of
+    /// them: with nobody to go on, the voters had better stay as they are, so that any quorum of them can start again.
+    ///
+    /// Of fewer than four every one is needed to start again, so there it takes nothing away to keep none who resigned.
+    pub(crate) fn succeed_without(
+        &self,
+        resigned: impl Fn(&Voter) -> bool,
+        stays: impl Fn(&Voter) -> bool,
+        consenting: &[Voter],
+    ) -> Option<Self> {
+        let next = self.succeed(|voter| stays(voter) && !resigned(voter), consenting);
+        let rest = Self::new(next.0.iter().copied().filter(|voter| !resigned(voter)));
+        if rest.0.len() >= next.quorum() {
+            return Some(next);
+        }
+        (self.are_few() && rest.0.len() >= MIN_REMAINING).then_some(rest)
+    }
+
+    /// The next voters, if the steward is one of two or three who stay. It is blocking among so few, so whoever comes next
+    /// can train. Nobody who is absent keeps a place.
+    pub(crate) fn left_with(
+        &self,
+        steward: &PeerKey,
+        stays: impl Fn(&Voter) -> bool,
+        consenting: &[Voter],
+    ) -> Option<Self> {
+        let next = self.succeed(&stays, consenting);
+        let rest = Self::new(next.0.iter().copied().filter(|voter| self.get(&voter.peer).is_none_or(&stays)));
+        let has_steward = self.get(steward).is_some() && rest.get(steward).is_some();
+        (has_steward && rest.are_few() && rest.0.len() >= MIN_REMAINING).then_some(rest)
+    }
+
+    /// Whether `next` differs by enough for a handover.
+    pub(crate) fn should_hand_over_to(&self, next: &Self) -> bool {
+        let strangers = |a: &Self, b: &Self| a.0.iter().filter(|voter| b.get(&voter.peer).is_none()).count();
+        let renewed = self.0.iter().any(|old| next.get(&old.peer).is_some_and(|new| new != old));
+        renewed || self.is_worth_a_handover(strangers(self, next).max(strangers(next, self)))
+    }
+
+    /// Whether a change of so many voters is.
+    pub(crate) fn is_worth_a_handover(&self, changes: usize) -> bool {
+        HANDOVER_SHARE * changes >= self.0.len()
+    }
+
+    /// The voters in a round and then a few other members, each the dialable first and the longest there.
+    fn line<'a>(&self, plan: &'a Plan) -> Vec<&'a PeerInfo> {
+        let mut line = plan.by_seniority(self.0.iter().map(|voter| &voter.peer));
+        line.extend(plan.elders().filter(|info| self.get(&info.contact.id.key).is_none()).take(2 * HOLDERS));
+        line
+    }
+
+    /// Those who may gather the votes in a round, in turn. With nobody to dial there is one, who serves itself at least.
+    pub(crate) fn leaders<'a>(&self, plan: &'a Plan) -> Vec<&'a PeerInfo> {
+        let mut line = self.line(plan);
+        if line.iter().any(|info| info.contact.address.is_some()) {
+            line.retain(|info| info.contact.address.is_some());
+        }
+        line
+    }
+
+    /// The members of a round who keep the checkpoints and sync every update. They are the same while they stay.
+    ///
+    /// Only voters' receipts and reports count, so three are voters. The others can be dialled if anybody can. A voter
+    /// whose disk has failed is replaced, but also stays if it is needed for the three, since its disk may work again.
+    pub(crate) fn holders<'a>(&self, plan: &'a Plan) -> Vec<&'a PeerInfo> {
+        let mut line = self.line(plan);
+        line.sort_by_key(|info| info.disk_failed);
+        let voters = line.iter().copied().filter(|info| self.get(&info.contact.id.key).is_some());
+        let mut needed: Vec<&PeerInfo> = voters.take(HOLDERS_TO_SAVE).collect();
+        let others = line.get_mut(HOLDERS_TO_SAVE..).unwrap_or_default();
+        others.sort_by_key(|info| (info.disk_failed, info.contact.address.is_none()));
+        line.truncate(HOLDERS);
+        needed.retain(|info| !line.contains(info));
+        line.extend(needed);
+        line
+    }
+}

@@ -1,0 +1,100 @@
+//! The optional rules of a charter, stored so that a new kind of rule leaves the ids of older runs as they are.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::types::ids::{Epoch, PeerKey};
+
+/// The rules that a run may leave out. The default of each is what a charter without it means.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Clauses {
+    /// What a few of the data set's rows are like. Only python/swarmstep/fingerprint.py looks into it.
+    pub fingerprint: Option<String>,
+    /// The peer that may sign a [`Warrant`](crate::Warrant) for a few voters, itself among them.
+    pub steward: Option<PeerKey>,
+    /// Whether the first weights were a published file, which may have old buffers and heads that the model has not.
+    pub published_weights: bool,
+    /// Each update is [clipped](swarmstep_tensor::Clip) to this global norm before the optimizer sees it.
+    pub clip_norm: Option<f64>,
+    /// The epoch of the first state, in a run that goes on from another. Its seal is still epoch 0's, but the first
+    /// anchor counts this epoch as reached, so the swarm skips here before any peer answers or trains.
+    pub first_epoch: Epoch,
+    /// How many times the trainers' median norm a contribution may be, if not ten. It may be infinite.
+    pub outlier_factor: Option<f64>,
+}
+
+/// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
+#[derive(Serialize, Deserialize)]
+enum Clause {
+    Fingerprint(String),
+    Steward(PeerKey),
+    PublishedWeights,
+    ClipNorm(f64),
+    FirstEpoch(Epoch),
+    OutlierFactor(f64),
+}
+
+/// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    Nothing,
+    Fingerprint(String),
+    List(Vec<Clause>),
+}
+
+impl Clauses {
+    /// Whether a charter with these needs folder format 5.
+    pub fn need_format_5(&self) -> bool {
+        matches!(Stored::from(self.clone()), Stored::List(_))
+    }
+
+    pub(super) fn are_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Reads them from the end of a charter, where there may be none. Damaged ones read as none too: the charter then
+    /// has another id, which its organiser has not signed.
+    pub(super) fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(deserializer).unwrap_or_default())
+    }
+}
+
+impl From<Clauses> for Stored {
+    fn from(clauses: Clauses) -> Self {
+        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch, outlier_factor } = clauses;
+        let mut list = Vec::new();
+        list.extend(fingerprint.map(Clause::Fingerprint));
+        list.extend(steward.map(Clause::Steward));
+        list.extend(published_weights.then_some(Clause::PublishedWeights));
+        list.extend(clip_norm.map(Clause::ClipNorm));
+        list.extend((first_epoch > Epoch(0)).then_some(Clause::FirstEpoch(first_epoch)));
+        list.extend(outlier_factor.map(Clause::OutlierFactor));
+        match list.as_slice() {
+            [] => Self::Nothing,
+            [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
+            _ => Self::List(list),
+        }
+    }
+}
+
+impl From<Stored> for Clauses {
+    fn from(stored: Stored) -> Self {
+        let list = match stored {
+            Stored::Nothing => Vec::new(),
+            Stored::Fingerprint(text) => vec![Clause::Fingerprint(text)],
+            Stored::List(list) => list,
+        };
+        let mut clauses = Self::default();
+        for clause in list {
+            match clause {
+                Clause::Fingerprint(text) => clauses.fingerprint = Some(text),
+                Clause::Steward(peer) => clauses.steward = Some(peer),
+                Clause::PublishedWeights => clauses.published_weights = true,
+                Clause::ClipNorm(norm) => clauses.clip_norm = Some(norm),
+                Clause::FirstEpoch(epoch) => clauses.first_epoch = epoch,
+                Clause::OutlierFactor(factor) => clauses.outlier_factor = Some(factor),
+            }
+        }
+        clauses
+    }
+}

@@ -1,0 +1,189 @@
+//! The rules of a run, which every peer must share.
+
+mod clauses;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
+
+pub use self::clauses::Clauses;
+use super::ids::{Epoch, PeerKey, Samples};
+use super::payload::{Manifest, Payload};
+use super::weight::Amount;
+
+/// A state of this size is too large to have two of.
+const LARGE_STATE_BYTES: u64 = 512_000_000;
+/// A larger state takes minutes on any home link. Somebody is then always fetching it, and no seal waits for them.
+const AWAITED_STATE_BYTES: u64 = 1_000_000_000;
+/// A download loses its unfinished bands at every seal, so they must be small.
+const MAX_BAND_CHUNKS: usize = 16;
+/// A sum of values that are each within a limit may round to this many times their limits.
+const ROUNDING: f32 = 1.01;
+
+/// How old a state a gradient may be computed on.
+///
+/// The default here is the only one: an organiser's file and the lab's scenarios both fall back on it.
+/// journal/staleness.md says how it was chosen.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Staleness {
+    /// Only the newest: exactly large-batch training, and machines idle while they average.
+    Zero,
+    /// The newest or the one before it, so that computing overlaps averaging.
+    #[default]
+    One,
+}
+
+impl Staleness {
+    /// How many epochs old that is.
+    pub fn epochs(self) -> u8 {
+        u8::from(self == Self::One)
+    }
+}
+
+/// Everything that defines a run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    /// The run's name, for people.
+    pub name: String,
+    /// The parameters, their optimizers and the schedule.
+    pub model: Model,
+    /// The chunks of the state at epoch 0.
+    pub initial_state: Manifest,
+    /// No epoch closes with fewer distinct samples than this.
+    pub target: Samples,
+    /// How many rows the data set has, if it has an end. At least [`fewest_rows`](Self::fewest_rows).
+    pub rows: Option<u64>,
+    /// How old a state a gradient may be computed on.
+    pub staleness: Staleness,
+    /// Every so many closed epochs, the state becomes a checkpoint.
+    pub checkpoint_every: u64,
+    /// A contribution is refused if any coordinate's weighted mean is larger than this, or not finite.
+    pub gradient_limit: f32,
+    /// How contributions, group sums and updates travel. States are always `f32`.
+    pub codec: Codec,
+    /// The peer that votes alone on the first anchor. It begins with [`VoteFile::founders`](crate::VoteFile::founders).
+    pub founder: PeerKey,
+    /// Whether a peer that starts and finds no quorum may train after a minute all the same, unconfirmed.
+    // Off by default. The field of this name in crates/organiser/src/recipe/mod.rs says why, and when to turn it on.
+    pub go_on_alone: bool,
+    /// The optional rules. They are left out of the encoding if there are none, so this must stay the last field, and
+    /// a charter the last of whatever it is encoded in.
+    #[serde(skip_serializing_if = "Clauses::are_default", deserialize_with = "Clauses::if_present")]
+    pub clauses: Clauses,
+}
+
+impl Charter {
+    /// The run's id.
+    pub fn id(&self) -> Hash {
+        Hash::of_value("charter", self)
+    }
+
+    /// Whether a folder with this charter is one that only format 5 can read.
+    pub fn needs_format_5(&self) -> bool {
+        self.clauses.need_format_5() || self.model.averaged().next().is_some()
+    }
+
+    /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows. Peers
+    /// differ in speed and aim a little over, so each needs room to spare.
+    pub fn fewest_rows(target: Samples) -> u64 {
+        target.0.saturating_mul(4)
+    }
+
+    /// The largest magnitude that a weighted sum of gradients may have. Samples beyond four targets add nothing to it.
+    pub fn limit_for(&self, amount: Amount) -> f32 {
+        let believed = (4.0 * self.target.0 as f64 / amount.samples.0.max(1) as f64).min(1.0);
+        (self.mean_limit() * (amount.weight().get() * believed) as f32).min(f32::MAX)
+    }
+
+    /// The gradient limit with room for rounding. An accumulator is made by at most one addition for each sample of the target.
+    fn mean_limit(&self) -> f32 {
+        self.gradient_limit * (ROUNDING + self.target.0 as f32 * f32::EPSILON)
+    }
+
+    /// The largest [peak](crate::Contents::peak) of a sound chunk at `stage`, if it sums this amount. Whatever is summed
+    /// from sound chunks is sound at the next stage, so an unsound chunk is the fault of the peer that made it.
+    pub(crate) fn peak_limit(&self, stage: Stage, amount: Amount) -> f32 {
+        let slack = |stage| self.codec.format(stage).peak_slack();
+        let in_group_sum = self.mean_limit() * slack(Stage::Contribution) * ROUNDING * slack(Stage::GroupSum);
+        // Whatever the charter allows, a sum of as many parts as there can be is still finite.
+        match stage {
+            Stage::Contribution => (self.limit_for(amount) * slack(stage)).min(1e30),
+            Stage::GroupSum => (in_group_sum * amount.weight().get() as f32).min(1e35),
+            Stage::Update => (in_group_sum * ROUNDING * slack(stage)).min(f32::MAX),
+        }
+    }
+
+    /// The chunks of a whole update that are malformed, not finite or over the limit.
+    pub(crate) fn unsound_chunks(&self, update: &[Payload]) -> impl Iterator<Item = u32> {
+        let limit = self.peak_limit(Stage::Update, Amount::default());
+        let is_sound = move |index, chunk: &Payload| self.fits(Stage::Update, index, chunk) && chunk.peak() <= limit;
+        (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
+    }
+
+    /// The seed with which every contributor encodes one chunk of one epoch's gradient.
+    pub fn codec_seed(epoch: Epoch, index: u32) -> u64 {
+        Hash::of_value("codec seed", &(epoch, index)).prefix()
+    }
+
+    /// How chunk `index` of a gradient travels. Averaged buffers travel exactly: they differ widely in scale, so a
+    /// codec's noise would swamp the small ones.
+    pub fn codec_of(&self, index: u32) -> Codec {
+        if self.model.holds_buffers(index) { Codec::F32 } else { self.codec }
+    }
+
+    /// Whether a chunk has the format and the length of chunk `index` at `stage`.
+    pub(crate) fn fits(&self, stage: Stage, index: u32, chunk: &Payload) -> bool {
+        chunk.format() == self.codec_of(index).format(stage)
+            && chunk.value_count() == self.model.gradient_chunk_len(index)
+    }
+
+    /// The size of one whole contribution, group sum or update as it travels.
+    pub fn bytes(&self, stage: Stage) -> u64 {
+        self.model.coded_bytes(self.codec, stage)
+    }
+
+    /// The size of one of its full chunks.
+    pub fn chunk_bytes(&self, stage: Stage) -> u64 {
+        self.full_chunk_bytes(self.codec.format(stage))
+    }
+
+    /// The size of one gradient or update before it is encoded.
+    pub fn gradient_bytes(&self) -> u64 {
+        self.model.parameters() * size_of::<f32>() as u64
+    }
+
+    /// About the size of one state.
+    pub fn state_bytes(&self) -> u64 {
+        u64::from(self.model.state_chunks()) * Format::F32.bytes(self.model.longest_chunk_len()) as u64
+    }
+
+    /// Whether its peers keep only one state in memory. With wide bands, such as LAMB's, they cannot.
+    pub fn is_large(&self) -> bool {
+        self.state_bytes() >= LARGE_STATE_BYTES
+            && self.model.bands().iter().all(|band| band.gradient().len() <= MAX_BAND_CHUNKS)
+    }
+
+    /// Whether seals wait for a peer that is slow to fetch the state.
+    pub(crate) fn awaits_downloads(&self) -> bool {
+        self.state_bytes() <= AWAITED_STATE_BYTES
+    }
+
+    /// Whether a download of the state can end while epochs close: seals wait for it, or it is carried through them.
+    pub fn lets_newcomers_catch_up(&self) -> bool {
+        self.awaits_downloads() || self.is_large()
+    }
+
+    /// How much of one sum's parts an owner keeps in memory beside a large state. The rest goes to the disk.
+    pub fn most_part_bytes(&self) -> u64 {
+        self.state_bytes() / 16
+    }
+
+    /// What a chunk counts for in a send queue: a gradient's full chunk, or its own size if that is more.
+    pub(crate) fn queued_bytes(&self, chunk: &Payload) -> u64 {
+        self.full_chunk_bytes(chunk.format()).max(chunk.bytes())
+    }
+
+    /// The size of a gradient's full chunk in some format.
+    pub(crate) fn full_chunk_bytes(&self, format: Format) -> u64 {
+        format.bytes(self.model.gradient_chunk_len(0)) as u64
+    }
+}

@@ -1,0 +1,91 @@
+//! Who owns which chunk of a sum: slices by measured capacity.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
+
+use super::ids::{BytesPerSecond, Seat};
+
+/// An owner holds its slice of every input until the epoch is sealed, so memory caps its share where others can help.
+const MAX_SHARE: f64 = 1.0 / 6.0;
+
+/// The owner of each chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Layout(Arc<[Seat]>);
+
+/// Names a set of chunks, so that an owner's report is read only against the slice that it was made for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceId(u64);
+
+impl SliceId {
+    /// The name of these chunks.
+    pub fn of(chunks: &[u32]) -> Self {
+        Self(Hash::of_value("slice", chunks).prefix())
+    }
+}
+
+impl Layout {
+    /// Deals `chunks` among `candidates`, of whom there must be one. A chunk stays with its owner in `before` if that
+    /// one is still a candidate, so only a dead owner's chunks are ever sent again.
+    pub fn deal(chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
+        let weights = weights(candidates);
+        let place = |seat: Seat| candidates.iter().position(|candidate| candidate.0 == seat);
+        let kept: Vec<Option<usize>> = (0..chunks).map(|chunk| place(before?.owner(chunk))).collect();
+        let mut loads = vec![0.0; candidates.len()];
+        kept.iter().flatten().for_each(|&at| loads[at] += 1.0);
+        let lightest = || {
+            let burden = |at: usize| (loads[at] + 1.0) / weights[at];
+            let at = (0..loads.len()).min_by(|&a, &b| burden(a).total_cmp(&burden(b))).expect("there is a candidate");
+            loads[at] += 1.0;
+            at
+        };
+        let mut dealt = std::iter::repeat_with(lightest);
+        Self(kept.into_iter().filter_map(|at| at.or_else(|| dealt.next())).map(|at| candidates[at].0).collect())
+    }
+
+    /// Whether it gives each of `chunks` to one of the first `seats` seats.
+    pub fn fits(&self, chunks: u32, seats: usize) -> bool {
+        self.0.len() == chunks as usize && self.0.iter().all(|seat| (seat.0 as usize) < seats)
+    }
+
+    /// Who owns a chunk.
+    pub fn owner(&self, chunk: u32) -> Seat {
+        self.0[chunk as usize]
+    }
+
+    /// Everyone who owns any.
+    pub fn owners(&self) -> BTreeSet<Seat> {
+        self.0.iter().copied().collect()
+    }
+
+    /// Each owner's chunks.
+    pub fn slices(&self) -> BTreeMap<Seat, Vec<u32>> {
+        let mut slices = BTreeMap::<Seat, Vec<u32>>::new();
+        (0..).zip(self.0.iter()).for_each(|(chunk, &seat)| slices.entry(seat).or_default().push(chunk));
+        slices
+    }
+}
+
+/// Each candidate's uplink, capped. One that is far slower than the rest gets nothing: it would only add a tail.
+fn weights(candidates: &[(Seat, BytesPerSecond)]) -> Vec<f64> {
+    let mut measured: Vec<u32> = candidates.iter().map(|(_, uplink)| uplink.0).filter(|&uplink| uplink > 0).collect();
+    measured.sort_unstable();
+    let median = measured.get(measured.len() / 2).map_or(1.0, |&median| f64::from(median));
+    let weight = |(_, uplink): &(Seat, BytesPerSecond)| match f64::from(uplink.0) {
+        0.0 => median / 2.0,
+        uplink if uplink < median / 10.0 => 0.0,
+        uplink => uplink,
+    };
+    let mut weights: Vec<f64> = candidates.iter().map(weight).collect();
+    let total: f64 = weights.iter().sum();
+    weights.iter_mut().filter(|weight| **weight < (median / 2.0).min(total / 50.0)).for_each(|weight| *weight = 0.0);
+    let share = MAX_SHARE.max(1.5 / weights.iter().filter(|&&weight| weight > 0.0).count() as f64);
+    // Capping the largest lowers the total and so the cap. A few passes come close enough.
+    for _ in 0..8 {
+        let cap = share * weights.iter().sum::<f64>();
+        weights.iter_mut().for_each(|weight| *weight = weight.min(cap));
+    }
+    weights
+}

@@ -1,0 +1,237 @@
+//! The roster: who is in, and in which group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use super::branch::Checkpoint;
+use super::ids::{BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, Seat};
+
+/// The size that groups are kept near.
+pub const GROUP_SIZE: usize = 32;
+/// The most peers in a roster.
+pub const MAX_ROSTER: usize = 1 << 15;
+/// The most checkpoints on a peer info: the floor, a newer one, and the saved one while that is not the floor.
+pub const MAX_INFO_CHECKPOINTS: usize = 3;
+/// Groups are made larger rather than left with fewer dialable members than this.
+const DIALABLE_PER_GROUP: usize = 3;
+/// For how many rosters a leader that held up a round stands at the back of the line.
+const DEMOTION: u8 = 64;
+
+/// What a peer says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerInfo {
+    /// Who it is, and where it can be dialled.
+    pub contact: Contact,
+    /// Its measured uplink; zero until it has been measured.
+    pub uplink: BytesPerSecond,
+    /// The checkpoints that it has on its disk, synced and verified.
+    pub checkpoints: Vec<Checkpoint>,
+    /// Whether its disk has lately failed or fallen behind, so that others had better be the holders.
+    pub disk_failed: bool,
+    /// Its invitation, if that may vote.
+    pub invitation: Option<InvitationId>,
+    /// How often it has woken in this life. With its id, this shows that a roster was made since it last slept.
+    pub wakes: u32,
+    /// Until it may go on after a start, what its disk says.
+    pub started: Option<Started>,
+}
+
+/// See [`PeerInfo::started`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PackedStarted", into = "PackedStarted")]
+pub struct Started {
+    /// Its high-water mark. No peer that has seen this peer info gives a lower first answer.
+    pub mark: Epoch,
+    /// Whether the mark is from a branch that has lost, so that nobody should wait for those epochs.
+    pub is_off_branch: bool,
+    /// Its vote file, unless it cannot write that. [`FileId::UNREAD`] while the reading of its state hangs.
+    pub file: Option<FileId>,
+}
+
+/// [`Started`] as it is encoded. The flag is the top bit of the mark, so peer infos in stored seals keep their bytes.
+#[derive(Serialize, Deserialize)]
+struct PackedStarted {
+    mark: u64,
+    file: Option<FileId>,
+}
+
+const OFF_BRANCH: u64 = 1 << 63;
+
+impl From<Started> for PackedStarted {
+    fn from(Started { mark, is_off_branch, file }: Started) -> Self {
+        Self { mark: mark.0.min(OFF_BRANCH - 1) | if is_off_branch { OFF_BRANCH } else { 0 }, file }
+    }
+}
+
+impl From<PackedStarted> for Started {
+    fn from(PackedStarted { mark, file }: PackedStarted) -> Self {
+        Self { mark: Epoch(mark & !OFF_BRANCH), is_off_branch: mark & OFF_BRANCH != 0, file }
+    }
+}
+
+impl PeerInfo {
+    pub(crate) fn is_well_formed(&self) -> bool {
+        self.checkpoints.len() <= MAX_INFO_CHECKPOINTS
+    }
+
+    /// Whether its disk may have a better state than the one that it has. It is there only for others to call on.
+    pub(crate) fn has_unread_disk(&self) -> bool {
+        self.started.is_some_and(|started| started.file == Some(FileId::UNREAD))
+    }
+
+    /// Whether `sender` may say this of itself. Roles are shared out by invitation, so it must not name another's.
+    pub(crate) fn is_own(&self, sender: PeerId, proved: Option<InvitationId>) -> bool {
+        let is_false = |claimed| proved.is_some_and(|proved| proved != claimed);
+        self.contact.id == sender && self.is_well_formed() && !self.invitation.is_some_and(is_false)
+    }
+
+    /// Orders peers by the work that they can take on.
+    fn strength(&self) -> (bool, BytesPerSecond) {
+        (self.contact.address.is_some(), self.uplink)
+    }
+}
+
+/// One line of a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "Line<PeerInfo>")]
+pub struct Member {
+    /// What it last said of itself.
+    pub info: PeerInfo,
+    /// Its group. Groups are numbered from 0, and none is empty.
+    pub group: u32,
+    /// The epoch since which it has been in every roster.
+    pub since: Epoch,
+    /// For how many more rosters it stands behind the others in line to lead a key. Who failed last stands last.
+    ///
+    /// It gives no invitation more deciders and no more chunks. So false demotions can only make a liar the leader, and it
+    /// then loses that role in the same way.
+    pub demoted_for: u8,
+    /// The part of that which it has earned itself. Where all share an invitation, only this tells who has had a turn.
+    pub failed_for: u8,
+}
+
+impl Member {
+    /// The higher, the further back it stands.
+    pub(crate) fn demotion(&self) -> (u8, u8) {
+        (self.demoted_for, self.failed_for)
+    }
+}
+
+/// A member as it is encoded. A demotion is rare, so it goes in the spare bits of the group and otherwise takes no room.
+#[derive(Serialize, Deserialize)]
+struct Line<C> {
+    info: C,
+    group: u32,
+    since: Epoch,
+}
+
+const GROUP_BITS: u32 = 16;
+
+impl Serialize for Member {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let group = self.group | u32::from(u16::from_le_bytes([self.demoted_for, self.failed_for])) << GROUP_BITS;
+        Line { info: &self.info, group, since: self.since }.serialize(serializer)
+    }
+}
+
+impl From<Line<PeerInfo>> for Member {
+    fn from(Line { info, group, since }: Line<PeerInfo>) -> Self {
+        let [demoted_for, failed_for] = ((group >> GROUP_BITS) as u16).to_le_bytes();
+        Self { info, group: group % (1 << GROUP_BITS), since, demoted_for, failed_for }
+    }
+}
+
+/// The peers of a round, in the order of their ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster(pub Arc<[Member]>);
+
+impl Roster {
+    /// This with those who have held up its round demoted, for the next roster to [`succeed`](Self::succeed). The last of
+    /// them goes furthest back.
+    pub(crate) fn demoting(&self, seats: &[Seat]) -> Self {
+        // Whatever a liar has written, those who fail now come to stand behind everybody else, and so do their other keys.
+        let most = if seats.is_empty() { DEMOTION } else { DEMOTION - 2 };
+        let member = |(member, seat): (&Member, u32)| {
+            let [demoted_for, failed_for] = match seats.contains(&Seat(seat)) {
+                true => [DEMOTION + u8::from(seats.last() == Some(&Seat(seat))); 2],
+                false => [member.demoted_for.min(most), member.failed_for.min(most)],
+            };
+            Member { demoted_for, failed_for, ..member.clone() }
+        };
+        Self(self.0.iter().zip(0..).map(member).collect())
+    }
+
+    /// The roster that follows this one, given who is present now.
+    ///
+    /// Peers stay in their group where they can, which keeps connections warm. Taken from the strongest to the
+    /// weakest, each layer of as many peers as there are groups gives one to every group. So groups differ by at most
+    /// one in size, and little in capacity.
+    pub fn succeed(&self, present: impl IntoIterator<Item = PeerInfo>, epoch: Epoch) -> Self {
+        let before: BTreeMap<PeerId, &Member> = self.0.iter().map(|member| (member.info.contact.id, member)).collect();
+        let unique: BTreeMap<PeerId, PeerInfo> = present.into_iter().map(|info| (info.contact.id, info)).collect();
+        let mut infos: Vec<PeerInfo> = unique.into_values().take(MAX_ROSTER).collect();
+        let dialable = infos.iter().filter(|info| info.contact.address.is_some()).count();
+        let groups = ((infos.len() + GROUP_SIZE / 2) / GROUP_SIZE).min(dialable / DIALABLE_PER_GROUP).max(1);
+        infos.sort_by_key(|info| std::cmp::Reverse(info.strength()));
+
+        // An invitation can make new keys, so all its peers share a demotion, one step ahead of the one who earned it.
+        let mut shared = BTreeMap::<Option<InvitationId>, u8>::new();
+        for member in self.0.iter().filter(|member| member.demoted_for > 0) {
+            let most = shared.entry(member.info.invitation).or_default();
+            *most = (member.demoted_for - 1).max(*most);
+        }
+
+        let mut members = Vec::with_capacity(infos.len());
+        let mut sizes = vec![0; groups];
+        // Measured speeds jitter, so peers of about the same strength are dealt together, as one tier.
+        for tier in tiers(&infos) {
+            let level = (members.len() + tier.len()) / groups;
+            let mut above_level = (members.len() + tier.len()) % groups;
+            above_level -= sizes.iter().filter(|&&size| size > level).count();
+            let mut movers = Vec::new();
+            for info in tier {
+                let old = before.get(&info.contact.id);
+                let (since, own) = old.map_or((epoch, 0), |old| (old.since, old.demoted_for));
+                let demoted_for = own.max(shared.get(&info.invitation).copied().unwrap_or(0)).saturating_sub(1);
+                let failed_for = old.map_or(0, |old| old.failed_for.saturating_sub(1));
+                let member = |group| Member { info: info.clone(), group, since, demoted_for, failed_for };
+                match old.map(|old| old.group).filter(|&group| (group as usize) < groups) {
+                    Some(group) if sizes[group as usize] < level + usize::from(above_level > 0) => {
+                        sizes[group as usize] += 1;
+                        above_level -= usize::from(sizes[group as usize] > level);
+                        members.push(member(group));
+                    }
+                    _ => movers.push(member(0)),
+                }
+            }
+            for mover in movers {
+                let group = (0..groups).min_by_key(|&group| sizes[group]).expect("there is a group");
+                sizes[group] += 1;
+                members.push(Member { group: group as u32, ..mover });
+            }
+        }
+        members.sort_by_key(|member| member.info.contact.id);
+        Self(members.into())
+    }
+
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let groups: BTreeSet<u32> = self.0.iter().map(|member| member.group).collect();
+        (1..=MAX_ROSTER).contains(&self.0.len())
+            && groups.last().is_some_and(|&last| last as usize + 1 == groups.len())
+            && self.0.iter().all(|member| member.info.is_well_formed())
+            && self.0.windows(2).all(|pair| pair[0].info.contact.id < pair[1].info.contact.id)
+    }
+}
+
+/// Cuts peer infos, sorted strongest first, where dialability changes or the uplink falls below half of the tier's best.
+fn tiers(mut infos: &[PeerInfo]) -> impl Iterator<Item = &[PeerInfo]> {
+    std::iter::from_fn(move || {
+        let (dialable, best) = infos.first()?.strength();
+        let alike = |info: &&PeerInfo| info.strength().0 == dialable && info.uplink.0 >= best.0 / 2;
+        let (tier, rest) = infos.split_at(infos.iter().take_while(alike).count());
+        infos = rest;
+        Some(tier)
+    })
+}

@@ -1,0 +1,76 @@
+//! What a driver tells the protocol.
+
+use std::net::SocketAddr;
+
+use super::action::JobId;
+use super::message::Message;
+use super::start::StoredState;
+use crate::types::contribution::Computed;
+use crate::types::ids::{Contact, Epoch, PeerId};
+use crate::types::payload::Payload;
+use crate::types::seal::UncheckedSeal;
+
+/// Something that happened outside the protocol.
+#[derive(Debug)]
+pub enum Event {
+    /// A message arrived over an authenticated connection.
+    Received {
+        /// Who sent it.
+        from: PeerId,
+        /// What it says.
+        message: Message,
+        /// The chunk that came with it.
+        payload: Option<Payload>,
+    },
+    /// Bytes of an unfinished message arrived, so the sender is alive. A few times a second is enough.
+    Heard(PeerId),
+    /// A [`Greet`](crate::Action::Greet) was answered by this peer of our run, at this address.
+    Met(Contact),
+    /// The last connection to this peer closed, or a message for it could not be sent: the dial failed, another
+    /// incarnation answered, or it has no address and no connection. Messages under way may be gone.
+    Lost(PeerId),
+    /// Other peers can now dial this one at this address, or no longer can. A peer starts as one that they cannot.
+    Reachable(Option<SocketAddr>),
+    /// A peer has called that has yet to find out whether it can be dialled. If it can, then at this address.
+    Untested(PeerId, SocketAddr),
+    /// Where the peers closest to a [`Lookup`](crate::Action::Lookup)'s key listen. May come in several parts.
+    Found(Vec<SocketAddr>),
+    /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
+    Computed(Computed),
+    /// Comes before the end of a [`Gather`](crate::Work::Gather). A contribution without it is never an outlier.
+    Measured {
+        /// Which.
+        job: JobId,
+        /// The Euclidean length of the summed gradient, before it is encoded, times the growth of any averaged buffers.
+        length: f32,
+    },
+    /// A job has ended.
+    Finished {
+        /// Which.
+        job: JobId,
+        /// What [`Work`](crate::Work) says that it gives, or `None` if it failed. The driver tells the user why.
+        output: Option<Vec<Payload>>,
+    },
+    /// Files that were [unreadable](crate::Start::unreadable) at the start have been read, or are gone.
+    Reread {
+        /// The states among them.
+        stored: Vec<StoredState>,
+        /// The seals of the updates among them.
+        updates: Vec<UncheckedSeal>,
+        /// The highest epoch among those that still cannot be read.
+        unreadable: Option<Epoch>,
+    },
+    /// How many bytes the disk has for states: those that are free, and those that its states take. `None` if it does not
+    /// say. A driver raises this at each [`List`](crate::Work::List).
+    Capacity(Option<u64>),
+    /// The payload of a [`Send`](crate::Action::Send) could not be read from the disk, so the driver has hung up instead.
+    Unsent {
+        /// What it would have said.
+        message: Message,
+        /// The payload.
+        chunk: Payload,
+    },
+    /// The user wants to leave. The protocol votes on for a few seconds if it is needed, stores its state, and
+    /// answers with [`Stop`](crate::Action::Stop).
+    Leave,
+}

@@ -1,0 +1,357 @@
+//! What a peer tells its user. The lab's record is made of these.
+
+use swarmstep_tensor::Hash;
+
+use crate::types::anchor::{Anchor, Voters};
+use crate::types::contribution::Contribution;
+use crate::types::ids::{Epoch, FileId, PeerId, PeerKey};
+use crate::types::seal::Seal;
+
+/// Something that a peer may be in the middle of. Several can be true at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Activity {
+    /// It has checked in under a key and has no answer yet.
+    Matching,
+    /// Some, but not all, of its bytes for the round have moved.
+    Averaging,
+    /// It is in the middle of uploading a contribution.
+    Contributing,
+    /// It owns chunks and holds parts of them.
+    Reducing,
+    /// It has named a set to be summed, or proposed a seal, and awaits the outcome.
+    Proposing,
+    /// It is a decider with a proposal in hand.
+    Voting,
+    /// It is taking an optimizer step.
+    Applying,
+    /// It is sending its state to a peer that is behind.
+    Serving,
+    /// It is downloading a state, or replaying updates.
+    CatchingUp,
+    /// It is writing a checkpoint.
+    Checkpointing,
+    /// It has a say in closing this epoch.
+    Deciding,
+}
+
+impl Activity {
+    pub(crate) const ALL: [Self; 11] = [
+        Self::Matching,
+        Self::Averaging,
+        Self::Contributing,
+        Self::Reducing,
+        Self::Proposing,
+        Self::Voting,
+        Self::Applying,
+        Self::Serving,
+        Self::CatchingUp,
+        Self::Checkpointing,
+        Self::Deciding,
+    ];
+}
+
+/// The stages of an epoch's close, before its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The groups' owners hold enough samples.
+    Uploaded,
+    /// The second round's owners hold the groups' sums.
+    Gathered,
+    /// The update exists.
+    Drafted,
+    /// The proposer has fetched it, and has asked the deciders for their votes.
+    Proposed,
+}
+
+/// Why a seal is held back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Hold {
+    /// Some members have not yet had the time to say that they are behind.
+    Unheard,
+    /// A straggler's orders are refused by donors whose uplinks are full.
+    Starved,
+    /// A straggler is receiving more than an update in an epoch, and so will catch up.
+    Gaining,
+    /// A straggler is slow, but any that is seated gets a few seconds.
+    Grace,
+    /// A straggler is slow or unheard, and so few peers can be dialled that the fault may be its donor's.
+    Doubt,
+}
+
+/// Why an owner's chunks were given to others in mid-round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failing {
+    /// It left, or fell silent.
+    Gone,
+    /// Others could not feed it, or it could not feed the second round.
+    Stuck,
+    /// Its uplink fell far more than the others'.
+    Collapsed,
+    /// It did not serve what it had vouched for, or that was unsound.
+    Barren,
+    /// It had not summed its chunks long after another owner had.
+    Overdue,
+    /// It did not report parts that their senders said it had taken.
+    Silent,
+    /// Its voucher was not its own, or not for its own chunks.
+    Forged,
+}
+
+/// What a peer waits for, before it tells its user any epoch or trains.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    /// Nobody in reach has the anchored checkpoint, or any state that descends from it.
+    State {
+        /// That checkpoint's.
+        epoch: Epoch,
+    },
+    /// It has just started, and too few of those in reach are voters.
+    Quorum {
+        /// The voters in reach who have their vote files.
+        present: u32,
+        /// How many it takes.
+        needed: u32,
+        /// How many there are.
+        voters: u32,
+    },
+    /// The best state in reach is over 100 updates short of the backed epoch, or lacks it while the disks of all dialable
+    /// peers hang. This lasts until a peer brings a better state, or the organiser forces a recovery.
+    Backed {
+        /// The newest of them.
+        epoch: Epoch,
+    },
+    /// The run had got further than the best state in reach. This lasts a minute at most.
+    NewerState {
+        /// How far.
+        epoch: Epoch,
+    },
+    /// Everybody in reach has just started, and a voter who is away may know more than their disks. This lasts a minute
+    /// at most.
+    Voters {
+        /// How many are away.
+        away: u32,
+    },
+    /// It has just started, and is a guest of a running round, or has yet to apply the seal that seats it. Only an anchor
+    /// that names its nonce, or a round that lists it, proves anything.
+    Seat,
+    /// It has just started, and its running round lists a quorum, which has yet to anchor it.
+    Votes,
+    /// A file on its disk cannot be read, and leads further than any state in reach.
+    Disk {
+        /// How far.
+        epoch: Epoch,
+    },
+    /// Its branch has gone as far as one may without a quorum, or cannot skip as far as its mark without one.
+    Unanchored {
+        /// That of the last anchor's head.
+        since: Epoch,
+    },
+    /// Its mark is too far beyond the run's epochs to be a true one, so nobody will skip to it.
+    Mark {
+        /// The mark.
+        epoch: Epoch,
+    },
+}
+
+/// One piece of news.
+#[derive(Clone, Debug)]
+pub enum Note {
+    /// A contribution is handed over for averaging.
+    Offered(Contribution),
+    /// This peer has gathered the votes that make a seal, and nobody else knows yet.
+    Sealed(Seal),
+    /// The peer has stepped, in time with the swarm.
+    Applied {
+        /// The seal's epoch.
+        epoch: Epoch,
+        /// The seal's hash.
+        seal: Hash,
+        /// The root of the chunks that it applied.
+        update: Hash,
+        /// The root of the chunks that it has now.
+        state: Hash,
+        /// See [`Assurance::has_quorum`](crate::Assurance::has_quorum).
+        backed: bool,
+    },
+    /// The peer has loaded, replayed and verified a state at or above its mark, or taken a skip seal.
+    CaughtUp {
+        /// The seal's epoch.
+        epoch: Epoch,
+        /// The seal's hash.
+        seal: Hash,
+        /// The root of the chunks that it has now.
+        state: Hash,
+        /// See [`Assurance::has_quorum`](crate::Assurance::has_quorum).
+        backed: bool,
+    },
+    /// This peer, as a key's leader, has taken an owner's chunks from it.
+    Replaced {
+        /// Whether in the second round, and not in a group.
+        second_round: bool,
+        /// Why.
+        failing: Failing,
+    },
+    /// The peer has left a branch for a better one.
+    Discarded {
+        /// At least this many closed epochs were given up.
+        epochs: u64,
+    },
+    /// A quorum now backs this peer's branch, or no longer does.
+    Backed(bool),
+    /// The peer waits for something else now, or for nothing.
+    Waiting(Option<Wait>),
+    /// This peer has gathered the votes that make an anchor, and nobody else knows yet.
+    Anchored {
+        /// The anchor.
+        anchor: Anchor,
+        /// Who signed it.
+        signers: Vec<PeerKey>,
+        /// Who votes on the next.
+        voters: Voters,
+    },
+    /// This peer has a vote file on its disk. Said once in each life.
+    VoteFile(FileId),
+    /// A peer has anchors that conflict with this one's. Only the organiser can join the two logs again.
+    Conflict(PeerId),
+    /// These voters have confirmed that its first answer has all that was saved, though no quorum is in reach.
+    Confirmed {
+        /// They meet every quorum.
+        signers: Vec<PeerKey>,
+    },
+    /// This peer could now get back to a seal's state from its own disk.
+    Journaled {
+        /// The seal's epoch.
+        epoch: Epoch,
+        /// The seal's hash.
+        seal: Hash,
+    },
+    /// A checkpoint is on this peer's disk, synced and verified.
+    Stored {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
+    /// The peer is deleting a checkpoint of its own.
+    Dropped {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
+    /// A checkpoint on the peer's disk may have been saved, and the run has gone on without it. The peer will not delete it.
+    SetAside {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
+    /// The anchor that this peer has just made has the receipts of three holders or more for a new checkpoint.
+    Saved {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+        /// Who holds it.
+        holders: Vec<PeerKey>,
+    },
+    /// This peer's disk knows that a checkpoint is saved, and so its user is told.
+    ToldSaved {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its root.
+        state: Hash,
+    },
+    /// This is now the newest seal that its user is told is [backed](crate::Assurance::backed).
+    ToldBacked {
+        /// Its epoch.
+        epoch: Epoch,
+        /// Its hash.
+        seal: Hash,
+    },
+    /// This peer proposed for a group in an epoch that is now sealed.
+    Grouped {
+        /// The epoch.
+        epoch: Epoch,
+        /// The group's key.
+        key: Hash,
+        /// How many rostered peers had checked in.
+        size: u32,
+    },
+    /// An epoch is sealed in which this peer was rostered and in sync.
+    Matched {
+        /// The epoch.
+        epoch: Epoch,
+        /// Whether it found a group in time.
+        found: bool,
+    },
+    /// This peer has built a new roster from whoever checked in.
+    Mustered {
+        /// The epoch that they will try to close.
+        epoch: Epoch,
+        /// How many they are.
+        size: u32,
+    },
+    /// The round for which this peer proposes has come to a stage, or fallen back to it.
+    Reached {
+        /// The epoch being closed.
+        epoch: Epoch,
+        /// The stage.
+        stage: Stage,
+    },
+    /// The round for which this peer proposes has its update, and waits for stragglers.
+    Held {
+        /// The epoch being closed.
+        epoch: Epoch,
+        /// Why.
+        reason: Hold,
+    },
+    /// An activity has begun, or ended.
+    Doing(Activity, bool),
+    /// Some input was refused. These have a quota, so a flood does not become one.
+    Refused {
+        /// Who sent it; `None` for this peer's own trainer or disk.
+        from: Option<PeerId>,
+        /// Why.
+        reason: Refusal,
+    },
+}
+
+/// Why some input was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// A gradient is not finite, or above the charter's limit.
+    #[error("a gradient is NaN, infinite or enormous")]
+    UnsoundGradient,
+    /// A downloaded chunk is not the one that its seal names.
+    #[error("a chunk does not match its hash")]
+    WrongChunk,
+    /// A stored state is not the one that its seal names.
+    #[error("a state on the disk is damaged")]
+    DamagedState,
+    /// A step did not lead to the state that its seal names.
+    #[error("a step gave another state than the seal names")]
+    WrongStep,
+    /// A sole decider took one step twice, and the results differ.
+    #[error("this machine got two different results from one step, so its memory or processor may be faulty")]
+    UnrepeatableStep,
+    /// A message breaks a bound, or makes no sense.
+    #[error("a message is malformed")]
+    Malformed,
+    /// A contribution or a receipt is invalid.
+    #[error(transparent)]
+    Receipt(#[from] crate::types::receipt::ReceiptError),
+    /// An anchor is invalid.
+    #[error(transparent)]
+    Anchor(#[from] crate::types::anchor::AnchorError),
+    /// A warrant is invalid.
+    #[error(transparent)]
+    Warrant(#[from] crate::types::anchor::WarrantError),
+    /// A seal or a proposal is invalid.
+    #[error(transparent)]
+    Seal(#[from] crate::types::seal::SealError),
+}
