@@ -169,8 +169,8 @@ blamed peers whose only way in moved 1 ms later, which is less than any path's l
 
 | change | why | what it demands now |
 | --- | --- | --- |
-| `visit/tests.rs`: "a newer checkpoint ... is taken only if three peers hold it" and "a checkpoint of a branch that has lost is not taken" are replaced | Peers' claims and a branch's length no longer decide anything | Only the newest anchor's floor is taken, against five peers that hold another, a longer branch, and a forged anchor |
-| `visit/tests.rs`: "a peer that has not caught up lists and lends nothing" is reversed, and `export_says_why_it_waits_for_a_peer_that_has_restarted_alone` is replaced | One holder that waits after a blackout must be enough | The right checkpoint's exact weights come from such a peer, and from its disk, with word that a newer one may exist |
+| `client/tests/mod.rs`: "a newer checkpoint ... is taken only if three peers hold it" and "a checkpoint of a branch that has lost is not taken" are replaced | Peers' claims and a branch's length no longer decide anything | Only the newest anchor's floor is taken, against five peers that hold another, a longer branch, and a forged anchor |
+| `client/tests/mod.rs`: "a peer that has not caught up lists and lends nothing" is reversed, and `export_says_why_it_waits_for_a_peer_that_has_restarted_alone` is replaced | One holder that waits after a blackout must be enough | The right checkpoint's exact weights come from such a peer, and from its disk, with word that a newer one may exist |
 | `organiser/export.rs`: `swarm` also waits for four voters, and for its checkpoint to be saved | Saving now takes an anchor | The same of each test |
 | `one_holder_is_enough_when_another_freezes...` exports with an invitation, not with `--dir ben` | Ben's own disk would now serve it, with no download to break | The same |
 
@@ -180,7 +180,7 @@ blamed peers whose only way in moved 1 ms later, which is less than any path's l
 | --- | --- | --- |
 | `faults/absences.rs`: "the first blackout is meant to lose an epoch" is gone | A blackout must no longer lose epochs | At most one is lost, and a skip follows if one is. The audit's "a skip" moved to the new `partition-fast-few`, where a skip is certain |
 | `verdict.rs`: "a seal calls a checkpoint saved only while somebody in its roster holds it" is gone | Seals no longer call anything saved | `tests/hostile/anchors.rs` demands three voters' own receipts |
-| The two unit tests of `checkpoints.rs` are rewritten in `checkpoints/tests.rs` and `anchor/tests.rs` | They counted holders on a roster | The same, with receipts: an old checkpoint stays while the floor has two, and the floor is behind a branch after twenty musters |
+| The two unit tests of `checkpoints.rs` are rewritten in `storage/tests.rs` and `finality/tests.rs` | They counted holders on a roster | The same, with receipts: an old checkpoint stays while the floor has two, and the floor is behind a branch after twenty musters |
 | `replica/model.rs` compares ranks itself, and `replica/tests.rs` asks `has_given_up` | `would_follow` was split | The same |
 
 ## The review of one history
@@ -205,7 +205,7 @@ cut, and the check from outside, whose one changed rule (9d014b0) blames all tha
 
 | change | is it as strict? |
 | --- | --- |
-| Planted bug 5 follows its code into `checkpoints/mod.rs` | Yes: 15 of seeds 0..300 find it. The hunt for the other four was not repeated |
+| Planted bug 5 follows its code into `storage/mod.rs` | Yes: 15 of seeds 0..300 find it. The hunt for the other four was not repeated |
 | The simulator's swap of old states writes a `states_swapped` line, and the checker takes those copies as lost | Stricter for `saved`. Such a disk counts as harmed, as it is |
 | An old disk's epoch may fall to its mark when it was copied, not at its last start | Yes: the record has the copy's real age |
 | The tests of `export` go by a seal's `floor`, which need not be saved yet | Yes: they first wait for the receipts |
@@ -458,7 +458,7 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | In `unlisted.rs`, files open again after 50 s, where they did after 90 s or 200 s, and the holder's wait may be `NewerState`. LOST 26's expected failure is a test (the same commit) | They demanded waits of over a minute for under ten updates | The same seeds, and the same count of lost epochs. A new test demands progress within 90 s if the file never opens. LOST 26's test now also demands that the run goes on | The shorter times follow from that rule. But on all three seeds the wait was `NewerState`, so nothing demanded any longer that the holder names its disk. Tightened: it must say `Disk` first, and then `NewerState` |
 | In `long_absences.rs` the sleeper wakes at 120 s and 144 s, where it woke at 144 s and 175 s, and the wait is `NewerState` (the same commit) | At 175 s it demanded a wait of 90 s for some 20 updates | The same assertions within the minute. A new test demands that the swarm goes on between 145 s and 175 s | Looser only by that rule. The old story at 175 s is still played |
 | `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers` trains ten times as fast (the same commit) | It demanded an endless wait for 27 updates | The same assertions, with over 100 updates lost | The workload was changed, and the old story was no longer played. It is again: with 27 updates lost, the swarm must go on a minute after its quorum is back |
-| The five unit tests of `anchor/absent.rs` are gone (the same commit) | They tested rules on rosters that only the endless wait needed, and that are deleted | Nothing is left for them to test | Obsolete |
+| The five unit tests of `types/anchor/absent.rs` are gone (the same commit) | They tested rules on rosters that only the endless wait needed, and that are deleted | Nothing is left for them to test | Obsolete |
 | The tests of late floors are gone: `visit/tests/late_floor.rs`, seven in `in_time.rs`, two in `status/backing.rs`, the old model in `overruling.rs`, and five in `hostile/recoveries.rs`, with six expected failures of LOST 18 ("Remove late floors") | They tested a mechanism that is deleted. A forced order no longer promises to keep what is saved on its way | For `recover` without `--force` the promise is now stricter, and `hostile/warrants.rs` and `organiser/warrants.rs` test it. For a forced order it is weaker, on purpose: a new test in `recoveries.rs` demands that the checkpoint stays on every holder's disk and is no longer called saved | **Looser for a forced order,** which may now give up what is saved while it travels. docs/limits.md says so. Stricter without `--force` |
 | `what_was_saved_while_a_recovery_was_on_its_way_is_exported_as_saved_…` becomes `what_is_saved_while_a_forced_recovery_is_on_its_way_stays_…` (the same commit) | The same | The same story. It demands that an export of that checkpoint is not replaced, and that `--seal` gets it from the swarm and from a disk | **Looser** in the same way, and no more |
 | `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_…` becomes `what_a_quorum_saves_while_the_prompt_waits_is_kept_…`, and three tests of renewed drafts in `in_time.rs` go ("Recover through warrants…") | `recover --force` signs no order beside a sound quorum, and drafts are not renewed | The same floor is demanded, and also that no order is signed. A draft must still go stale when the floor moves. It no longer must when only backed epochs move, as every draft beside a quorum now warns that its head is unverified | As strict for what is saved. **Looser** for what is backed during a forced order's prompt, which is only warned of |

@@ -239,7 +239,7 @@ These causes are known and not removed:
 - Seed 10201597 at c7b5641: 137 undialable peers start at once with one live server, whose rounds regroup for 40 s. A peer that then mustered
   alone caught up 6 s late. Its scenario passes with 18 other seeds, both before and after that commit. We did not trace the regrouping.
 - Seed 10266807 at bd19fdc: a peer in a round of its own is sent the swarm's seals three times in 36 s, and drops them. With a fresh anchor and
-  a working round it takes only seals that are inherited from the anchored head (`is_proven` in `peer/branches.rs`), and the swarm had
+  a working round it takes only seals that are inherited from the anchored head (`is_proven` in `peer/fork_choice.rs`), and the swarm had
   mustered since. That rule keeps forged seals out, so we left it. The seed now passes by chance.
 - Seed 10262202 at bd19fdc: a peer whose disk was full until 13 s before had yet to announce an epoch. It was still fetching updates from a sole
   server on 6 Mbit/s. We did not trace why the seals went on without it. The seed now passes, perhaps by chance.

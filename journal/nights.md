@@ -28,7 +28,7 @@ id is a hash of its roster, which has each member's random id for this life. So 
 | The leader gathers them, as it does votes | It needs a rule for when the leader has given up on a quorum, and a second message |
 | **Each goes up and down the round's keys, and every peer counts for itself** | One message and no role. At most 19 voters sign, every 3 s, and only in a round that lacks a quorum and has a peer that waits |
 
-`anchor/models/reading.rs` checks the real rule. It fails if a voter leaves out its lock or a newer anchor, if the next voters of a locked handover or the steward are
+`finality/models/reading.rs` checks the real rule. It fails if a voter leaves out its lock or a newer anchor, if the next voters of a locked handover or the steward are
 not counted, if a voter that has lost its vote file signs, or if restarted voters are trusted.
 
 ### How many old disks

@@ -8,7 +8,7 @@ how things are: a check-in lists what its sender has offered and holds, and a no
 named. They are repeated every second and soon after a change. A host that takes over asks nobody anything: it reads the
 next check-ins. Two hosts of one key at once waste a little time, and nothing else.
 
-The same proposer logic (`round/reducer.rs`) serves both rounds. A named set simply lapses when an owner lacks part of it.
+The same proposer logic (`allreduce/reducer.rs`) serves both rounds. A named set simply lapses when an owner lacks part of it.
 
 **Departures from the first design**, each by reasoning; the alternatives were not built.
 

@@ -11,7 +11,7 @@ walk through the same rows. With four peers and a gradient that names its row, a
 of them. Naming a contribution by its first batch fails for the same reason. Looking at the seed would accuse the many
 scripts that share one and shard their data. None of these was built.
 
-**The design** (`crates/protocol/src/fingerprints.rs`). A batch's ids follow from a hash of its gradient, so the rule that no
+**The design** (`crates/protocol/src/training/fingerprints.rs`). A batch's ids follow from a hash of its gradient, so the rule that no
 id counts twice leaves out one of two contributions that share a batch, in one group or across groups. No message changed.
 A peer that finds a batch of its own under another's name in a seal tells its user.
 

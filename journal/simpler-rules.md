@@ -5,7 +5,7 @@ group of them. 4a48b9e has all three; each was measured alone, in the simulator,
 
 ## One brake on replacing owners
 
-`round/relief.rs` has three: a gap between reliefs, a cap of a third on collapses, and a threefold doubt once half are gone.
+`allreduce/eviction.rs` has three: a gap between reliefs, a cap of a third on collapses, and a threefold doubt once half are gone.
 In their place, every owner that was barred added 1 s to the doubt and began it afresh. Staleness 1, seeds 1 to 5:
 
 | | epochs an hour: mean, least | longest epoch: mean, worst |
@@ -20,7 +20,7 @@ it is too slow to be rid of them; we did not trace it.
 
 ## One grace for stragglers
 
-`round/swarm_host/stragglers.rs` waits 9 s and not 3 s after a muster, because the update then spreads slowly. We counted
+`allreduce/round_leader/stragglers.rs` waits 9 s and not 3 s after a muster, because the update then spreads slowly. We counted
 every wait from the draft instead, and gave all rounds 3 s. On the start of open-lexicon (`--online 200 --set duration_s=25
 --set event.0.at_s=24`, seeds 1 to 19 and 40), seed 9 then left three peers two epochs behind, which breaks promise 4. As it is, no
 seed did. The rate was the same, 212 against 211 epochs an hour.

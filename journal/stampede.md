@@ -16,10 +16,10 @@ went without one, so the trouble was elsewhere. We logged every message of a sim
 
 ## What we did
 
-1. **Seals travel as changes to their parent** (c159512, `seal/packed.rs`), and the swarm key's host sends them only to
+1. **Seals travel as changes to their parent** (c159512, `types/seal/packed.rs`), and the swarm key's host sends them only to
    proposers and deciders. The mean fell to 21 kB, and papers from 4.1% of all bytes to 0.5%. We chose this over a tree or
    pieces, which would add hops to carry the same bytes, and built neither. It is still linear in the contributions.
-2. **Reports keep to the host's means** (e48f365, `round/cadence.rs`): 100 a second in all, more for a strong uplink, with
+2. **Reports keep to the host's means** (e48f365, `allreduce/cadence.rs`): 100 a second in all, more for a strong uplink, with
    vouchers and receipts sent at once. The swarm key's host no longer hosts a group too.
 3. **Turns at the lobby** (`turns.rs`), and **Kademlia's table opens at a random moment** in a peer's first 20 s.
 

@@ -23,7 +23,7 @@ model refutes that.** Of four voters, the steward and `x` decide. Then either go
 two others. By counting, a set meets every quorum as widely as another quorum does only if it is one. So any progress with fewer costs
 slack, and the rules only bound that cost:
 
-| rule | without it (each is a test in `anchor/models/warrants.rs` that must fork) |
+| rule | without it (each is a test in `finality/models/warrants.rs` that must fork) |
 | --- | --- |
 | Each of its warrants names it, and is blocking | Two of them need not meet |
 | The organiser's warrant includes the steward, unless the others are too few for one of the steward's | Two blocking sets need not meet: the steward's half of four, and the organiser's half |

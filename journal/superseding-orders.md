@@ -24,7 +24,7 @@ earlier era, and so invent a conflict. A log now ignores that for every id that 
 
 ## What was checked
 
-- `anchor/models/overruling.rs` explores two folders, two peers and three signatures on the real logs. Its three planted faults are each found.
+- `finality/models/overruling.rs` explores two folders, two peers and three signatures on the real logs. Its three planted faults are each found.
 - `hostile/forks.rs` splits six whole peers, with either side's era the higher. Both sides warn and keep what they saved, and one more order joins them.
 - `organiser/backups.rs` does the same with the commands on real processes. The folders of 5a969e5 that hold a recovery and a rollback take a new order.
 

@@ -19,10 +19,10 @@ The first two rows are seven epochs each, so their difference may be chance, and
 needed for a target. At 800 the rate was 176.6 before and 176.5 with a draft of 1 to 3 (seed 11). On village it was 175.7 and 173.1 before, and
 176.2 and 172.5 with 1 to 4 (seeds 11 and 12).
 
-1. **Large papers go down a tree** (2829183, `peer/relay.rs`). The seal to 312 hosts is over a second of a fibre uplink, and a
+1. **Large papers go down a tree** (2829183, `peer/broadcast.rs`). The seal to 312 hosts is over a second of a fibre uplink, and a
    first roster is tens of seconds of DSL. The relays are the strongest receivers, named in the message. Those who cannot be
    dialled are sent their own copy where that is affordable, since a relay may have no connection to them.
-2. **A reserve of one group in 64** (`round/swarm_host/reserve.rs`), so that a group which loses an owner in the close is left behind.
+2. **A reserve of one group in 64** (`allreduce/round_leader/spare_samples.rs`), so that a group which loses an owner in the close is left behind.
 3. **The first rounds.** Their roles are dealt before any uplink is measured. A swarm key's host that is too slow for its
    followers now hands on to a better one, and a large roster is given time to gather before guests can replace it (2fc3fd8).
 4. **The swarm key's host** sends the named set only to owners, and with 500 followers takes stock every 40 ms, not every 4.

@@ -26,7 +26,7 @@ not matter how late the warrant comes. [history.md](../docs/history.md#warrants)
 
 ## What the model says
 
-`anchor/models/warrants.rs` runs the real `Votes` of two to five voters through two ballots, with the warrants that a real
+`finality/models/warrants.rs` runs the real `Votes` of two to five voters through two ballots, with the warrants that a real
 `AnchorLog` accepts. The largest case has 622,474 states. Each fault below is a test that must find a fork.
 
 | planted fault | smallest fork |

@@ -24,7 +24,7 @@ A seal must name each gap and fit a message of 16 MB, so some limit remains. One
 
 `crates/protocol/tests/hostile/skipping.rs`: `a_sole_trainer_may_leave_out_any_share_of_its_batches`, `a_sole_trainer_closes_epochs_with_a_gap_after_every_sample`,
 `trainers_that_leave_out_one_batch_in_four_close_epochs` and `many_gaps_do_not_swell_a_seal`.
-`a_sole_trainer_closes_an_epoch_with_as_many_gaps_as_a_loop_may_leave` failed while a share held 100,000. The refusal's test is in `crates/protocol/src/rows/tests.rs`.
+`a_sole_trainer_closes_an_epoch_with_as_many_gaps_as_a_loop_may_leave` failed while a share held 100,000. The refusal's test is in `crates/protocol/src/training/rows/tests.rs`.
 
 ## Cost
 

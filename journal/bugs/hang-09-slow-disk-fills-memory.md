@@ -14,11 +14,11 @@ The limit on unsaved checkpoints counted from the floor, which the other holders
 ## Fix
 
 No checkpoint is stored while two writes are under way, and no copy while one is. A disk is marked as failing when two writes in a row
-have each lasted two checkpoints, or one has lasted four (`checkpoints/stride.rs`).
+have each lasted two checkpoints, or one has lasted four (`storage/stride.rs`).
 
 ## Tests
 
-`a_holder_whose_writes_do_not_end_queues_two_states_at_most_and_asks_to_be_replaced`, in `crates/protocol/src/checkpoints/tests.rs`.
+`a_holder_whose_writes_do_not_end_queues_two_states_at_most_and_asks_to_be_replaced`, in `crates/protocol/src/storage/tests.rs`.
 
 ## Cost
 

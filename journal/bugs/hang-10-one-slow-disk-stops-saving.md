@@ -14,7 +14,7 @@ The slow holder worked off a queue of old checkpoints. The others reported only 
 ## Fix
 
 A holder measures how many checkpoints come due during a write. If that is two or more twice running, it stores only every 4th, 16th,
-64th or 256th, whichever leaves it time. Every holder keeps and reports its newest of each of those (`checkpoints/stride.rs`).
+64th or 256th, whichever leaves it time. Every holder keeps and reports its newest of each of those (`storage/stride.rs`).
 
 ## Tests
 

@@ -13,7 +13,7 @@ Fuzz seed 11049527. After a restart a peer knew only dead addresses and waited f
 
 ## Fix
 
-A write that is 20 s old counts as not done (`crates/protocol/src/gossip.rs`).
+A write that is 20 s old counts as not done (`crates/protocol/src/membership/gossip.rs`).
 
 ## Tests
 

@@ -17,15 +17,15 @@ Where two fifths of the voters had no seats, nobody had a quorum, though they vo
 
 ## Fix
 
-- A peer whose mark fails, or whose roster lacks a quorum, deletes by the same rules as one with a quorum. It must have caught up in a lively round, on the branch of an anchor that is fresh and has three receipts (`checkpoints/mod.rs`).
+- A peer whose mark fails, or whose roster lacks a quorum, deletes by the same rules as one with a quorum. It must have caught up in a lively round, on the branch of an anchor that is fresh and has three receipts (`storage/mod.rs`).
   What is kept goes by [the records](lost-02-saved-checkpoints-deleted-after-a-fork.md) and the anchor, and never went by the seat. Deleting an unsaved checkpoint for room still takes a quorum.
 - A peer whose mark fails also deletes a state that is no checkpoint, once the saved floor has passed it and all of its journal (`delete_spent_bases`). Only a later state used to replace that.
 - A test of this fix found that a swarm whose disks had all filled up made no anchors. Its one seated peer counted as a holder that had gone, so the round was begun again every 15 s, and a leader with no fresh
-  anchor waits for a round to be 30 s old. A round of one in which nobody is ready is now left as it is (`needs_upkeep` in `round/verdict.rs`).
+  anchor waits for a round to be 30 s old. A round of one in which nobody is ready is now left as it is (`needs_upkeep` in `commit/decision.rs`).
 
 ## Tests
 
-`crates/protocol/tests/hostile/room.rs`, whose four plain tests failed before. `a_full_guest_deletes_its_base_once…` is in `checkpoints/tests.rs`. The model `anchor/models/keeping.rs`
+`crates/protocol/tests/hostile/room.rs`, whose four plain tests failed before. `a_full_guest_deletes_its_base_once…` is in `storage/tests.rs`. The model `finality/models/keeping.rs`
 has a holder with a full disk and no seat, with checkpoints and with states at which it left off.
 
 The tester's first two cases now hold. In the third the small disks keep up to the end, at epochs 124 and 114, and nothing piles up. But such a peer still pauses from the moment that it has two states until

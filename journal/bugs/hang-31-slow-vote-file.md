@@ -46,7 +46,7 @@ Anchors come at the pace of the slowest disk that a quorum needs, so with writes
 A second tester found, at 69f08a4, that from about 9 s a write anchors came but did little. Nobody was backed, a restarted peer gave no answer in 150 s, and the holders deleted nothing.
 An anchor takes three writes in a row, and a peer forgot a round 30 s after it had left it. So each anchor named a round that nobody remembered, and did not count as fresh.
 
-A peer now remembers a round for 128 s, if it has stayed on that round's branch and no later round is anchored (`anchor/rounds.rs`). After a muster it is 30 s as before, since the voters may then be elsewhere.
+A peer now remembers a round for 128 s, if it has stayed on that round's branch and no later round is anchored (`runtime/recent_rounds.rs`). After a muster it is 30 s as before, since the voters may then be elsewhere.
 That alone stopped the saving where epochs are quick, as the first test above showed: holders that were now backed deleted the proposed floor for room before they had a lock on it. They now keep it (`make_room`).
 `peers_are_backed_and_answer_and_delete_though_every_anchor_takes_over_half_a_minute`, in `crates/protocol/tests/hostile/disks.rs`, failed before.
 On real processes at 9 and 13 s a write, peers are now backed after each anchor, and the restarted peer answers in 70 and 75 s. Holders had 16 states at most, and deleted at each anchor.

@@ -13,7 +13,7 @@ The seed passes at 0c8a5b6 by chance. The test's scenario hung in all four plays
 
 The update is left only with peers that cannot be dialled. The wiped ones download the state from those, and so have no update to pass on. The voters who missed it must download the state too, for which they need [witnesses](../../docs/history.md#whose-state).
 
-The guard is meant to stay up only while the voters could make an anchor without those whom it shuts out (`anchor/witnesses.rs`). Here it did not fall, and nobody could meet it:
+The guard is meant to stay up only while the voters could make an anchor without those whom it shuts out (`runtime/witnesses.rs`). Here it did not fall, and nobody could meet it:
 
 - The dialable voters hear a quorum, so they tell everybody that one witness is needed.
 - They have lost their vote files, so they were no witnesses themselves (`Peer::testimony`).

@@ -23,7 +23,7 @@ read, of up to 16 MB each, had no limit but the number of links either.
 | the same with their chunks | 64 MB more than two states or 1 GB, whichever is less | the same |
 | messages of over 64 kB that are being read | 32 MB | the next waits |
 
-A round's host keeps, for each invitation (`crates/protocol/src/round/allowance.rs`),
+A round's host keeps, for each invitation (`crates/protocol/src/allreduce/allowance.rs`),
 
 | | at most | beyond that |
 | --- | --- | --- |
@@ -35,7 +35,7 @@ A round's host keeps, for each invitation (`crates/protocol/src/round/allowance.
 ## Tests
 
 `crates/node/src/net/tests/allowance.rs`, one for each row of the first table. All four failed before.
-For offers, `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`. The other three rows are in `crates/protocol/src/round/swarm_host/tests.rs`. Each fails without its limit.
+For offers, `what_a_host_keeps_for_seated_machines_is_within_one_invitations_allowance`. The other three rows are in `crates/protocol/src/allreduce/round_leader/tests.rs`. Each fails without its limit.
 
 ## Cost
 

@@ -21,7 +21,7 @@ cure that: one invitation admits any number of keys, so a member can be most of 
 
 ## Fix
 
-Seals are followed as before. What is guarded is the three ways in which a peer comes by a state (`anchor/witnesses.rs`, `replica/origin.rs`):
+Seals are followed as before. What is guarded is the three ways in which a peer comes by a state (`runtime/witnesses.rs`, `replica/origin.rs`):
 
 - **A step** is taken only with an update within the charter's limit.
 - **A download** is held only if hashes link it to an anchored head or floor, or to states that enough voters say they hold: its *witnesses*.

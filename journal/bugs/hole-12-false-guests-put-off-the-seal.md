@@ -41,7 +41,7 @@ Where the roster lacked a quorum, that broke promise 4: [LATE 50](late-50-guests
 The fix above left this. One member of eight, with one invitation, names sixteen peers that it says are ready and can be dialled. They become most of the deciders, and the round is given up.
 On four seeds 6 to 18 epochs closed in two minutes, against about 110 without the lie.
 
-**Fix** (`round/swarm_host/newcomers.rs`). Every role goes to those who can be dialled. So the swarm's host greets three of each roll's peers to whom the roster gives no address, chosen by a secret of its own. If it has heard all three,
+**Fix** (`allreduce/round_leader/newcomers.rs`). Every role goes to those who can be dialled. So the swarm's host greets three of each roll's peers to whom the roster gives no address, chosen by a secret of its own. If it has heard all three,
 with the invitations that their cards name, it believes the roll. Otherwise those of them whom it has not heard are seated with no address. A round is not begun again by choice in the second after a first greeting.
 
 **Test.** `nor_by_having_peers_that_it_has_invented_seated` was the expected failure. Now 96 or 97 epochs close beside the liar.

@@ -11,8 +11,8 @@ Among 200 simulated peers, with 0.5% and 2% of the pairs broken, 181 epochs an h
 
 Every role takes a live, dialable peer to be within everybody's reach.
 
-- A peer gives up its host, and the next in line redirects it back, again and again (`round/follower.rs`). It misses the roster, or musters a branch.
-- A contribution must reach every owner of its group. One complaint bars nobody, and groups last, so it can be left out of every epoch (`round/reducer.rs`).
+- A peer gives up its host, and the next in line redirects it back, again and again (`allreduce/follower.rs`). It misses the roster, or musters a branch.
+- A contribution must reach every owner of its group. One complaint bars nobody, and groups last, so it can be left out of every epoch (`allreduce/reducer.rs`).
 - By reading, one broken pair in the second round holds everybody for 9 s.
 
 ## Fix
@@ -81,7 +81,7 @@ An earlier attempt left out knocks for up to a minute, once a way had broken thr
 ## One member that floods a carrier
 
 A carrier charged each envelope to its sender, so the answers that a member drew from others used up their budgets and the carrier's. Charging the receiver would let it do the same with junk.
-Now an envelope is charged to the pair of invitations, to each of the two, and to the whole, whose limits are as 2 to 3 to 4 (`detour/budget.rs`). So one invitation leaves each of the others
+Now an envelope is charged to the pair of invitations, to each of the two, and to the whole, whose limits are as 2 to 3 to 4 (`runtime/detour/budget.rs`). So one invitation leaves each of the others
 a third of its share, and all of them a quarter of the whole. `one_invitation_that_floods_everybody_leaves_them_a_share_of_a_carrier` tries both answers and junk.
 
 Four keys that read nothing could also fill all the room that a peer has for unread envelopes. Now one invitation has three quarters of it

@@ -15,12 +15,12 @@ the swarm's seals are beyond its `epoch_limit`, and `Peer::is_better` refuses th
 ## Fix
 
 The founder, which is the peer that `swarmstep init` makes, is the charter's only voter. So a newcomer has always believed any handover that the founder signs.
-The founder now signs every 32nd of its own log, or the last when it comes back from an absence. That is a **shortcut** (`anchor/log/shortcut.rs`). Every peer keeps the newest
+The founder now signs every 32nd of its own log, or the last when it comes back from an absence. That is a **shortcut** (`types/anchor/log/shortcut.rs`). Every peer keeps the newest
 on its disk, and sends a newcomer that and what follows it, in one message.
 
 Only a log that has nothing but the charter's anchor takes a shortcut. So a false one could as well have been an ordinary anchor, which was believed before, and no other key gains anything.
 
-Once it has caught up, the newcomer fills the gap at leisure, since peers that were long away need those handovers (`peer/gap.rs`). It goes backwards, where each names the one before by hash,
+Once it has caught up, the newcomer fills the gap at leisure, since peers that were long away need those handovers (`peer/backfill.rs`). It goes backwards, where each names the one before by hash,
 so former voters cannot fill the gap with a fork. It checks their votes too.
 
 A visitor (`export`, `recover`) is sent the whole log by any peer that has it, as [before](lost-11-old-run-cannot-be-exported.md), and a shortcut by the others. If it is left halfway with only those others, it chooses nothing, and says why.
@@ -28,7 +28,7 @@ A visitor (`export`, `recover`) is sent the whole log by any peer that has it, a
 ## Tests
 
 In `crates/protocol/tests/hostile/shortcuts.rs`: `a_peer_with_an_empty_disk_is_backed_before_it_has_fetched_every_handover`, which was the expected failure, and tests of a blackout, of restarts while the gap
-is filled, and of serving it afterwards. Forged shortcuts, forks in the gap and torn writes are in `crates/protocol/src/anchor/log/shortcut/tests.rs`, and visitors in `crates/protocol/src/visit/tests/in_time.rs`.
+is filled, and of serving it afterwards. Forged shortcuts, forks in the gap and torn writes are in `crates/protocol/src/types/anchor/log/shortcut/tests.rs`, and visitors in `crates/protocol/src/client/tests/in_time.rs`.
 The models are unchanged, since no rule on votes is. Few fuzzed plays reach 32 handovers, so the fuzzer was also run on a build with a shortcut at every second one.
 
 The expected failure is `without_the_founder_a_peer_with_an_empty_disk_is_backed_before_it_has_fetched_every_handover`, in `crates/protocol/tests/hostile/known_issues.rs`.

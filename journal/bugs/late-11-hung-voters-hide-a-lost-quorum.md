@@ -12,7 +12,7 @@ Seed 2041 with `--add hung-disks`, in which ten of fourteen disks hang, ends the
 ## Cause
 
 A vote file counted as failing only once a write had failed, and not while one hung. So such a voter's card said that it could vote,
-and `lack` in `peer/waiting.rs` counted it towards the quorum.
+and `lack` in `peer/startup.rs` counted it towards the quorum.
 
 ## Fix
 

@@ -16,19 +16,19 @@ where updates are large.
 
 ## Fix
 
-A guest that has yet to answer draws a *nonce*, and sends it to the first two in line to lead the anchors (`anchor/nonces.rs`). The next anchor that is due names it. The guest answers once it has that anchor's head,
+A guest that has yet to answer draws a *nonce*, and sends it to the first two in line to lead the anchors (`finality/nonces.rs`). The next anchor that is due names it. The guest answers once it has that anchor's head,
 the newest floor, and a fresh anchor on its branch. That answer is not backed until it is seated.
 
 It asks after 3 s where an update takes 10 s or more to reach everybody, also while it is still downloading. Elsewhere it first waits 16 s for a seat, since that brings a backed answer.
 A round whose close is far off is now begun again for any guest, because one that has answered no longer says on its card that it has just started.
 
 **Why WRONG 5 and WRONG 6 stay as they were.** The nonce did not exist before the start, so a quorum signed that anchor afterwards, and its floor has all that was saved before. A roster that lists the peer proves just the same, so
-the model in `anchor/models/backed.rs` stands for both. A sleep or a cut voids the nonce. The peer goes on noting the highest epoch that it hears of until it could answer, and tells none below that. What is backed has not changed.
+the model in `finality/models/backed.rs` stands for both. A sleep or a cut voids the nonce. The peer goes on noting the highest epoch that it hears of until it could answer, and tells none below that. What is backed has not changed.
 
 ## Tests
 
 In `crates/lab/tests/big_model.rs`, `newcomers_catch_up_in_time_while_updates_fill_the_uplinks…` was the expected failure. `a_peer_that_restarts_waits_neither_for_the_next_seal_nor_for_its_update` is new, and its scenario was late before too.
-`anchor/nonces.rs` has unit tests.
+`finality/nonces.rs` has unit tests.
 
 | seconds to the first answer | plays | before | late | now | late |
 | --- | --- | --- | --- | --- | --- |

@@ -11,7 +11,7 @@ The case held at cc74701, with another seed.
 
 ## Cause
 
-From reading, and from that timing. In `crates/protocol/src/peer/waiting.rs`, a peer in a running round whose branch lacks the head withheld its vote for a minute, so that holders can come back.
+From reading, and from that timing. In `crates/protocol/src/peer/startup.rs`, a peer in a running round whose branch lacks the head withheld its vote for a minute, so that holders can come back.
 Unlike a round at rest, it waited even if everybody was in the roster. And the minute begins anew whenever its tip has been the head, though nobody had that state.
 Since [the fix of WRONG 6](wrong-06-answers-before-catching-up.md) a peer that has restarted answers nothing meanwhile.
 
@@ -22,7 +22,7 @@ with working disks for 20 s. A peer gets into a roster only once it has read its
 A roster lists the dead until its round ends, and a skip keeps them. So the 20 s count only up to the start of a round, and that round must follow an update, or have been mustered with the voter in it.
 
 At first only an update counted, so with epochs of 20 s or more all still waited 63 to 64 s. Now the swarm's host begins the round again after 23 s, with those who are present, if its branch lacks the head,
-somebody has yet to answer, every voter and holder is there, and the close is over 12 s off (`must_show_all_are_back`, in `crates/protocol/src/round/verdict.rs`). All then wait 34 to 35 s, and with short epochs 23 to 24 s.
+somebody has yet to answer, every voter and holder is there, and the close is over 12 s off (`must_show_all_are_back`, in `crates/protocol/src/commit/decision.rs`). All then wait 34 to 35 s, and with short epochs 23 to 24 s.
 
 ## Tests
 

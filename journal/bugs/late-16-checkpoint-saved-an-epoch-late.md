@@ -21,7 +21,7 @@ For the first: a checkpoint can be saved if its round had three deciders, whatev
 
 ## Tests
 
-`a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next`, in `checkpoints/tests.rs`. It fails with the fix taken out. Seed 2 passes, and so do the models of retention.
+`a_checkpoint_can_be_saved_if_three_were_deciders_of_its_round_or_are_in_the_next`, in `storage/tests.rs`. It fails with the fix taken out. Seed 2 passes, and so do the models of retention.
 
 ## Cost
 

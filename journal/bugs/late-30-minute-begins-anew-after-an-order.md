@@ -10,7 +10,7 @@ and for 24 s those stayed out. Seed 2061 with `--add empty-folders,old-disks,ful
 ## Cause
 
 - A peer without a state searches, and cannot muster. An order can give many such peers a state at once. Each had long since used up its patience, so each mustered alone, and rounds that work merge only by probes.
-- A swarm at rest waits for nobody while the newest anchor is an order (`lack` in `crates/protocol/src/peer/waiting.rs`). That ended with its own first anchor. If it needed another round before anybody
+- A swarm at rest waits for nobody while the newest anchor is an order (`lack` in `crates/protocol/src/peer/startup.rs`). That ended with its own first anchor. If it needed another round before anybody
   had answered, as it does after a skip, that round was at rest again, and its minute for those who are away began only then.
 - That first anchor's head is still the order's. A voter that missed the muster gets the anchor, and its own tip is that head, so its branch counts as vouched for. It follows the skip only when a newer anchor names that, or after
   the 24 s for which an anchor is fresh. But the swarm made no anchor while it waited for that voter.

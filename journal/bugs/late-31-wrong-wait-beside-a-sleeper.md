@@ -13,7 +13,7 @@ On a branch that lacks the head each voter withholds its vote for a minute of it
 
 ## Fix
 
-In `crates/protocol/src/peer/waiting.rs`, such a peer also says `newer_state` for a minute from when its roster came to have a quorum. When it votes has not changed.
+In `crates/protocol/src/peer/startup.rs`, such a peer also says `newer_state` for a minute from when its roster came to have a quorum. When it votes has not changed.
 That this swarm waited at all, with nobody away, is what is left of [LATE 15](late-15-minute-with-nobody-away.md).
 
 ## Tests

@@ -14,7 +14,7 @@ so the 16 were simply the highest. This peer had 24 on its disk that led nowhere
 
 ## Fix
 
-In `crates/protocol/src/address_book.rs`, until a greeting is answered, the first address that the peer started with stands for the one that answered last. That is one from its invitation or from `--peer`.
+In `crates/protocol/src/membership/address_book.rs`, until a greeting is answered, the first address that the peer started with stands for the one that answered last. That is one from its invitation or from `--peer`.
 Its other addresses have their turn as before. The time that the state took is [LATE 9](late-09-other-late-seeds.md).
 
 ## Tests

@@ -17,7 +17,7 @@ Its seals did not draw them either. A fresh anchor vouched for their own tip, an
 
 ## Fix
 
-A member whose own host hails it from another lively round on the same seal asks that host for its papers (`peer/hails.rs`). It takes them by the rule for papers that a host sends unasked, which is only for a higher term.
+A member whose own host hails it from another lively round on the same seal asks that host for its papers (`peer/status_exchange.rs`). It takes them by the rule for papers that a host sends unasked, which is only for a higher term.
 So a host can do nothing that it could not before.
 
 ## Tests

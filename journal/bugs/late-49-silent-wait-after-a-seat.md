@@ -20,14 +20,14 @@ The wait itself is older: it is [the minute after a blackout](no-complete-fix.md
 
 ## Cause
 
-A peer does not wait for absent voters if the newest anchor names a round in which it has had a seat (`has_met` in `peer/waiting.rs`). The rule takes it that such peers are a quorum, and go on.
+A peer does not wait for absent voters if the newest anchor names a round in which it has had a seat (`has_met` in `peer/startup.rs`). The rule takes it that such peers are a quorum, and go on.
 But guests vote too, so the seated may be few. The guests each withhold their vote for a minute, and no anchor begins the new round.
 
 For the seated, `lack` then finds nothing lacking. `hold_first_answer` names a wait only for a peer that has joined a running round, so it named none either.
 
 ## Fix
 
-In `peer/waiting.rs`, such a peer counts the voters that have seats in both rounds, with no restart between. If they are no quorum, it names what the others wait for: `voters` or `newer_state`. When it votes has not changed.
+In `peer/startup.rs`, such a peer counts the voters that have seats in both rounds, with no restart between. If they are no quorum, it names what the others wait for: `voters` or `newer_state`. When it votes has not changed.
 
 Letting the guests that signed the anchor skip their minute too would end the wait itself. That was not tried, since it changes when voters vote.
 

@@ -20,7 +20,7 @@ Of 59 peers nine can be dialled, and many of those had just restarted and had ye
 The table is from the trace. The reasons are read from the code, and no experiment has confirmed them.
 
 - A peer that has told no epoch takes no parts (`on_chunk` in `peer/inbox.rs`).
-- The host does not begin the round again to seat its guests, since it is still waiting to vote on the old proposal (`is_engaged` in `round/decider.rs`).
+- The host does not begin the round again to seat its guests, since it is still waiting to vote on the old proposal (`is_engaged` in `commit/decider.rs`).
 - A stalled upload is expected to stall for as long again, so the round is never about to close, and the 25 s allowed for that do not run.
 
 We did not trace why that peer was made the owner, why no undialable member stood in for it, or which timeout ended the round.

@@ -15,7 +15,7 @@ the warning of a conflict needed no signature, while an `export` that had the lo
 
 ## Fix
 
-- A holder keeps a record of each checkpoint in its vote file (`checkpoints/records.rs`). One that an anchor or a lock has named,
+- A holder keeps a record of each checkpoint in its vote file (`storage/records.rs`). One that an anchor or a lock has named,
   that was on the disk when an order came, or that has no record, is deleted only once a newer saved one is proved to descend from it,
   or a rollback is proved to have undone it. So is one whose seal names a floor that the holder's log lacks. That holds for `delete_superseded`, `make_room` and `on_state_stored`. The table is in docs/history.md.
 - A seal names the era of the last order that its proposer knew, and no voter in an earlier era reports its state or signs a receipt for it. So a checkpoint that overruled voters may have saved
@@ -24,14 +24,14 @@ the warning of a conflict needed no signature, while an `export` that had the lo
   until its file is deleted. `export --seal` and `rollback --seal` take it.
 - The model showed that a backed holder could delete a checkpoint of a rival branch just as the voters turned to that. It now
   keeps every checkpoint that descends from the floor.
-- An anchor names the last 48 branches that had a floor (`anchor/trail.rs`), and a log refuses one that lacks its own floor. The
+- An anchor names the last 48 branches that had a floor (`types/anchor/trail.rs`), and a log refuses one that lacks its own floor. The
   same list proves descent to a holder that was long away. An order keeps only the past floors that its floor descends from.
 - A conflict is told only for an anchor that a quorum of one of the log's own handovers has signed. A peer or a visitor asks further
   back until it finds where the logs parted, and a peer sends the other side its proof. `export` then calls neither the newest.
 
 ## Tests
 
-`crates/lab/tests/two_histories.rs`, the model `anchor/models/keeping.rs`, `checkpoints/tests.rs`, `visit/tests.rs`,
+`crates/lab/tests/two_histories.rs`, the model `finality/models/keeping.rs`, `storage/tests.rs`, `client/tests/mod.rs`,
 `tests/hostile/forks.rs`, and with real processes `a_saved_checkpoint_that_a_recovery_gave_up…` in `crates/cli/tests/organiser/orders.rs`.
 
 ## Cost
@@ -75,7 +75,7 @@ survived (WRONG 6). The three larger anchor models passed, in 85 s together.
 The records also brought a hang. On a full disk a record came with a checkpoint's write, the vote file's write failed, and the record went when the checkpoint's
 failed too. The file then needed no writing, so it stayed marked as failing, and its peer did not vote. If that vote was needed, nothing was ever saved again
 (`lab fuzz --seeds 30000008 --add full-disks,failed-reads,hung-disks`; also 30000040 and 30000066). A failed write is now repeated each second until one succeeds:
-`a_failed_write_is_tried_again_though_its_change_has_been_taken_back` in `anchor/file.rs`.
+`a_failed_write_is_tried_again_though_its_change_has_been_taken_back` in `finality/vote_writer.rs`.
 
 ## What is left
 
@@ -86,7 +86,7 @@ who signed keep theirs, so the checkpoint is lost only if their disks are lost t
 | --- | --- |
 | that it stored with no quorum, and that is saved only in a log that old disks have forked | `a_holder_keeps_what_it_has_signed_for_though…` in the model |
 | that is saved under an order which took up the losing branch and has yet to reach this holder | `a_holder_keeps_what_it_has_signed_for_whatever…` in the model |
-| that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `checkpoints/tests.rs` |
+| that is the oldest of eight unsaved, to make room, just as others save it. It then fetches it again | `a_holder_that_is_short_of_room…` in `storage/tests.rs` |
 
 In the first two, all that the holder has seen is the same as after an ordinary cut in which nothing was saved. To keep these, it would have to keep every
 checkpoint of every cut for good. In the last, holders that filled up at different times and only declined new checkpoints would never again have one in common.

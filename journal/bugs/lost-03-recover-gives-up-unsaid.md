@@ -25,7 +25,7 @@ branch. It never read the organiser's own list of orders, nor what the peers cal
 
 ## Tests
 
-The three tests of drafts in `crates/protocol/src/visit/tests/in_time.rs`. In `crates/cli/tests/organiser/orders.rs`,
+The three tests of drafts in `crates/protocol/src/client/tests/in_time.rs`. In `crates/cli/tests/organiser/orders.rs`,
 `an_order_that_the_peers_in_reach_have_missed_is_undone_only_by_force`, and stricter checks in the tests of recovery and of the offline key.
 
 ## Cost

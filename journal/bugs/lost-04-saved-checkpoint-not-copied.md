@@ -16,7 +16,7 @@ floor. The offer was made once for each round, and a copy that stalled for 15 s 
 ## Fix
 
 - The swarm's proposer begins a round again if a holder has gone or its disk has failed, and no seal is near (`verdict::needs_upkeep`).
-- Whoever has the floor or the saved checkpoint offers it every 5 s, and a holder that lacks it asks (`checkpoints/copies.rs`). A
+- Whoever has the floor or the saved checkpoint offers it every 5 s, and a holder that lacks it asks (`storage/repair.rs`). A
   copy of it is not displaced by a newer checkpoint's, and one that stalls is paused with its chunks.
 - A round of fewer than three also offers it to up to three peers outside its roster. Without that, peers too slow to keep a seat got
   nothing while the fast ones left. With no quorum, such a peer fetches the saved checkpoint before anything else.

@@ -15,7 +15,7 @@ seal's roster, and said three if there had been no seal since.
 
 ## Fix
 
-- A holder lists its states every 2 s (`checkpoints/checks.rs`). It reads the floor, the saved checkpoint, its newest and its journal's
+- A holder lists its states every 2 s (`storage/scrub.rs`). It reads the floor, the saved checkpoint, its newest and its journal's
   base once every second for each MB of the state, and every 20 s at the most often. On Linux that read bypasses the page cache.
 - A disk that has not answered for that period and a minute more is taken to hang. Its copies stop counting, and its peer is replaced.
 - A lost checkpoint is stored again from memory if it is there, and is otherwise fetched as in LOST 4.

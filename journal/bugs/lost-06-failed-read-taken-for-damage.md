@@ -16,7 +16,7 @@ A job that failed could not say why, so the protocol gave the state up. A file w
 
 - `Work::Load` and `Work::LoadUpdate` fail only if the file cannot be read. One that is gone gives no chunks, and one that is damaged
   gives wrong ones. Only a damaged one is deleted.
-- An unreadable state does not count as held, is not deleted, and is read again after pauses that double (`checkpoints/checks.rs`). A
+- An unreadable state does not count as held, is not deleted, and is read again after pauses that double (`storage/scrub.rs`). A
   holder also fetches it anew. An unreadable update is tried again too.
 - A file whose header cannot be read is tried again every 2 s (`disk/unreadable.rs` in the node).
 - After a start the peer waits for such a file (`waits_for.kind` is `disk`), until it reads, a peer in reach has got as far [on the anchored branch](lost-26-unopened-update-beside-a-sleeper.md), or a quorum goes on without it.

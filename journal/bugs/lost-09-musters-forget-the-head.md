@@ -23,7 +23,7 @@ branch, or has the head.
 
 ## Tests
 
-The two tests of many musters in `crates/lab/tests/long_absences.rs` failed before. `crates/protocol/src/anchor/tests.rs` follows the head through 1,000 musters, and the
+The two tests of many musters in `crates/lab/tests/long_absences.rs` failed before. `crates/protocol/src/finality/tests.rs` follows the head through 1,000 musters, and the
 floor through 300.
 
 ## Cost

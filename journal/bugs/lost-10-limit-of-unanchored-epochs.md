@@ -26,7 +26,7 @@ A running peer followed its own round's seals past `epoch_limit`, and everybody 
 
 - `crates/lab/tests/unanchored.rs` trains all 65,536 updates in the simulator. A newcomer joins the stopped swarm, and it goes on when its voters return.
 - `crates/protocol/tests/hostile/marks.rs`: neither a mark nor a false tally brings a swarm near the limit.
-- `crates/protocol/src/visit/tests.rs`: a visitor exports the last epoch of a branch at the limit, and drafts a recovery from which it can go on.
+- `crates/protocol/src/client/tests/mod.rs`: a visitor exports the last epoch of a branch at the limit, and drafts a recovery from which it can go on.
 
 Real processes would need five hours to reach the limit, so no test has them do it. With the limit set to 30 for one trial, a newcomer joined
 the stopped swarm, `export --newest` gave its last epoch, and after `recover` it trained and saved again.

@@ -21,7 +21,7 @@ not moved for 30 s. A peer is not asked again before it has answered. One peer i
 
 ## Tests
 
-In `crates/protocol/src/visit/tests/in_time.rs`, in virtual time: `a_run_that_is_half_a_year_old_is_exported_recovered_and_rolled_back`,
+In `crates/protocol/src/client/tests/in_time.rs`, in virtual time: `a_run_that_is_half_a_year_old_is_exported_recovered_and_rolled_back`,
 `on_thin_links_a_long_log_is_fetched_to_its_end_and_not_from_everybody`, and the test of a folder's own log.
 
 ## Cost

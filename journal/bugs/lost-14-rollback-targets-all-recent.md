@@ -20,7 +20,7 @@ highest levels. With room for three, the oldest is at least a quarter of the run
 
 ## Tests
 
-`three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows` in `checkpoints/tests.rs` follows one holder through 200 checkpoints.
+`three_rollback_targets_stay_spread_over_the_runs_life_as_it_grows` in `storage/tests.rs` follows one holder through 200 checkpoints.
 
 ## Cost
 

@@ -40,8 +40,8 @@ In `crates/protocol/tests/hostile/blackouts.rs`, where a blackout drops every wr
 - `a_sleepers_branch_yields_to_slow_holders_that_are_far_behind_the_anchored_head` fails without the new tiers.
 - `epochs_close_and_are_backed_while_one_holders_disk_is_left_that_does_not_hang` is the control.
 
-The model in `anchor/models/lasting.rs` has the real anchors and tiers. It finds a loss if no disk is waited for, and if the tiers ignore the disks.
-`a_former_holder_keeps_its_journal_until_the_floor_has_passed_it` is in `checkpoints/tests.rs`.
+The model in `finality/models/lasting.rs` has the real anchors and tiers. It finds a loss if no disk is waited for, and if the tiers ignore the disks.
+`a_former_holder_keeps_its_journal_until_the_floor_has_passed_it` is in `storage/tests.rs`.
 
 ## Attacks
 
@@ -65,6 +65,6 @@ doubted for 60 s, and the five other peers took the voters' places as holders. B
 
 Now a doubted voter is replaced as before, but also goes on holding if fewer than three voters would hold without it (`Voters::holders`).
 `backing_goes_on_after_one_failed_sync_on_each_voter_among_peers_that_have_no_vote` (`blackouts.rs`) and
-`voters_whose_disks_have_failed_stay_beside_five_sound_holders_until_three_voters_hold` (`anchor/tests.rs`) both failed before.
+`voters_whose_disks_have_failed_stay_beside_five_sound_holders_until_three_voters_hold` (`finality/tests.rs`) both failed before.
 
 The cost is up to eight holders in place of five while that lasts. A voter with a slow disk that stays for this reason holds seals back, as any slow holder does.

@@ -10,7 +10,7 @@ The voters answered after 25 s, on the sleeper's branch. The sound holders were 
 ## Cause
 
 [The fix of LATE 15](late-15-minute-with-nobody-away.md) ended the minute early once every member of the rosters that a voter knew was back. A voter with no recent state knows only old
-rosters, which need not list the holders. A round at rest (`lack`, in `crates/protocol/src/peer/waiting.rs`) has always had the same flaw.
+rosters, which need not list the holders. A round at rest (`lack`, in `crates/protocol/src/peer/startup.rs`) has always had the same flaw.
 
 ## Fix
 

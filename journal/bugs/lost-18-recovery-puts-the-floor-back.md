@@ -34,7 +34,7 @@ No look can close the time between itself and the order's arrival. So the peers 
 
 Holders needed no new rule: an order already makes them keep every checkpoint that was sealed before it.
 
-The model is `crates/protocol/src/anchor/models/overruling.rs`. It finds a loss without the new tier, without the locks, and without the writing. `crates/protocol/tests/hostile/recoveries.rs` plays the tester's story with five peers,
+The model is `crates/protocol/src/finality/models/overruling.rs`. It finds a loss without the new tier, without the locks, and without the writing. `crates/protocol/tests/hostile/recoveries.rs` plays the tester's story with five peers,
 also with a restart, and with a late floor that nobody has. The first two fail without the rule, and without the telling.
 
 It costs one more message, two more tiers and a field in the answer to a visitor, in version 18 of the wire. `handovers.log` has one more kind of entry, so older programs [refuse a folder that has taken an order](lost-28-older-program-erases-an-order.md).
@@ -149,7 +149,7 @@ The second look could refuse answers to earlier questions. That has not been tri
 ## Tests
 
 `a_recovery_beside_a_working_quorum_keeps_what_was_saved_while_it_waited_for_its_answer` in `crates/cli/tests/organiser/orders.rs`, and the tests whose names begin with
-`a_recovery_no_longer` or `a_recovery_does_not` in `crates/protocol/src/visit/tests/in_time.rs`. The last point of the fix has no test of its own.
+`a_recovery_no_longer` or `a_recovery_does_not` in `crates/protocol/src/client/tests/in_time.rs`. The last point of the fix has no test of its own.
 
 ## Cost
 

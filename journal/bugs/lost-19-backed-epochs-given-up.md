@@ -24,7 +24,7 @@ A voter that restarts keeps no state unless it is a holder. Its log still names 
 In `crates/protocol/tests/hostile/blackouts.rs`, `restarted_voters_keep_backed_epochs_for_as_long_as_their_holders_are_cut_off` has a cut of 200 s, with and without a handover that drops the holders. It fails without the rule, and without the former voters.
 The tester's case now holds on real processes, in one run.
 `the_run_goes_on_without_backed_epochs_once_every_voter_and_holder_is_back_without_them` is the control. In the simulator, `a_swarm_without_its_backed_epochs_says_so_until_the_organiser_recovers`.
-The model in `anchor/models/lasting.rs` checks that the rule knows every branch that lacks two backed updates, and never refuses what was synced. Who counts as away is not in a model.
+The model in `finality/models/lasting.rs` checks that the rule knows every branch that lacks two backed updates, and never refuses what was synced. Who counts as away is not in a model.
 
 ## Cost
 
@@ -40,7 +40,7 @@ seeds 2000 to 2399 never needed it. One of them failed, 2061: after a recovery f
 
 A second tester lost 9 or 10 backed updates with whole disks, in three runs of eight. Sleepers woke after the voters' minute with a roster that still listed the absent holders, and a skip kept it.
 Now a voter believes no roster that lacks its present life or came with a seal from before the backed epochs, and a skip on a branch that lacks the backed epochs keeps only those who have checked in. The tester's script, `lost_19_sleepers_roster.py`, then held in eight runs of eight.
-150 simulated plays of that story did not show the bug, so each rule has a unit test in `crates/protocol/src/anchor/absent.rs`, which fails without it. A third tester found nothing: the script held five more times, and so did holders that came and went, or had damaged journals.
+150 simulated plays of that story did not show the bug, so each rule has a unit test in `crates/protocol/src/types/anchor/absent.rs`, which fails without it. A third tester found nothing: the script held five more times, and so did holders that came and went, or had damaged journals.
 
 From reading, a host that skipped before it had the newest anchor could still keep the absent. So on such a branch a voter now believes no roster that came with a skip. If that alone keeps the voters waiting, the host begins the round again
 after 3 s, with those who have checked in. Both decisions have unit tests there. No play has shown that case.

@@ -19,7 +19,7 @@ What may be deleted goes by all that is on the disk (`Checkpoints::bases_beyond`
 
 ## Tests
 
-`a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floor`, in `crates/protocol/src/checkpoints/tests.rs`, failed before. The models of retention have no journal.
+`a_restarted_peer_keeps_the_state_from_which_its_journal_leads_beyond_the_floor`, in `crates/protocol/src/storage/tests.rs`, failed before. The models of retention have no journal.
 
 ## Attacks
 

@@ -14,7 +14,7 @@ failed was taken for a wrong one, and its update was forgotten.
 
 ## Fix
 
-In `crates/protocol/src/checkpoints/resume.rs`, a step that fails is tried again from the stored state, after pauses that double. One that gives a wrong state is tried three times, since the machine may have miscalculated once.
+In `crates/protocol/src/storage/resume.rs`, a step that fails is tried again from the stored state, after pauses that double. One that gives a wrong state is tried three times, since the machine may have miscalculated once.
 
 ## Tests
 

@@ -13,7 +13,7 @@ Where two updates had one parent, `Journal::after` took the one of the higher ra
 
 ## Fix
 
-`Journal::after` (`crates/protocol/src/checkpoints/journal.rs`) gives the updates of all branches. The replay chooses among their ends as it does among stored states, and takes the way to that end.
+`Journal::after` (`crates/protocol/src/storage/journal.rs`) gives the updates of all branches. The replay chooses among their ends as it does among stored states, and takes the way to that end.
 What a holder reports as synced, and which states it keeps for that, go by its tip's branch.
 
 ## Tests

@@ -12,7 +12,7 @@ A tester of the core suspected it from reading 0c8a5b6, and a test then showed i
 
 ## Fix
 
-- While a peer reads its disk, a state or an update that is not found is treated as unreadable for the first five or six tries, with pauses that double (`checkpoints/checks.rs` and `resume.rs`).
+- While a peer reads its disk, a state or an update that is not found is treated as unreadable for the first five or six tries, with pauses that double (`storage/scrub.rs` and `resume.rs`).
 - The node calls a file gone only if its disk is there (`open_stored` in `crates/node/src/disk/file.rs`). It is not if the file's folder is missing and either is a link, or the mark is missing too.
   That also holds for files whose seals could not be read at the start.
 

@@ -14,9 +14,9 @@ So the holder took a seat, and the voters saw nobody away who might have the bac
 
 ## Fix
 
-- A peer whose branch lacks the anchored head goes on waiting if its disk may have that head, or if the branch lacks more than one backed update (`may_lead_beyond` in `checkpoints/resume.rs`).
+- A peer whose branch lacks the anchored head goes on waiting if its disk may have that head, or if the branch lacks more than one backed update (`may_lead_beyond` in `storage/resume.rs`).
   It fetches the head meanwhile if another peer has it, and then stops waiting.
-- Its anchors may be old. So while a file cannot be opened, a newly stored state replaces neither the updates that were found at the start nor the states before that file, unless it has the head of a fresh anchor (`on_state_stored` in `checkpoints/journal.rs`).
+- Its anchors may be old. So while a file cannot be opened, a newly stored state replaces neither the updates that were found at the start nor the states before that file, unless it has the head of a fresh anchor (`on_state_stored` in `storage/journal.rs`).
 
 ## Tests
 

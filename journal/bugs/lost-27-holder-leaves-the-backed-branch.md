@@ -17,10 +17,10 @@ And a running peer never looked at its disk again.
 
 ## Fix
 
-- A new state does not replace the journal of another branch, until it has the head of a fresh anchor which that branch lacks (`left_branches` in `crates/protocol/src/checkpoints/journal.rs`).
+- A new state does not replace the journal of another branch, until it has the head of a fresh anchor which that branch lacks (`left_branches` in `crates/protocol/src/storage/journal.rs`).
 - Two such branches are kept at most. They are those that agree best with the newest anchor, and of these the shortest, which the holder left first.
 - They go with the first anchor that rules them out. A holder whose mark fails, as on [a full disk](hang-30-holder-fills-its-own-disk.md), waits for none: it keeps only the best journal that it has (`keep_one_journal`), also after a start.
-- A running peer whose branch lacks more than one backed update replays its journal if that has them (`plan_resuming` in `checkpoints/resume.rs`). The newest anchor [chooses the branch](lost-24-journal-replays-a-dead-branch.md), as after a start.
+- A running peer whose branch lacks more than one backed update replays its journal if that has them (`plan_resuming` in `storage/resume.rs`). The newest anchor [chooses the branch](lost-24-journal-replays-a-dead-branch.md), as after a start.
 
 ### The first fix made a hang
 
@@ -54,7 +54,7 @@ None in formats or messages. While it has no quorum, a holder may keep two more 
 ## What is left
 
 A holder that hears no new anchor while it leaves three branches keeps the first two, though epochs may have been backed on the third. They are lost if nobody else has them then.
-The test is `a_holder_that_hears_no_anchor_keeps_the_first_two_branches…`, in `crates/protocol/src/checkpoints/tests.rs`. It shows the deletion. No run has shown the loss.
+The test is `a_holder_that_hears_no_anchor_keeps_the_first_two_branches…`, in `crates/protocol/src/storage/tests.rs`. It shows the deletion. No run has shown the loss.
 
 The holder cannot tell which branch was backed, so another choice or a higher bound would only move the gap. With no bound, a peer that has no quorum would fill its disk.
 

@@ -37,7 +37,7 @@ The other fix that was thought of, to keep the state of a lock's head, needs roo
   `a_backed_epoch_outlasts_cuts_that_keep_its_anchor_from_those_who_voted_for_it`. Each failed before its fix.
 - `voters_who_quit_do_not_hand_over_to_others_that_all_lack_the_backed_epoch`, there too, failed without the rule for handovers.
 - `no_backed_epoch_is_lost_in_a_series_of_cuts` makes eleven random cuts in a row, many just as an anchor is made. With one anchor it lost a backed epoch in 5 of 47 seeds, and with two in none of 403.
-- The model in `anchor/models/cuts.rs` has the real anchors and tiers. It finds a loss if one anchor will do, and if the tiers go by the head alone. It has no handovers.
+- The model in `finality/models/cuts.rs` has the real anchors and tiers. It finds a loss if one anchor will do, and if the tiers go by the head alone. It has no handovers.
 - The lab's checker demands that what was told as backed stays in the history while a voter that had it runs (`check/backing.rs`).
 - `test_a_loop_whose_epochs_are_quicker_than_anchors_sees_that_they_are_backed`, in `python/tests/test_branches.py`. From outside, `deciders-cut-off` holds.
 

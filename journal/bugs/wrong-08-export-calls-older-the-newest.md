@@ -21,7 +21,7 @@ peer in reach is further on. `--offline` says so only if no state or update on t
 ## Tests
 
 `behind_a_cut_a_fresh_anchor_does_not_show_that_nothing_newer_is_saved` and the test of an anchor's age in
-`crates/protocol/src/visit/tests/in_time.rs`; `a_stored_state_that_the_journal_is_ahead_of_is_not_called_the_newest` in `crates/cli/tests/organiser/export.rs`.
+`crates/protocol/src/client/tests/in_time.rs`; `a_stored_state_that_the_journal_is_ahead_of_is_not_called_the_newest` in `crates/cli/tests/organiser/export.rs`.
 
 ## Cost
 

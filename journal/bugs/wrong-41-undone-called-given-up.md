@@ -17,7 +17,7 @@ A peer notes the floor that an order overrules, as its [late floor](lost-18-reco
 
 ## Tests
 
-`what_a_rollback_has_undone_is_not_the_late_floor_of_a_recovery_that_follows_it`, in `crates/protocol/src/visit/tests/in_time.rs`, failed before.
+`what_a_rollback_has_undone_is_not_the_late_floor_of_a_recovery_that_follows_it`, in `crates/protocol/src/client/tests/in_time.rs`, failed before.
 
 ## Attacks
 

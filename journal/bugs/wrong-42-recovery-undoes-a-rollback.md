@@ -13,14 +13,14 @@ An undone state counts as below the floor. `recover` took every such state for o
 
 ## Fix
 
-A draft's stakes say if its state is from before the last rollback, and is not known to lead to the floor (`crates/protocol/src/visit/visitor/orders.rs`). `recover` then prints **THE ROLLBACK MAY BE UNDONE**, and what to do instead.
+A draft's stakes say if its state is from before the last rollback, and is not known to lead to the floor (`crates/protocol/src/client/visitor/orders.rs`). `recover` then prints **THE ROLLBACK MAY BE UNDONE**, and what to do instead.
 It calls the rollback's checkpoint given up only if the state is known not to descend from it.
 
 `--force` still signs. If the holder is gone for good, that state may be all that is left of the run.
 
 ## Tests
 
-`a_recovery_from_a_state_that_a_rollback_has_undone_says_so_and_not_that_it_lacks_the_target`, in `crates/protocol/src/visit/tests/in_time.rs`, failed before.
+`a_recovery_from_a_state_that_a_rollback_has_undone_says_so_and_not_that_it_lacks_the_target`, in `crates/protocol/src/client/tests/in_time.rs`, failed before.
 In the tester's case, run again, `recover` gave the new warning and not the false one, and refused. Forced, it brought the undone updates back, as it had said.
 
 ## Attacks

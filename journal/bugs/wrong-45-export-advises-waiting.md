@@ -12,7 +12,7 @@ A checkpoint is saved once three voters hold it. The visitor counted peers, whet
 
 ## Fix
 
-It counts the voters too (`crates/protocol/src/visit/visitor/choice.rs`), and `export` advises starting peers that may vote, or `--newest`.
+It counts the voters too (`crates/protocol/src/client/visitor/choice.rs`), and `export` advises starting peers that may vote, or `--newest`.
 
 ## Tests
 

@@ -51,7 +51,7 @@ impl Observer for Teller {
 
     fn adopt(&mut self, seal: &Seal, state: &[Chunk], _: Assurance) {
         let contributions = seal.update.iter().flat_map(|update| update.contributions());
-        let contacts = seal.roster.0.iter().map(|member| member.card.contact);
+        let contacts = seal.roster.0.iter().map(|member| member.info.contact);
         let adopted = Adopted {
             epoch: seal.epoch.0,
             seal: seal.hash(),

@@ -48,7 +48,7 @@ fn a_running_swarm_gives_a_saved_checkpoint_to_a_visitor_that_takes_no_seat() {
     let members: BTreeSet<_> =
         HELPERS.iter().chain(&["trainer"]).map(|name| identity(&run.path(name)).unwrap()).collect();
     let seated =
-        trainer.seals().into_iter().flat_map(|seal| seal.roster.0.to_vec()).map(|member| member.card.contact.id.key);
+        trainer.seals().into_iter().flat_map(|seal| seal.roster.0.to_vec()).map(|member| member.info.contact.id.key);
     assert_eq!(BTreeSet::from_iter(seated), members);
 }
 

@@ -103,8 +103,8 @@ impl Ledger {
         if self.advance(seal.rank(), &seal.lineage, update) {
             // A roster is drawn up before its seal, so the first after a checkpoint may not list the holders yet.
             for (saved, holders) in self.checkpoints.iter_mut().filter(|(it, _)| it.rank.closed + 1 < seal.closed) {
-                let holding = seal.roster.0.iter().filter(|member| member.card.checkpoints.contains(saved));
-                *holders = holding.map(|member| member.card.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
+                let holding = seal.roster.0.iter().filter(|member| member.info.checkpoints.contains(saved));
+                *holders = holding.map(|member| member.info.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
             }
         }
     }

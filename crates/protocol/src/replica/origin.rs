@@ -1,4 +1,4 @@
-//! Where a replica's state comes from, and whether it may take one that it has downloaded. `anchor/witnesses.rs` has the rule.
+//! Where a replica's state comes from, and whether it may take one that it has downloaded. `runtime/witnesses.rs` has the rule.
 
 use std::collections::VecDeque;
 use std::time::Duration;
