@@ -364,6 +364,14 @@ In seed 190009736 the mark was on the other peer's card, but a first answer did 
 Now a card always has the mark, with a flag for a branch that has lost, and a peer hears every card as it enters a round. An anchor names a round, and its id fixes the roster, so no timing is left in that.
 The flag is the mark's top bit, so stored cards keep their bytes, and an older build ignores such a mark as too high.
 
+| the wiped peer starts together with the one that has its mark | seeds with a lower epoch, before | after |
+| --- | --- | --- |
+| beside a running swarm | 1 of 150 (seed 22) | 0 of 60 |
+| the same, and neither can be dialled | 1 of 150 (seed 59) | 0 of 60 |
+| after a blackout, and neither can be dialled | 149 of 150 | 0 of 60 |
+
+The checker excused the last kind, since the answer comes within 5 s of the start. With these three fixes none of 200000000..200000500 failed.
+
 Considered and not built: sending a higher mark on at once only narrows the race, and a wait before each first answer costs every start some seconds.
 
 What is left: the mark of a guest, or of a running peer whose cut has only just healed, is on no card. It still takes a few heartbeats, as [WRONG 6](bugs/wrong-06-answers-before-catching-up.md#what-is-left) says.
