@@ -38,22 +38,28 @@ impl Clip {
 impl Model {
     /// The sum of the squares of the gradients in chunk `index` of a gradient or an update. Averaged buffers do not count.
     pub fn squared_norm(&self, index: u32, chunk: &Chunk) -> f64 {
-        let (rows, rest) = chunk.values()[..self.trained_len(index).min(chunk.len())].as_chunks::<LANES>();
-        let mut totals = [0.0; LANES];
-        let mut add = |row: &[f32]| {
-            totals.iter_mut().zip(row).for_each(|(total, &value)| *total += f64::from(value) * f64::from(value));
-        };
-        rows.iter().for_each(|row| add(row));
-        add(rest);
-        totals.into_iter().sum()
+        squared_length(&chunk.values()[..self.trained_len(index).min(chunk.len())])
     }
 
-    /// A whole update, clipped to `max_norm` if there is one.
+    /// A whole update, clipped to `max_norm` if there is one. A step from the owners stays as it is: they have clipped.
     pub fn clipped(&self, update: Vec<Chunk>, max_norm: Option<f64>) -> Vec<Chunk> {
+        let max_norm = max_norm.filter(|_| !self.steps_at_owners());
         let squared_norms = (0..).zip(&update).map(|(index, chunk)| self.squared_norm(index, chunk));
         let clip = max_norm.map_or(Clip::NONE, |max_norm| Clip::to_norm(max_norm, squared_norms));
         (0..).zip(update).map(|(index, chunk)| clip.apply(self, index, chunk)).collect()
     }
+}
+
+/// The sum of the squares.
+pub(crate) fn squared_length(values: &[f32]) -> f64 {
+    let (rows, rest) = values.as_chunks::<LANES>();
+    let mut totals = [0.0; LANES];
+    let mut add = |row: &[f32]| {
+        totals.iter_mut().zip(row).for_each(|(total, &value)| *total += f64::from(value) * f64::from(value));
+    };
+    rows.iter().for_each(|row| add(row));
+    add(rest);
+    totals.into_iter().sum()
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 //!
 //! All arithmetic here is IEEE addition, subtraction, multiplication, division and square root, in a fixed order.
 //! Those are correctly rounded everywhere. `powf`, `cos` and their kin are not, and Rust never fuses a multiply and
-//! an add unless it is asked to.
+//! an add unless it is asked to. The one exception is [`Model::step_shard`], which only one peer works out.
 
 mod band;
 pub mod buffers;
@@ -15,6 +15,7 @@ mod hash;
 mod lookahead;
 mod model;
 mod optimizer;
+mod owner;
 mod place;
 mod plane;
 mod rows;
@@ -33,6 +34,7 @@ pub use dtype::Dtype;
 pub use hash::Hash;
 pub use model::{Fixed, Model, ModelError, StepsBefore, Tensor};
 pub use optimizer::{Lookahead, Moments, Optimizer, ParameterGroup};
+pub use owner::{Feedback, Muon, OwnersAdam, Role, Shard, ShardState, StepOrder};
 pub use place::{Kind, Place};
 pub use schedule::{Decay, Schedule};
 pub use state::StepError;

@@ -43,6 +43,11 @@ impl Tensor {
     pub fn parameters(&self) -> u64 {
         values_in(&self.shape)
     }
+
+    /// Its first dimension, and the product of the others.
+    pub(crate) fn as_matrix(&self) -> (u64, u64) {
+        self.shape.split_first().map_or((1, 1), |(&rows, rest)| (rows, values_in(rest)))
+    }
 }
 
 /// A frozen parameter, or a buffer that is not averaged. It is in every state, with the values that it began with, and in no gradient.
@@ -122,6 +127,8 @@ pub enum ModelError {
     Schedule,
     #[error("the averaged buffers are not laid out after the parameters, each behind its flag")]
     Buffers,
+    #[error("some parameter groups are stepped at the owners, and others at every peer")]
+    Mixed,
 }
 
 impl Model {
@@ -207,6 +214,10 @@ impl Model {
         }
         if let Some(index) = self.groups().iter().position(|group| !group.is_valid(self.schedule().peak_rate)) {
             return Err(ModelError::Group(index));
+        }
+        let is_at_replicas = |it: &ParameterGroup| it.optimizer.takes_gradients() && it.optimizer.feedback().is_none();
+        if self.steps_at_owners() && self.groups().iter().any(is_at_replicas) {
+            return Err(ModelError::Mixed);
         }
         self.schedule().is_valid().then_some(()).ok_or(ModelError::Schedule)
     }

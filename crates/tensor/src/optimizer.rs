@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Dtype;
+use crate::{Dtype, Feedback, Muon, OwnersAdam};
 
-/// A rule that turns an update (the mean gradient) into new parameters.
+/// A rule that turns the mean gradient into new parameters.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Optimizer {
     /// As `torch.optim.SGD`: weight decay is added to the gradient.
@@ -22,6 +22,10 @@ pub enum Optimizer {
     Flag,
     /// Not trained: a buffer of this type, which becomes the mean of what the epoch's batches made of it.
     Average(Dtype),
+    /// Muon, [at the owners](crate::Model::steps_at_owners).
+    Muon(Muon),
+    /// Adam, at the owners.
+    OwnersAdam(OwnersAdam),
 }
 
 /// With no `steps` and no caution this is AdamW.
@@ -61,18 +65,26 @@ impl Optimizer {
         !matches!(self, Self::Flag | Self::Average(_))
     }
 
-    /// The settings of its moving averages, if it has Adam's.
+    /// How its steps are sent, if it runs at the owners.
+    pub fn feedback(&self) -> Option<Feedback> {
+        match *self {
+            Self::Muon(Muon { feedback, .. }) | Self::OwnersAdam(OwnersAdam { feedback, .. }) => Some(feedback),
+            _ => None,
+        }
+    }
+
+    /// The settings of its moving averages, if it has Adam's in its slots.
     pub fn moments(&self) -> Option<Moments> {
         match *self {
-            Self::Sgd { .. } | Self::Flag | Self::Average(_) => None,
+            Self::Sgd { .. } | Self::Flag | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => None,
             Self::AdamW(moments) | Self::Lamb(moments) | Self::Lookahead(Lookahead { moments, .. }) => Some(moments),
         }
     }
 
-    /// The values that it keeps for each parameter, under PyTorch's names for them.
+    /// The values that a state keeps for each parameter, under PyTorch's names for them.
     pub fn slots(&self) -> &'static [&'static str] {
         match *self {
-            Self::Sgd { momentum: 0.0 } | Self::Flag | Self::Average(_) => &[],
+            Self::Sgd { momentum: 0.0 } | Self::Flag | Self::Average(_) | Self::Muon(_) | Self::OwnersAdam(_) => &[],
             Self::Sgd { .. } => &["momentum_buffer"],
             Self::AdamW(_) | Self::Lamb(_) => &["exp_avg", "exp_avg_sq"],
             // Not PyTorch's name, since PyTorch would take the root of a negative value.
@@ -104,6 +116,8 @@ impl ParameterGroup {
         let are_moments = |Moments { beta1, beta2, epsilon }| {
             is_share(beta1) && is_share(beta2) && is_amount(epsilon) && epsilon as f32 > 0.0
         };
+        let is_sent =
+            |feedback: Feedback| feedback.is_valid() && peak_rate * self.rate_scale * self.weight_decay <= 1.0;
         is_amount(self.weight_decay)
             && is_amount(self.rate_scale)
             && match self.optimizer {
@@ -115,6 +129,8 @@ impl ParameterGroup {
                     let most_decay = (1.0 + steps) * peak_rate * self.rate_scale * self.weight_decay;
                     are_moments(moments) && is_amount(steps) && most_decay <= 0.5
                 }
+                Optimizer::Muon(muon) => muon.is_valid() && is_sent(muon.feedback),
+                Optimizer::OwnersAdam(adam) => are_moments(adam.moments) && is_sent(adam.feedback),
             }
     }
 }

@@ -17,7 +17,7 @@ const FAINTEST_SQUARES: f64 = 1e-50;
 const LARGEST_MEAN_SQUARE: f64 = 100.0;
 
 impl Model {
-    /// The state after step `number`, given the state before it and the mean gradient. `number` counts closed
+    /// The state after step `number`, given the state before it and the update. `number` counts closed
     /// epochs from 1. The values do not depend on where the model is cut into chunks.
     pub fn step(&self, state: &[Chunk], update: &[Chunk], number: u64) -> Result<Vec<Chunk>, StepError> {
         if !self.fits_state(state) {
@@ -89,6 +89,9 @@ impl Model {
                 Optimizer::Lookahead(settings) => {
                     walk.ahead(&Ahead::new(settings, group.weight_decay, count, rate_before, rate), len);
                 }
+                Optimizer::Muon(_) | Optimizer::OwnersAdam(_) => {
+                    walk.subtract((rate * group.weight_decay) as f32, self.largest_move(tensor, number), len);
+                }
                 Optimizer::Flag => flag = walk.flag(),
                 Optimizer::Average(dtype) => walk.average(flag, dtype, len),
             }
@@ -129,6 +132,16 @@ impl Walk<'_> {
             let len = next_block(&mut left, self.planes.iter().map(Editor::ahead));
             let [weights, means, squares] = self.planes.each_mut().map(|plane| plane.edit(len));
             rule.apply(weights, means, squares, self.update.take(len));
+        }
+    }
+
+    /// Applies a step that an owner has worked out. Reordering the expression changes such a run's every hash.
+    fn subtract(&mut self, decay: f32, largest_move: f32, mut left: u64) {
+        while left > 0 {
+            let len = next_block(&mut left, [self.planes[0].ahead()]);
+            for (weight, step) in self.planes[0].edit(len).iter_mut().zip(self.update.take(len)) {
+                *weight -= step.clamp(-largest_move, largest_move) + decay * *weight;
+            }
         }
     }
 

@@ -47,6 +47,8 @@ impl Step {
         if self.update.len() != model.gradient_chunks() as usize {
             return Err(StepError::UpdateLayout.into());
         }
+        // Owners that run the optimizer have clipped already.
+        let clip_norm = clip_norm.filter(|_| !model.steps_at_owners());
         let clip = clip_norm.map_or(Ok(Clip::NONE), |max_norm| self.clip(model, max_norm, counters))?;
         let whole = |band: Band| {
             let pages: Vec<_> = band.state().map(|index| self.state[index as usize].take()).collect();

@@ -83,7 +83,8 @@ impl Coded {
         Self::packed(format, value_count, bytes)
     }
 
-    pub(super) fn encode(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
+    /// Encodes one chunk. See [`Codec::encode`](crate::Codec::encode).
+    pub fn encode(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
         if format == Format::F32 {
             return chunk.clone().into();
         }

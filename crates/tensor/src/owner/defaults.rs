@@ -1,0 +1,112 @@
+//! The owners' optimizer as it is by default: which tensors get which rule, and every number of the recipe.
+
+use crate::{Feedback, Model, Moments, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
+
+/// The rate of embeddings, heads and vectors over that of matrices. It suits weights that begin at about 0.02.
+const ADAM_RATE_SCALE: f64 = 0.1;
+const MATRIX_WEIGHT_DECAY: f64 = 0.05;
+
+/// A matrix with a shorter side than this has too few directions to even out.
+const LEAST_SIDE: u64 = 16;
+/// A matrix with this many times more rows than columns has a row for each token, whatever its name.
+const TABLE_ASPECT: u64 = 12;
+/// How the usual libraries name the modules of embeddings and heads, beside those with "embed" in their names.
+const TABLE_MODULES: [&str; 8] = ["wte", "wpe", "shared", "head", "lm_head", "classifier", "score", "emb"];
+
+impl Feedback {
+    /// The default for a lookahead. With the coarsest code, an honest step is about a third of this limit.
+    pub const fn looking_ahead(lookahead: f64) -> Self {
+        Self { lookahead, keep: 0.99, limit: 6.0 + 2.0 * lookahead }
+    }
+
+    /// One step makes up for late gradients, and two for the lag of a coarse code.
+    pub const DEFAULT: Self = Self::looking_ahead(3.0);
+}
+
+impl Muon {
+    /// The schedule's peak rate.
+    pub const DEFAULT_RATE: f64 = 0.02;
+
+    /// The default.
+    pub const DEFAULT: Self = Self {
+        momentum: 0.9,
+        nesterov: 0.9,
+        beta2: 0.95,
+        iterations: 5,
+        transposed: false,
+        feedback: Feedback::DEFAULT,
+    };
+}
+
+impl OwnersAdam {
+    /// The default.
+    pub const DEFAULT: Self = Self {
+        moments: Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-10 },
+        cautious: true,
+        feedback: Feedback::DEFAULT,
+    };
+}
+
+/// What a trained tensor is to the owners' optimizer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// A hidden layer's weights, with a row for each output. A convolution's kernel is one too.
+    Matrix,
+    /// The same, with a column for each output.
+    TransposedMatrix,
+    /// An embedding or a head: a row for each token, place or class.
+    Table,
+    /// Anything else: biases, gains and very thin matrices.
+    Vector,
+}
+
+impl Role {
+    /// All of them, in the order of their groups in [`Model::for_owners`].
+    pub const ALL: [Self; 4] = [Self::Matrix, Self::TransposedMatrix, Self::Table, Self::Vector];
+
+    /// The role of each of a model's trained tensors, by its name and shape.
+    pub fn of_each(tensors: &[Tensor]) -> Vec<Self> {
+        // GPT-2's `Conv1D` and its imitations' `Linear` have the same names. The fused attention matrix tells them apart.
+        let has_conv1d = tensors.iter().any(|it| module(it) == "c_attn" && matches!(it.shape[..], [a, b] if a < b));
+        let role = |tensor: &Tensor| {
+            let ((rows, width), module) = (tensor.as_matrix(), module(tensor));
+            let is_named = module.contains("embed") || module.ends_with("_emb") || TABLE_MODULES.contains(&module);
+            let is_last_layer = ["fc.weight", "output.weight"].contains(&&*tensor.name);
+            match tensor.shape.len() {
+                _ if rows.min(width) < LEAST_SIDE => Self::Vector,
+                2 if is_named || is_last_layer || rows / width >= TABLE_ASPECT => Self::Table,
+                2 if has_conv1d && ["c_attn", "q_attn", "c_proj", "c_fc"].contains(&module) => Self::TransposedMatrix,
+                _ => Self::Matrix,
+            }
+        };
+        tensors.iter().map(role).collect()
+    }
+
+    /// How tensors of this role are trained by default.
+    pub fn group(self) -> ParameterGroup {
+        let muon = Optimizer::Muon(Muon { transposed: self == Self::TransposedMatrix, ..Muon::DEFAULT });
+        let adam = Optimizer::OwnersAdam(OwnersAdam::DEFAULT);
+        match self {
+            Self::Matrix | Self::TransposedMatrix => {
+                ParameterGroup { weight_decay: MATRIX_WEIGHT_DECAY, ..ParameterGroup::new(muon) }
+            }
+            Self::Table | Self::Vector => ParameterGroup { rate_scale: ADAM_RATE_SCALE, ..ParameterGroup::new(adam) },
+        }
+    }
+}
+
+/// The last part of a tensor's name, but for "weight".
+fn module(tensor: &Tensor) -> &str {
+    tensor.name.rsplit('.').find(|part| *part != "weight").unwrap_or_default()
+}
+
+impl Model {
+    /// A model of these named and shaped tensors that steps at its owners, with the default group for each [`Role`].
+    pub fn for_owners(tensors: impl IntoIterator<Item = (String, Vec<u64>)>, schedule: Schedule) -> Self {
+        let mut tensors: Vec<Tensor> =
+            tensors.into_iter().map(|(name, shape)| Tensor { name, shape, group: 0 }).collect();
+        let roles = Role::of_each(&tensors);
+        tensors.iter_mut().zip(roles).for_each(|(tensor, role)| tensor.group = role as usize);
+        Self::in_shard_order(tensors, Role::ALL.map(Role::group).into(), schedule)
+    }
+}

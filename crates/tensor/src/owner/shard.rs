@@ -1,0 +1,173 @@
+//! Shards: runs of a gradient's chunks that one owner can optimize alone.
+//!
+//! Muon ties a matrix together, so a shard ends where a matrix and a chunk end together.
+//! [`Model::in_shard_order`] makes that so for the matrices of usual models. Where sizes are odd and a shard grows
+//! long, it ends at the chunk's end that is nearest to a matrix's. The few rows that this cuts off are then stepped as
+//! a matrix of their own.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use super::direction::Averages;
+use super::newton_schulz;
+use crate::{Feedback, Model, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
+
+/// A shard of this many chunks may end inside a matrix, which then parts with at most a sixteenth of that.
+const LONG_SHARD_CHUNKS: u64 = 8;
+/// Tensors that can be cut anywhere are cut into shards of about this share of the model.
+const SHARDS_IN_A_MODEL: u64 = 400;
+/// Chunks are whole blocks of the codes.
+const CHUNK_LEN_UNIT: usize = 256;
+/// Measured by `examples/shard_costs.rs`.
+const NANOSECONDS_PER_VALUE: u64 = 8;
+/// Measured there too.
+const FLOPS_PER_NANOSECOND: u64 = 120;
+
+/// One shard of a model that [steps at its owners](Model::steps_at_owners).
+#[derive(Clone, Debug, PartialEq)]
+pub struct Shard {
+    chunks: Range<u32>,
+    /// In order, from its first value on. Averaged buffers come after the last.
+    pub(super) pieces: Vec<Piece>,
+}
+
+/// What a shard has of one trained tensor.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Piece {
+    /// Its place among the shard's values.
+    pub span: Range<usize>,
+    /// See [`ParameterGroup::step_unit`].
+    pub unit: f64,
+    pub rule: Rule,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Rule {
+    Adam(OwnersAdam),
+    Muon(Muon, Rows),
+}
+
+/// The rows of a matrix that a piece has values in.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Rows {
+    pub count: usize,
+    pub width: usize,
+    /// How many values of the first are in the shard before.
+    pub skip: usize,
+}
+
+impl Shard {
+    /// The indices of its chunks in a gradient or an update.
+    pub fn chunks(&self) -> Range<u32> {
+        self.chunks.clone()
+    }
+
+    /// About how many nanoseconds [its step](Model::step_shard) takes on one fast core. It is at least 1.
+    pub fn cost(&self) -> u64 {
+        let flops = |piece: &Piece| match piece.rule {
+            Rule::Adam(_) => 0,
+            Rule::Muon(muon, rows) => newton_schulz::flops(rows.count, rows.width, muon.iterations),
+        };
+        let flops = self.pieces.iter().map(flops).fold(0, u64::saturating_add);
+        1 + self.trained_len() as u64 * NANOSECONDS_PER_VALUE + flops / FLOPS_PER_NANOSECOND
+    }
+
+    /// The size of its [state](crate::ShardState).
+    pub fn state_bytes(&self) -> u64 {
+        let averages: usize = self.pieces.iter().flat_map(Averages::lens_for).sum();
+        ((self.trained_len() + averages) * size_of::<f32>()) as u64
+    }
+
+    pub(super) fn trained_len(&self) -> usize {
+        self.pieces.last().map_or(0, |piece| piece.span.end)
+    }
+}
+
+impl Piece {
+    pub fn feedback(&self) -> Feedback {
+        match self.rule {
+            Rule::Adam(adam) => adam.feedback,
+            Rule::Muon(muon, _) => muon.feedback,
+        }
+    }
+}
+
+impl Model {
+    /// As [`new`](Self::new), but with the order of trained tensors and the length of chunks that give small shards.
+    pub fn in_shard_order(mut tensors: Vec<Tensor>, groups: Vec<ParameterGroup>, schedule: Schedule) -> Self {
+        let usual = Self::new(tensors.clone(), groups.clone(), schedule);
+        let is_matrix =
+            |tensor: &Tensor| groups.get(tensor.group).is_some_and(|it| matches!(it.optimizer, Optimizer::Muon(_)));
+        let sizes: Vec<u64> = tensors.iter().filter(|tensor| is_matrix(tensor)).map(Tensor::parameters).collect();
+        let is_odd = |size: u64, chunk_len: usize| !size.is_multiple_of(chunk_len as u64);
+        // A few small matrices of odd sizes are no reason for shorter chunks.
+        let odd_percent = |chunk_len| {
+            let odd: f64 = sizes.iter().filter(|&&size| is_odd(size, chunk_len)).map(|&size| size as f64).sum();
+            (100.0 * odd / usual.parameters() as f64) as u8
+        };
+        let lens = (usual.chunk_len() / 4..=usual.chunk_len()).step_by(CHUNK_LEN_UNIT);
+        let chunk_len = lens.min_by_key(|&len| (odd_percent(len), Reverse(len))).unwrap_or(usual.chunk_len());
+        // Vectors come last, so that an embedding's rows begin where the codes' blocks do.
+        tensors[..usual.trained().len()].sort_by_key(|tensor| match is_matrix(tensor) {
+            true => u8::from(is_odd(tensor.parameters(), chunk_len)),
+            false => 2 + u8::from(tensor.shape.len() < 2),
+        });
+        Self::new(tensors, groups, schedule).with_chunk_len(chunk_len)
+    }
+
+    /// Its shards, in order. Each chunk of a gradient is in one.
+    pub fn shards(&self) -> Vec<Shard> {
+        let (chunk_len, cuts) = (self.chunk_len() as u64, self.shard_cuts());
+        let mut shards: Vec<Shard> =
+            cuts.windows(2).map(|cut| Shard { chunks: cut[0] as u32..cut[1] as u32, pieces: Vec::new() }).collect();
+        for (tensor, values) in self.trained_spans() {
+            let first = cuts.partition_point(|cut| cut * chunk_len <= values.start) - 1;
+            for at in (first..shards.len()).take_while(|&at| cuts[at] * chunk_len < values.end) {
+                let base = cuts[at] * chunk_len;
+                let (start, end) = (values.start.max(base), values.end.min(cuts[at + 1] * chunk_len));
+                let group = self.groups()[tensor.group];
+                let rule = match group.optimizer {
+                    Optimizer::OwnersAdam(adam) => Rule::Adam(adam),
+                    Optimizer::Muon(muon) => {
+                        let width = tensor.as_matrix().1;
+                        let skip = (start - values.start) % width;
+                        let count = (skip + end - start).div_ceil(width) as usize;
+                        Rule::Muon(muon, Rows { count, width: width as usize, skip: skip as usize })
+                    }
+                    _ => continue,
+                };
+                let span = (start - base) as usize..(end - base) as usize;
+                shards[at].pieces.push(Piece { span, unit: group.step_unit(tensor), rule });
+            }
+        }
+        shards
+    }
+
+    /// The chunk at which each shard begins, and then the number of chunks.
+    fn shard_cuts(&self) -> Vec<u64> {
+        let (chunk_len, chunks) = (self.chunk_len() as u64, u64::from(self.gradient_chunks()));
+        let mut cuts = vec![0];
+        for (tensor, values) in self.trained_spans() {
+            if matches!(self.groups()[tensor.group].optimizer, Optimizer::Muon(_)) {
+                let nearest = (values.end + chunk_len / 2) / chunk_len;
+                if values.end.is_multiple_of(chunk_len) || nearest >= cuts[cuts.len() - 1] + LONG_SHARD_CHUNKS {
+                    cuts.push(nearest);
+                }
+            } else {
+                let inside = values.start.div_ceil(chunk_len)..=values.end / chunk_len;
+                cuts.extend(inside.step_by(chunks.div_ceil(SHARDS_IN_A_MODEL) as usize));
+            }
+        }
+        cuts.extend(self.trained_values().div_ceil(chunk_len)..=chunks);
+        cuts.dedup();
+        cuts
+    }
+
+    /// Each trained tensor that has values, with their place in a gradient.
+    pub(super) fn trained_spans(&self) -> impl Iterator<Item = (&Tensor, Range<u64>)> {
+        self.trained().iter().filter(|tensor| tensor.parameters() > 0).scan(0, |end, tensor| {
+            *end += tensor.parameters();
+            Some((tensor, *end - tensor.parameters()..*end))
+        })
+    }
+}

@@ -1,0 +1,344 @@
+//! The step at the owners: against a reference, through every code, within its limit, and on the shapes of real models.
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use swarmstep_tensor::{
+    Chunk, Clip, Codec, Coded, Decay, Dtype, Feedback, Format, Model, ModelError, Moments, Muon, Optimizer, OwnersAdam,
+    ParameterGroup, Role, Schedule, Shard, ShardState, Stage, StepError, StepOrder, Tensor, buffers,
+};
+
+const SCHEDULE: Schedule = Schedule { peak_rate: 0.05, warmup_steps: 3, decay: Decay::None };
+const ORDER: StepOrder = StepOrder { number: 1, clip: Clip::NONE, format: Format::F32, seed: 7, threads: 1 };
+
+/// All owners and one replica.
+struct Run {
+    model: Model,
+    weights: Vec<Chunk>,
+    states: Vec<Option<ShardState>>,
+    order: StepOrder,
+}
+
+impl Run {
+    fn new(model: &Model, format: Format) -> Self {
+        model.validate().unwrap();
+        let weights = model.cut(&vec![0.0; model.parameters() as usize]);
+        let (states, order) = (vec![None; model.shards().len()], StepOrder { format, ..ORDER });
+        Self { model: model.clone(), weights, states, order }
+    }
+
+    /// Also checks that deciders would accept the step.
+    fn step(&mut self, gradient: &[f32]) -> Vec<Coded> {
+        let (mut mean, mut step) = (self.model.cut(gradient).into_iter(), Vec::new());
+        for (shard, state) in self.model.shards().iter().zip(&mut self.states) {
+            let mean = mean.by_ref().take(shard.chunks().len()).collect();
+            let (chunks, next) = self.model.step_shard(shard, state.as_ref(), mean, &self.order).unwrap();
+            step.extend(chunks);
+            *state = Some(next);
+        }
+        let limits = self.model.step_peak_limits(self.order.number, self.order.format);
+        assert!(step.iter().zip(limits).all(|(chunk, limit)| chunk.peak() <= limit));
+        let update: Vec<Chunk> = step.iter().map(Coded::decode).collect();
+        self.weights = self.model.step(&self.weights, &update, self.order.number).unwrap();
+        self.order.number += 1;
+        step
+    }
+
+    fn weights(&self) -> Vec<f32> {
+        self.weights.iter().flat_map(Chunk::values).copied().collect()
+    }
+}
+
+fn named(tensors: &[(&str, &[u64])]) -> Vec<(String, Vec<u64>)> {
+    tensors.iter().map(|(name, shape)| (name.to_string(), shape.to_vec())).collect()
+}
+
+fn small() -> Model {
+    let tensors = named(&[("wte.weight", &[40, 32]), ("up", &[64, 32]), ("down", &[32, 64]), ("bias", &[64])]);
+    Model::for_owners(tensors, SCHEDULE).with_chunk_len(1024)
+}
+
+fn noise(len: u64, seed: u64) -> Vec<f32> {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    (0..len).map(|_| rng.random_range(-1.0..1.0)).collect()
+}
+
+fn rms(values: impl IntoIterator<Item = f32>) -> f32 {
+    let squares: Vec<f64> = values.into_iter().map(|value| f64::from(value).powi(2)).collect();
+    (squares.iter().sum::<f64>() / squares.len() as f64).sqrt() as f32
+}
+
+fn update_formats() -> std::collections::HashSet<Format> {
+    Codec::all().map(|codec| codec.format(Stage::Update)).collect()
+}
+
+/// The model of reference/owners.py.
+fn reference_model() -> Model {
+    let feedback = Feedback { lookahead: 3.0, keep: 0.99, limit: 12.0 };
+    let muon = |transposed| {
+        let muon = Muon { momentum: 0.9, nesterov: 0.7, beta2: 0.95, iterations: 5, transposed, feedback };
+        ParameterGroup { optimizer: Optimizer::Muon(muon), weight_decay: 0.1, rate_scale: 1.0 }
+    };
+    let adam = OwnersAdam { moments: Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-3 }, cautious: true, feedback };
+    let adam = ParameterGroup { optimizer: Optimizer::OwnersAdam(adam), weight_decay: 0.0, rate_scale: 0.5 };
+    let shapes: [(&[u64], usize); 6] =
+        [(&[4, 7], 0), (&[9, 4], 0), (&[5, 2, 3], 0), (&[3, 8], 1), (&[6, 4], 2), (&[5], 2)];
+    let tensors = shapes.iter().enumerate().map(|(at, (shape, group))| Tensor::new(at.to_string(), shape, *group));
+    Model::new(tensors.collect(), vec![muon(false), muon(true), adam], SCHEDULE)
+}
+
+fn reference_values(seed: u64) -> Vec<f32> {
+    let value = |at: u64| (((at * at * 31 + at * seed * 17 + seed * seed * 7) % 257) as f32 - 128.5) / 128.0;
+    (0..reference_model().parameters()).map(value).collect()
+}
+
+#[test]
+fn it_matches_pytorch_wherever_whole_matrices_are_cut_into_shards() {
+    let theirs: Vec<f32> = serde_json::from_str(include_str!("reference/owners.json")).unwrap();
+    for (chunk_len, shards) in [(2, 19), (16, 4), (1000, 1)] {
+        let mut run = Run::new(&reference_model().with_chunk_len(chunk_len), Format::F32);
+        run.weights = run.model.cut(&reference_values(0));
+        (1..=12).for_each(|number| _ = run.step(&reference_values(number)));
+        assert_eq!((run.states.len(), run.weights().len()), (shards, theirs.len()));
+        for (index, (ours, theirs)) in run.weights().iter().zip(&theirs).enumerate() {
+            assert!((ours - theirs).abs() < 2e-5, "parameter {index} is {ours}, and should be {theirs}");
+        }
+    }
+}
+
+#[test]
+fn a_replica_gets_the_same_bits_on_every_machine_and_the_stored_settings_keep_theirs() {
+    let model = reference_model().with_chunk_len(16);
+    let next = model.step(&model.cut(&reference_values(0)), &model.cut(&reference_values(1)), 2).unwrap();
+    assert_eq!(Chunk::root(&next).prefix(), 502_295_332_953_573_552);
+    assert_eq!(swarmstep_tensor::Hash::of_value("model", &model).prefix(), 2_275_314_066_713_817_217);
+}
+
+#[test]
+fn what_a_code_leaves_out_is_sent_later() {
+    let model = small();
+    let after = |format| {
+        let (mut run, steady) = (Run::new(&model, format), noise(model.parameters(), 0));
+        for seed in 1..=100 {
+            run.step(&Vec::from_iter(noise(model.parameters(), seed).iter().zip(&steady).map(|(a, b)| a / 4.0 + b)));
+        }
+        run.weights()
+    };
+    let exact = after(Format::F32);
+    for format in update_formats() {
+        let error = rms(after(format).iter().zip(&exact).map(|(a, b)| a - b)) / rms(exact.clone());
+        assert!(error < 0.06, "{format:?} is off by {error}");
+    }
+}
+
+#[test]
+fn the_limit_does_not_bind_on_gradients_that_are_all_noise() {
+    let model = small();
+    for format in update_formats() {
+        let mut run = Run::new(&model, format);
+        for number in 1..=30 {
+            let step = run.step(&noise(model.parameters(), number));
+            for (chunk, limit) in step.iter().zip(model.step_peak_limits(number, format)) {
+                let share = chunk.peak() / limit;
+                assert!((0.02..0.8).contains(&share), "{format:?} has {share} of its limit in step {number}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_owner_keeps_within_a_tight_limit_and_a_rate_of_zero() {
+    let mut groups = small().groups().to_vec();
+    groups[0].optimizer =
+        Optimizer::Muon(Muon { feedback: Feedback { limit: 1.0, ..Feedback::DEFAULT }, ..Muon::DEFAULT });
+    let schedule = Schedule { decay: Decay::Linear { steps: 2, final_share: 0.0 }, ..SCHEDULE };
+    let model = Model::new(small().tensors().to_vec(), groups, schedule).with_chunk_len(1024);
+    for format in update_formats() {
+        let mut run = Run::new(&model, format);
+        let peaks = Vec::from_iter((1..=5).map(|seed| run.step(&noise(model.parameters(), seed))[0].peak()));
+        assert!(peaks[0] > 0.9 * model.step_peak_limits(1, format)[0] && peaks[4] == 0.0, "{format:?}: {peaks:?}");
+    }
+}
+
+#[test]
+fn a_faulty_owner_moves_no_weight_beyond_the_limit() {
+    let model = reference_model();
+    let all = |value| model.cut(&vec![value; model.parameters() as usize]);
+    assert!(all(2.0)[0].peak() > model.step_peak_limits(3, Format::F32)[0]);
+    let next = model.step(&all(0.0), &all(-1e30), 3).unwrap();
+    // Four times the limit of 12, times the rate, over the root of the inputs or times the group's scale.
+    let (first, last) = (next[0].values()[0], *next[0].values().last().unwrap());
+    assert_eq!([first, last], [(48.0 * 0.05 / 7.0_f64.sqrt()) as f32, 1.2]);
+    assert_eq!(model.step(&all(0.0), &all(f32::NAN), 3), Err(StepError::NotFinite(0)));
+}
+
+#[test]
+fn clipping_scales_the_gradient_and_never_the_step() {
+    let model = small();
+    let (mut clipped, mut scaled) = (Run::new(&model, Format::F32), Run::new(&model, Format::F32));
+    let (first, second) = (noise(model.parameters(), 1), noise(model.parameters(), 2));
+    assert_eq!(clipped.step(&first), scaled.step(&first));
+    clipped.order.clip = Clip::to_norm(1e6, [16e12]);
+    assert_eq!(clipped.step(&second), scaled.step(&Vec::from_iter(second.iter().map(|value| value / 4.0))));
+    assert_eq!(model.clipped(model.cut(&first), Some(0.1)), model.cut(&first));
+}
+
+#[test]
+fn averaged_buffers_pass_through_exactly_in_every_code() {
+    let (mut tensors, mut groups) = (small().tensors().to_vec(), small().groups().to_vec());
+    buffers::append(&mut tensors, &mut groups, "running_var", &[1000], Dtype::F32);
+    let model = Model::in_shard_order(tensors, groups, SCHEDULE).with_chunk_len(1024);
+    let trained = model.trained_values() as usize;
+    for format in update_formats() {
+        let mut run = Run::new(&model, format);
+        run.order.clip = Clip::to_norm(1.0, [100.0]);
+        run.step(&[noise(trained as u64, 1), vec![0.5], vec![300.0; 1000]].concat());
+        assert_eq!(run.weights()[trained..], [vec![0.0], vec![600.0; 1000]].concat());
+        assert_ne!(run.weights()[trained - 1], 0.0);
+    }
+}
+
+#[test]
+fn gradients_of_any_size_and_rank_give_a_sound_step() {
+    let model = Model::for_owners(named(&[("w", &[256, 512]), ("b", &[256])]), Schedule::constant(1.0));
+    let (left, right) = (noise(257, 1), noise(512, 2));
+    for scale in [0.0, 1e-44, 1e-30, 1.0, 3e38] {
+        let rank_one = left.iter().flat_map(|a| right.iter().map(move |b| scale * a * b));
+        let gradient: Vec<f32> = rank_one.take(model.parameters() as usize).collect();
+        let mut run = Run::new(&model, Format::F32);
+        run.step(&gradient);
+        // No larger than a matrix of full rank would give.
+        assert!(rms(run.weights()[..256 * 512].to_vec()) < (1.0 + Feedback::DEFAULT.lookahead as f32) / 512_f32.sqrt());
+        assert_eq!(rms(run.weights()) > 0.0, scale > 0.0);
+        run.step(&Vec::from_iter(gradient.iter().map(|value| -value)));
+    }
+}
+
+#[test]
+fn several_cores_give_the_step_of_one() {
+    let model = Model::for_owners(named(&[("w", &[600, 300])]), SCHEDULE);
+    let [one, three] = [1, 3].map(|threads| {
+        let mut run = Run::new(&model, Format::F32);
+        run.order.threads = threads;
+        run.step(&noise(model.parameters(), 1));
+        run.weights()
+    });
+    assert!(rms(one.iter().zip(three).map(|(a, b)| a - b)) < 1e-4 * rms(one.clone()));
+}
+
+#[test]
+fn a_step_refuses_what_does_not_fit_its_shard() {
+    let model = small();
+    let (shards, mean) = (model.shards(), model.cut(&noise(model.parameters(), 1)));
+    let step = |state, mean: &[Chunk], number| {
+        model.step_shard(&shards[0], state, mean.to_vec(), &StepOrder { number, ..ORDER }).err()
+    };
+    let (_, other) = model.step_shard(&shards[1], None, mean[2..4].to_vec(), &ORDER).unwrap();
+    assert_eq!(step(None, &mean[..2], 1), None);
+    assert_eq!(step(None, &mean[..1], 1), Some(StepError::UpdateLayout));
+    assert_eq!(step(None, &mean[..2], 0), Some(StepError::NumberZero));
+    assert_eq!(step(Some(&other), &mean[..2], 1), Some(StepError::StateLayout));
+    let spoilt = [mean[0].clone(), Chunk::from_values(vec![f32::NAN; 1024])];
+    assert_eq!(step(None, &spoilt, 1), Some(StepError::NotFinite(1)));
+}
+
+/// In the order of their names, as `init` finds them.
+fn layered(outer: &[(&str, &[u64])], layer: &[(&str, &[u64])], layers: usize) -> Model {
+    let inner =
+        (0..layers).flat_map(|at| named(layer).into_iter().map(move |(name, it)| (format!("h.{at}.{name}"), it)));
+    let tensors: std::collections::BTreeMap<_, _> = inner.chain(named(outer)).collect();
+    Model::for_owners(tensors, SCHEDULE)
+}
+
+fn llama(width: u64, keys: u64, hidden: u64) -> Model {
+    let layer: [(&str, &[u64]); 8] = [
+        ("input_layernorm.weight", &[width]),
+        ("self_attn.q_proj.weight", &[width, width]),
+        ("self_attn.k_proj.weight", &[keys, width]),
+        ("self_attn.v_proj.weight", &[keys, width]),
+        ("self_attn.o_proj.weight", &[width, width]),
+        ("mlp.gate_proj.weight", &[hidden, width]),
+        ("mlp.up_proj.weight", &[hidden, width]),
+        ("mlp.down_proj.weight", &[width, hidden]),
+    ];
+    layered(&[("model.embed_tokens.weight", &[8001, width]), ("lm_head.weight", &[8001, width])], &layer, 24)
+}
+
+fn counts_by_role(model: &Model) -> [usize; 4] {
+    Role::ALL.map(|role| model.tensors().iter().filter(|tensor| tensor.group == role as usize).count())
+}
+
+fn longest_shard(model: &Model) -> usize {
+    model.shards().iter().map(|shard| shard.chunks().len() * model.chunk_len()).max().unwrap()
+}
+
+#[test]
+fn each_matrix_of_gpt2_and_of_llama_is_a_shard() {
+    let layer: [(&str, &[u64]); 6] = [
+        ("ln_1.weight", &[768]),
+        ("attn.c_attn.weight", &[768, 2304]),
+        ("attn.c_attn.bias", &[2304]),
+        ("attn.c_proj.weight", &[768, 768]),
+        ("mlp.c_fc.weight", &[768, 3072]),
+        ("mlp.c_proj.weight", &[3072, 768]),
+    ];
+    let gpt2 = layered(&[("wte.weight", &[50257, 768]), ("wpe.weight", &[1024, 768])], &layer, 12);
+    let llamas = [llama(1024, 256, 2816), llama(896, 128, 4864), llama(960, 320, 2560)];
+    for (model, roles) in llamas.into_iter().map(|it| (it, [168, 0, 2, 24])).chain([(gpt2, [0, 48, 2, 24])]) {
+        assert_eq!(counts_by_role(&model), roles);
+        assert!(model.chunk_len() > 100_000);
+        for (shard, matrix) in model.shards().iter().zip(&model.tensors()[..roles[0] + roles[1]]) {
+            assert_eq!((shard.chunks().len() * model.chunk_len()) as u64, matrix.parameters());
+        }
+        let costs = Vec::from_iter(model.shards().iter().map(Shard::cost));
+        assert!(costs.len() < 300 && costs.iter().max().unwrap() * 40 < costs.iter().sum());
+    }
+    let linear = layered(&[], &[("attn.c_attn.weight", &[2304, 768]), ("mlp.c_proj.weight", &[768, 3072])], 1);
+    assert_eq!(counts_by_role(&linear), [2, 0, 0, 0]);
+}
+
+#[test]
+fn kernels_and_matrices_of_odd_sizes_make_short_shards_too() {
+    let layer: [(&str, &[u64]); 3] =
+        [("conv1.weight", &[512, 512, 3, 3]), ("conv2.weight", &[64, 64, 3, 3]), ("bn.weight", &[64])];
+    let resnet = layered(&[("conv1.weight", &[64, 3, 7, 7]), ("fc.weight", &[1000, 512])], &layer, 8);
+    assert_eq!(counts_by_role(&resnet), [17, 0, 1, 8]);
+    assert_eq!(longest_shard(&resnet), 512 * 512 * 9);
+    assert!(longest_shard(&llama(1001, 333, 2731)) < 2 * 1001 * 2731);
+}
+
+#[test]
+fn rows_that_are_cut_off_a_matrix_move_about_as_far_as_the_others() {
+    let model = layered(&[], &[("w", &[37, 101])], 12).with_chunk_len(256);
+    let mut run = Run::new(&model, Format::F32);
+    run.step(&noise(model.parameters(), 1));
+    let usual = rms(run.weights());
+    assert!(model.shards().len() >= 12);
+    assert!(run.weights().chunks(50).all(|some| (0.5..1.7).contains(&(rms(some.to_vec()) / usual))));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn shards_cover_any_model_and_every_weight_moves(
+        tensors in vec((vec(0..9u64, 0..4), 0..4usize), 1..8),
+        chunk_len in 1..20usize,
+    ) {
+        let tensors = tensors.iter().enumerate().map(|(at, (shape, group))| Tensor::new(at.to_string(), shape, *group));
+        let model = Model::new(tensors.collect(), Role::ALL.map(Role::group).into(), SCHEDULE).with_chunk_len(chunk_len);
+        prop_assume!(model.parameters() > 0);
+        prop_assert!(model.shards().iter().flat_map(Shard::chunks).eq(0..model.gradient_chunks()));
+        prop_assert!(model.shards().iter().all(|shard| !shard.chunks().is_empty()));
+        let mut run = Run::new(&model, Format::F32);
+        run.step(&noise(model.parameters(), 1));
+        prop_assert!(run.weights().iter().all(|&weight| weight != 0.0));
+    }
+}
+
+#[test]
+fn a_model_steps_either_at_its_owners_or_at_every_peer() {
+    let groups = vec![Role::Matrix.group(), ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })];
+    assert_eq!(Model::new(vec![Tensor::new("w", &[2, 2], 0)], groups, SCHEDULE).validate(), Err(ModelError::Mixed));
+}
