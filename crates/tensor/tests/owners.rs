@@ -216,7 +216,7 @@ fn gradients_of_any_size_and_rank_give_a_sound_step() {
 }
 
 #[test]
-fn several_cores_give_the_step_of_one() {
+fn several_cores_give_the_bits_of_one() {
     let model = Model::for_owners(named(&[("w", &[600, 300])]), SCHEDULE);
     let [one, three] = [1, 3].map(|threads| {
         let mut run = Run::new(&model, Format::F32);
@@ -224,7 +224,10 @@ fn several_cores_give_the_step_of_one() {
         run.step(&noise(model.parameters(), 1));
         run.weights()
     });
-    assert!(rms(one.iter().zip(three).map(|(a, b)| a - b)) < 1e-4 * rms(one.clone()));
+    assert!(one == three);
+    // Its singular values are between 0.68 and 1.2, which they would not be if a panel were missed.
+    let full = (1.0 + Feedback::DEFAULT.lookahead) * model.rate(1) / 300_f64.sqrt();
+    assert!((0.8..1.1).contains(&(f64::from(rms(one)) / full)));
 }
 
 #[test]

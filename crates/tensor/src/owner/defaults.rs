@@ -1,6 +1,6 @@
 //! The owners' optimizer as it is by default: which tensors get which rule, and every number of the recipe.
 
-use crate::{Feedback, Model, Moments, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
+use crate::{Feedback, Format, Model, Moments, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
 
 /// The rate of embeddings, heads and vectors over that of matrices. It suits weights that begin at about 0.02.
 const ADAM_RATE_SCALE: f64 = 0.1;
@@ -10,8 +10,9 @@ const MATRIX_WEIGHT_DECAY: f64 = 0.05;
 const LEAST_SIDE: u64 = 16;
 /// A matrix with this many times more rows than columns has a row for each token, whatever its name.
 const TABLE_ASPECT: u64 = 12;
-/// How the usual libraries name the modules of embeddings and heads, beside those with "embed" in their names.
-const TABLE_MODULES: [&str; 8] = ["wte", "wpe", "shared", "head", "lm_head", "classifier", "score", "emb"];
+/// Usual names for the modules of embeddings and heads.
+const TABLE_MODULES: [&str; 9] =
+    ["wte", "wpe", "shared", "tokens", "positions", "head", "lm_head", "classifier", "score"];
 
 impl Feedback {
     /// The default for a lookahead. With the coarsest code, an honest step is about a third of this limit.
@@ -21,6 +22,12 @@ impl Feedback {
 
     /// One step makes up for late gradients, and two for the lag of a coarse code.
     pub const DEFAULT: Self = Self::looking_ahead(3.0);
+
+    /// The default where gradients are up to `staleness` steps late, and steps travel in `format`.
+    pub fn suited_to(staleness: u8, format: Format) -> Self {
+        let is_coarse = format.bytes(Model::MAX_CHUNK_LEN) < Model::MAX_CHUNK_LEN / 8;
+        Self::looking_ahead(f64::from(staleness) + if is_coarse { Self::DEFAULT.lookahead - 1.0 } else { 0.0 })
+    }
 }
 
 impl Muon {
@@ -70,7 +77,9 @@ impl Role {
         let has_conv1d = tensors.iter().any(|it| module(it) == "c_attn" && matches!(it.shape[..], [a, b] if a < b));
         let role = |tensor: &Tensor| {
             let ((rows, width), module) = (tensor.as_matrix(), module(tensor));
-            let is_named = module.contains("embed") || module.ends_with("_emb") || TABLE_MODULES.contains(&module);
+            let is_named = module.contains("embed")
+                || module.split('_').any(|word| word == "emb")
+                || TABLE_MODULES.contains(&module);
             let is_last_layer = ["fc.weight", "output.weight"].contains(&&*tensor.name);
             match tensor.shape.len() {
                 _ if rows.min(width) < LEAST_SIDE => Self::Vector,
@@ -80,6 +89,11 @@ impl Role {
             }
         };
         tensors.iter().map(role).collect()
+    }
+
+    /// Whether Muon steps it.
+    pub fn is_matrix(self) -> bool {
+        matches!(self, Self::Matrix | Self::TransposedMatrix)
     }
 
     /// How tensors of this role are trained by default.
