@@ -1,5 +1,7 @@
 //! The swarmstep protocol as state machines. Events and the time go in and actions come out; there is no socket,
 //! clock, thread or tensor byte here, so real peers and the simulator drive the same code.
+//!
+//! Start at [`Peer`]. The folders are layers, which import only downward. docs/architecture.md lists them.
 
 mod allreduce;
 mod client;

@@ -10,11 +10,13 @@ use super::{Position, resignations};
 use crate::runtime::context::Context;
 use crate::runtime::recent_rounds::Rounds;
 use crate::runtime::report_timer::ReportTimer;
+use crate::types::anchor::AnchorId;
 use crate::types::anchor::Resignation;
 use crate::types::anchor::body::Tier;
 use crate::types::anchor::log::{ANCHOR_DELAY, ANCHOR_EVERY, Warrant};
 use crate::types::anchor::voters::{Consent, Voter, Voters};
 use crate::types::anchor::votes::{Cast, Lock, Phase, Votes};
+use crate::types::branch::{Checkpoint, Rank};
 use crate::types::ids::{Contact, PeerId, RoundId};
 use crate::types::plan::Plan;
 use crate::types::seal::{Ballot, Seal};
@@ -22,7 +24,6 @@ use crate::types::time::Time;
 use crate::types::timing::{HEARTBEAT, SILENCE, SLOW_BALLOT_LIFE};
 use crate::wire::message::{AnchorMessage, AnchorProposal, Call, Report};
 use crate::wire::note::Refusal;
-use crate::{AnchorId, Checkpoint, Rank};
 
 /// A leader that has failed is tried again after this long, if it is still in the roster.
 const PASSED_OVER_FOR: Duration = SILENCE.saturating_mul(5);

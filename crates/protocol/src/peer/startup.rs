@@ -315,7 +315,7 @@ impl Peer {
 
     fn is_newly_astray(&self) -> bool {
         // A roster lists the dead until its round ends, and a skip keeps them. So only a later round shows that nobody is
-        // away, if it follows an update or was started with this life of this peer.
+        // away, if it follows an update or began in a view change with this life of this peer.
         let lists_no_dead = |it: &&Round| it.parent.update.is_some() || it.plan.term > 0 && it.seat.is_some();
         let complete = self.clearance.complete_since.zip(self.round.as_ref().filter(lists_no_dead));
         let is_nobody_away = complete.is_some_and(|(at, round)| round.entered_at >= at + SHORT_GRACE);

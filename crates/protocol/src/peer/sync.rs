@@ -140,7 +140,7 @@ impl Peer {
         }
     }
 
-    /// Whether this peer has the seal of the started round that `papers` name. Its last members still call such a round
+    /// Whether this peer has the seal of the view change's round that `papers` name. Its last members still call such a round
     /// lively, but that is no reason to go back to it, unless a quorum is there.
     fn has_seen_round_end(&self, papers: &Papers) -> bool {
         let Some((NewView::Mustered { term, roster, .. }, _)) = &papers.round else { return false };

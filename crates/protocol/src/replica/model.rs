@@ -1,6 +1,6 @@
 //! The branch rules, checked exhaustively on real replicas, chains, marks and seals.
 //!
-//! Any peer may close an epoch on its own state, in the inherited round or in one that it changes view, so histories fork as
+//! Any peer may close an epoch on its own state, in the inherited round or in one from its own view change, so histories fork as
 //! they do in partitions. Peers meet in any order, restart with nothing on the disk but their mark, and skip. They follow
 //! the higher rank, and now and then yield to a lower one on another branch, as they do to a quorum's.
 

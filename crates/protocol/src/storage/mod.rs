@@ -145,7 +145,7 @@ impl Checkpoints {
         self.stored.get(&checkpoint.rank).is_some_and(|it| it.is_held() && it.seal.state_root() == checkpoint.state)
     }
 
-    /// What goes on the peer info: the newest that is held beyond the floor on `tip`'s history, the floor, and the saved one.
+    /// What goes in the peer info: the newest that is held beyond the floor on `tip`'s history, the floor, and the saved one.
     pub fn listed(&self, cx: &Context, tip: &Seal) -> Vec<Checkpoint> {
         let mut listed = self.newest_and_floor(cx, tip, 1);
         listed.extend(cx.anchors.saved().filter(|saved| self.holds(saved) && !listed.contains(saved)));
@@ -390,7 +390,7 @@ impl Checkpoints {
 }
 
 /// Whether a seal is of a swarm that is large enough to save its state. A round that has lost its leader as it closed may name
-/// a next roster of one, and is started again in full.
+/// a next roster of one, and a view change fills it again.
 fn has_holders(seal: &Seal) -> bool {
     seal.roster.0.len().max(seal.deciders.len()) >= HOLDERS_TO_SAVE
 }

@@ -6,7 +6,21 @@ use std::path::{Path, PathBuf};
 
 /// The lowest first, as in the table of docs/architecture.md.
 const LAYERS: [&str; 15] = [
-    "types", "format", "wire", "runtime", "transfer", "training", "replica", "storage", "membership", "allreduce", "commit", "round", "finality", "peer", "client",
+    "types",
+    "format",
+    "wire",
+    "runtime",
+    "transfer",
+    "training",
+    "replica",
+    "storage",
+    "membership",
+    "allreduce",
+    "commit",
+    "round",
+    "finality",
+    "peer",
+    "client",
 ];
 
 fn source() -> PathBuf {

@@ -55,7 +55,7 @@ struct Branch {
 pub struct Lineage(#[serde(deserialize_with = "bounded::list::<MAX_LINEAGE, _, _, _>")] Vec<Branch>);
 
 impl Lineage {
-    /// The lineage of what a round seals that was started on the seal of rank `from`, whose lineage this is.
+    /// The lineage of what is sealed after a view change on the seal of rank `from`, whose lineage this is.
     pub fn fork(&self, round: RoundId, from: Rank) -> Self {
         let mut branches = self.0.clone();
         branches.push(Branch { round: Some(round), from_closed: from.closed, from_epoch: from.epoch });

@@ -170,7 +170,7 @@ pub struct FileId(pub u64);
 impl FileId {
     /// That of the charter's founder. No peer draws it.
     pub const FOUNDER: Self = Self(0);
-    /// Stands on a peer info for the file of a peer that has yet to read its disk, and so does not vote.
+    /// Stands in a peer info for the file of a peer that has yet to read its disk, and so does not vote.
     pub const UNREAD: Self = Self(u64::MAX);
 }
 

@@ -12,7 +12,7 @@ use super::ids::{BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, S
 pub const GROUP_SIZE: usize = 32;
 /// The most peers in a roster.
 pub const MAX_ROSTER: usize = 1 << 15;
-/// The most checkpoints on a peer info: the floor, a newer one, and the saved one while that is not the floor.
+/// The most checkpoints in a peer info: the floor, a newer one, and the saved one while that is not the floor.
 pub const MAX_INFO_CHECKPOINTS: usize = 3;
 /// Groups are made larger rather than left with fewer dialable members than this.
 const DIALABLE_PER_GROUP: usize = 3;

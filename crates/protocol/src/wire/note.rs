@@ -312,7 +312,7 @@ pub enum Note {
     },
     /// An activity has begun, or ended.
     Doing(Activity, bool),
-    /// Some input was refused. These have a quota, so a flood does not become one.
+    /// Some input was refused. These notes are rate-limited, so a flood does not become one.
     Refused {
         /// Who sent it; `None` for this peer's own trainer or disk.
         from: Option<PeerId>,

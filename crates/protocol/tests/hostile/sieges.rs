@@ -45,7 +45,7 @@ fn ruled_by(member: usize, tip: &Seal) -> Roster {
     Roster(members.into())
 }
 
-/// The child of `tip` that `member` alone makes, with weights of its choice, in the round that it has `new_view` or else
+/// The child of `tip` that `member` alone makes, with weights of its choice, in the round of its own `new_view` or else
 /// in the inherited one.
 pub fn usurped(member: usize, tip: &Seal, new_view: Option<&Roster>) -> Seal {
     signed(member, child(member, tip, new_view.map(|roster| (1, roster)), POISON, POISON))

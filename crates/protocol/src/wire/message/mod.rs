@@ -54,7 +54,7 @@ pub enum Message {
     Decline(Request),
     /// The same, because its uplink is full with what it sends to others.
     Busy(Request),
-    /// The sender has given its quota to peers that are catching up, and serves these chunks only if they insist.
+    /// The sender has used up its quota for peers that are catching up, and serves these chunks only if they insist.
     Spent(Request),
     /// To or from one who is no peer, and only wants a copy of a state.
     Visit(Box<Visit>),
