@@ -15,8 +15,14 @@ pub fn coded(bytes: &[u8]) {
     let again = codec.encode(&part.decode(), &[], 0);
     let update = codec.sum(&[part.clone(), again.clone(), part.clone()], &[], Some(3.0), Stage::Update);
     assert!(part.peak() > 1e33 || update.peak().is_finite());
-    for coded in [part, again, update] {
-        assert!(coded.decode().peak() <= coded.peak());
+    let nearest = Coded::nearest(format, &part.decode(), &[], 0);
+    for coded in [part, again, update, nearest] {
+        let decoded = coded.decode();
+        assert!(decoded.peak() <= coded.peak());
+        if (1e-30..f32::INFINITY).contains(&coded.peak()) {
+            let energy: f64 = decoded.values().iter().map(|&value| f64::from(value).powi(2)).sum();
+            assert!((energy / decoded.len().max(1) as f64).sqrt() as f32 <= coded.rms_bound());
+        }
     }
 }
 

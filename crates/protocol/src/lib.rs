@@ -23,6 +23,9 @@ mod transfer;
 mod types;
 mod wire;
 
+/// Raise this with any change to the messages, or to the bits that a codec gives.
+pub const VERSION: u32 = 20;
+
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
     Visitor, Wish, warrant_for,

@@ -112,7 +112,7 @@ pub fn online(scenario: &Scenario, kind: fn(&Class) -> bool) -> usize {
 
 pub fn lossy_codec(rng: &mut ChaCha8Rng) -> Codec {
     let weight = |codec| match codec {
-        Codec::F32 => 0,
+        Codec::F32 | Codec::Fitted { .. } => 0,
         Codec::Rot { .. } => 1,
         _ => 4,
     };

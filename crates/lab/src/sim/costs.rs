@@ -28,6 +28,7 @@ impl Rates {
             Format::Rot(Bits::Two) => (2.1, 0.24, 1.3),
             Format::Rot(Bits::Three) => (2.4, 0.35, 1.4),
             Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
+            Format::OneOf(_) => (2.0, 0.17, 1.2),
         };
         Self { encode_ns, add_ns, decode_ns }
     }

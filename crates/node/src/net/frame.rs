@@ -10,11 +10,13 @@ use std::net::SocketAddr;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Signature};
-use swarmstep_tensor::{Bits, Coded, CodedBuffer, Format, Hash, WrongLength};
+use swarmstep_tensor::{Coded, CodedBuffer, Format, Hash, WrongLength};
 use swarmstep_trust::{Pass, Revocation};
 
-/// Raise this with any change to the frames or to the protocol's messages. It is compared at admission.
-pub(crate) const VERSION: u32 = 19;
+/// Raise this with any change to the frames, the signals or the streams.
+const TRANSPORT_VERSION: u32 = 1;
+/// The transport's version and the protocol's, as the one number that is compared at admission: 1020 is 1 and 20.
+pub(crate) const VERSION: u32 = 1000 * TRANSPORT_VERSION + swarmstep_protocol::VERSION;
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 2048;
@@ -23,19 +25,10 @@ const BODY_STEP_BYTES: usize = 64 << 10;
 
 const SIGNAL: u8 = 0;
 const MESSAGE: u8 = 1;
-/// The kinds from this one on carry a chunk, in each of `FORMATS` in turn.
+/// The kinds from this one on carry a chunk, in the format whose [tag](Format::tag) is added to it.
 const MESSAGE_WITH_CHUNK: u8 = 2;
 /// Added to such a kind if the chunk has gains.
 const HAS_GAINS: u8 = 64;
-const FORMATS: [Format; 7] = [
-    Format::F32,
-    Format::Bf16,
-    Format::Int8,
-    Format::Rot(Bits::One),
-    Format::Rot(Bits::Two),
-    Format::Rot(Bits::Three),
-    Format::Rot(Bits::Four),
-];
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Frame {
@@ -173,9 +166,7 @@ impl Frame {
             }
             Self::Message { body, chunk: None } => (MESSAGE, body, None),
             Self::Message { body, chunk: Some(chunk) } => {
-                let place =
-                    FORMATS.iter().position(|&format| format == chunk.format()).expect("every format is listed");
-                (MESSAGE_WITH_CHUNK + place as u8, body, Some(chunk))
+                (MESSAGE_WITH_CHUNK + chunk.format().tag(), body, Some(chunk))
             }
         };
         // One write, so that a small message is one packet.
@@ -214,8 +205,7 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         self.stream.read_exact(&mut header).await?;
         let [kind, lengths @ ..] = header;
         let [body_bytes, chunk_values] = [0, 1].map(|field| u32::from_le_bytes(lengths.as_chunks().0[field]) as usize);
-        let format =
-            (kind & !HAS_GAINS).checked_sub(MESSAGE_WITH_CHUNK).and_then(|place| FORMATS.get(usize::from(place)));
+        let format = (kind & !HAS_GAINS).checked_sub(MESSAGE_WITH_CHUNK).and_then(Format::from_tag);
         let (max_body_bytes, max_chunk_values) = match kind {
             SIGNAL => (MAX_SIGNAL_BYTES, 0),
             MESSAGE => (MAX_MESSAGE_BYTES, 0),
@@ -225,7 +215,7 @@ impl<S: AsyncRead + Unpin, F: FnMut()> Reader<S, F> {
         if body_bytes > max_body_bytes || chunk_values > max_chunk_values {
             return Err(FrameError::TooLong { body_bytes, chunk_values });
         }
-        Ok(Header { kind, format: format.copied(), body_bytes, chunk_values })
+        Ok(Header { kind, format, body_bytes, chunk_values })
     }
 
     /// The frame that begins with `header`.
@@ -271,7 +261,7 @@ mod tests {
     use futures::executor::block_on;
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use swarmstep_tensor::{Chunk, Codec, Stage};
+    use swarmstep_tensor::Chunk;
 
     use super::*;
 
@@ -297,8 +287,7 @@ mod tests {
     }
 
     fn frames() -> impl Strategy<Value = Vec<Frame>> {
-        let formats: Vec<Format> = Codec::all().map(|codec| codec.format(Stage::Update)).collect();
-        let chunk = (prop::sample::select(formats), 0..=MAX_VALUES).prop_flat_map(|(format, values)| {
+        let chunk = (prop::sample::select(Format::ALL.to_vec()), 0..=MAX_VALUES).prop_flat_map(|(format, values)| {
             vec(any::<u8>(), format.bytes(values)..=format.bytes(values) + format.max_gain_bytes(values).min(3))
                 .prop_map(move |bytes| Coded::from_bytes(format, values, &bytes).unwrap())
         });

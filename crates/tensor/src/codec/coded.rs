@@ -11,7 +11,7 @@ use super::format::{Format, Stage};
 use super::gains;
 use super::level::level;
 use super::noise::draw;
-use super::packed::{Packed, Packer};
+use super::packed::{Fit, Packed, Packer};
 use super::total::{Term, Total};
 use crate::chunk::ChunkBuffer;
 use crate::{Chunk, Hash};
@@ -54,8 +54,9 @@ impl Shared {
 impl Coded {
     /// Copies untrusted bytes. Only their length can be wrong; whether the values are sane, [`peak`](Self::peak) says.
     pub fn from_bytes(format: Format, value_count: usize, bytes: &[u8]) -> Result<Self, WrongLength> {
-        // No format has less than a bit a value. Asking that first keeps a huge count from overflowing.
-        let gain_bytes = (value_count / 8 <= bytes.len()).then(|| bytes.len().checked_sub(format.bytes(value_count)));
+        // No format has less than a byte a block. Asking that first keeps a huge count from overflowing.
+        let gain_bytes =
+            (value_count / BLOCK_LEN <= bytes.len()).then(|| bytes.len().checked_sub(format.bytes(value_count)));
         let gain_bytes = gain_bytes.flatten().ok_or(WrongLength { format, value_count, bytes: bytes.len() })?;
         let mut buffer = CodedBuffer::new(format, value_count, gain_bytes)?;
         buffer.bytes_mut().copy_from_slice(bytes);
@@ -67,10 +68,10 @@ impl Coded {
         Self(Contents::Packed(Arc::new(shared)))
     }
 
-    fn pack(mut total: Total, format: Format, row_starts: &[u32], seed: u64) -> Self {
+    fn pack(mut total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
         let value_count = total.value_count;
         let mut bytes = vec![0; format.bytes(value_count)];
-        let mut packer = Packer::new(format, value_count, seed, &mut bytes);
+        let mut packer = Packer::new(format, fit, value_count, seed, &mut bytes);
         let mut gains = gains::Writer::new(format, row_starts);
         dispatch!(level(), simd => while let Some((first_block, blocks)) = total.next_blocks(simd) {
             for (index, block) in (first_block..).zip(blocks) {
@@ -83,24 +84,36 @@ impl Coded {
         Self::packed(format, value_count, bytes)
     }
 
-    /// Encodes one chunk. See [`Codec::encode`](crate::Codec::encode).
+    /// Encodes a chunk without bias: over all seeds, its errors cancel.
+    ///
+    /// Zeros stay zero. A small row is kept free of its neighbours' noise if [`row_starts`](crate::Model::row_starts)
+    /// says where it is.
     pub fn encode(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
+        Self::fit(format, Fit::Unbiased, chunk, row_starts, seed)
+    }
+
+    /// The same with the least squared error, for a sender that adds the error to what it sends next.
+    ///
+    /// A rotating format then shrinks the values. Unbiased, one below a bit would leave more error than it was given.
+    pub fn nearest(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
+        Self::fit(format, Fit::Nearest, chunk, row_starts, seed)
+    }
+
+    fn fit(format: Format, fit: Fit, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
         if format == Format::F32 {
             return chunk.clone().into();
         }
         let total = Total::new([Term::Plain(chunk.values())], chunk.len(), None);
         // Scrambled, because callers' seeds may follow a pattern.
-        Self::pack(total, format, row_starts, draw(seed, 0))
+        Self::pack(total, format, fit, row_starts, draw(seed, 0))
     }
 
     pub(super) fn sum(format: Format, parts: &[Self], row_starts: &[u32], divide_by: Option<f32>, to: Stage) -> Self {
-        let (first, rest) = parts.split_first().expect("a sum has at least one part");
-        let value_count = first.value_count();
-        assert!(rest.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
+        let (value_count, first) = (Self::common_len(parts), &parts[0]);
         if format == Format::F32 {
             return crate::sum(&parts.iter().map(Self::decode).collect::<Vec<_>>(), divide_by).into();
         }
-        if rest.is_empty() && divide_by.is_none() && first.format() == format {
+        if parts.len() == 1 && divide_by.is_none() && first.format() == format {
             return first.clone();
         }
         // A fresh rotation, since the parts' errors depend on theirs. Groups whose contributions share a seed arrive
@@ -109,7 +122,30 @@ impl Coded {
             Term::Plain(_) => first.hash().prefix(),
             Term::Packed(packed) => draw(!packed.seed, to as u64),
         };
-        Self::pack(Total::new(parts.iter().map(Self::term), value_count, divide_by), format, row_starts, seed)
+        Self::pack(
+            Total::new(parts.iter().map(Self::term), value_count, divide_by),
+            format,
+            Fit::Unbiased,
+            row_starts,
+            seed,
+        )
+    }
+
+    /// Adds the parts and divides by `divide_by`, with no rounding but that of `f32`.
+    ///
+    /// # Panics
+    /// If there are no parts or their lengths differ.
+    pub fn total(parts: &[Self], divide_by: Option<f32>) -> Chunk {
+        let mut values = vec![0.0; Self::common_len(parts)];
+        let mut total = Total::new(parts.iter().map(Self::term), values.len(), divide_by);
+        dispatch!(level(), simd => total.write(simd, &mut values));
+        Chunk::from_values(values)
+    }
+
+    fn common_len(parts: &[Self]) -> usize {
+        let value_count = parts.first().expect("a sum has at least one part").value_count();
+        assert!(parts.iter().all(|part| part.value_count() == value_count), "the parts of a sum have one length");
+        value_count
     }
 
     fn term(&self) -> Term<'_> {
@@ -124,9 +160,7 @@ impl Coded {
         if let Contents::Plain(chunk) = &self.0 {
             return chunk.clone();
         }
-        let mut values = vec![0.0; self.value_count()];
-        dispatch!(level(), simd => Total::new([self.term()], values.len(), None).write(simd, &mut values));
-        Chunk::from_values(values)
+        Self::total(std::slice::from_ref(self), None)
     }
 
     /// How the values are written.
@@ -176,11 +210,22 @@ impl Coded {
     ///
     /// It is exact for `f32` and `bf16`, and about 1% above the encoded chunk's peak for `int8`. For the rotating
     /// formats it is 20 (1 bit) to 45 (4 bits) times the root mean square of the largest block, give or take a fifth,
-    /// and so in practice less than 64 times the encoded chunk's peak. They call a peak above 2e37 infinite.
+    /// and so in practice less than 64 times the encoded chunk's peak. For "1 of n" it is the Euclidean length of
+    /// the longest block. Rotating formats call a peak above 2e37 infinite.
     pub fn peak(&self) -> f32 {
         match &self.0 {
             Contents::Plain(chunk) => chunk.peak(),
             Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.sections().peak()),
+        }
+    }
+
+    /// The decoded values' root mean square is no larger. It needs no decoding, and is tight for a dense "1 of n".
+    pub fn rms_bound(&self) -> f32 {
+        match &self.0 {
+            Contents::Packed(shared) if shared.format.rotates() => {
+                (shared.sections().energy() / shared.value_count.max(1) as f64).sqrt() as f32
+            }
+            _ => self.peak(),
         }
     }
 

@@ -9,10 +9,7 @@ use fearless_simd::{f32x8, i32x8, mask32x8};
 
 use super::block::{self, BLOCK_LEN, BitPlane, Block, rows};
 use super::format::Bits;
-use super::noise::draw;
-use super::rotation::{GAIN, rotate};
 use super::scale::Scale;
-use crate::chunk;
 
 /// The positive levels with the least squared error for a standard normal value.
 const fn levels(bits: usize) -> &'static [f32] {
@@ -24,33 +21,20 @@ const fn levels(bits: usize) -> &'static [f32] {
     }
 }
 
+/// Writes the codes of a rotated block whose squares add up to `energy`, and returns `<y, q>`.
 #[inline(always)]
-pub(super) fn encode<S: Simd>(simd: S, bits: Bits, block: &mut Block, block_seed: u64, codes: &mut [u8]) -> Scale {
-    let peak = chunk::peak(block);
-    if peak == 0.0 {
-        return Scale::ZERO;
-    }
-    if !peak.is_finite() {
-        return Scale::INFINITE;
-    }
-    // Counted in a power of two near the peak, squares neither overflow nor vanish.
-    let unit = f32::from_bits((peak.to_bits() >> 23).clamp(1, 253) << 23);
-    rotate(simd, block, block_seed, 1.0 / unit);
-    let energy = block::energy(simd, block);
+pub(super) fn round<S: Simd>(simd: S, bits: Bits, block: &mut Block, energy: f32, codes: &mut [u8]) -> f32 {
     let deviation = (energy / BLOCK_LEN as f32).sqrt();
-    let overlap = match bits {
-        Bits::One => round::<S, 1>(simd, block, deviation, codes),
-        Bits::Two => round::<S, 2>(simd, block, deviation, codes),
-        Bits::Three => round::<S, 3>(simd, block, deviation, codes),
-        Bits::Four => round::<S, 4>(simd, block, deviation, codes),
-    };
-    let roll = draw(!block_seed, overlap.to_bits().into()) as u16;
-    Scale::around(energy / overlap * unit, roll)
+    match bits {
+        Bits::One => write_levels::<S, 1>(simd, block, deviation, codes),
+        Bits::Two => write_levels::<S, 2>(simd, block, deviation, codes),
+        Bits::Three => write_levels::<S, 3>(simd, block, deviation, codes),
+        Bits::Four => write_levels::<S, 4>(simd, block, deviation, codes),
+    }
 }
 
-/// Writes the codes, and returns `<y, q>`.
 #[inline(always)]
-fn round<S: Simd, const BITS: usize>(simd: S, block: &mut Block, deviation: f32, codes: &mut [u8]) -> f32 {
+fn write_levels<S: Simd, const BITS: usize>(simd: S, block: &mut Block, deviation: f32, codes: &mut [u8]) -> f32 {
     let levels = levels(BITS);
     let mut planes = [BitPlane(i32x8::splat(simd, 0)); BITS];
     let mut overlap = f32x8::splat(simd, 0.0);
@@ -120,10 +104,8 @@ fn pick<S: Simd>(simd: S, bits: &[mask32x8<S>], table: impl Fn(usize) -> f32) ->
     }
 }
 
-/// No value of a block with this scale is larger: a rotation keeps the block's length, and no value exceeds that.
-pub(super) fn peak(bits: Bits, scale: Scale) -> f32 {
+/// No block with this scale is longer.
+pub(super) fn length(bits: Bits, scale: Scale) -> f32 {
     let top_level = levels(bits.count()).last().expect("there are levels");
-    // A thousandth more covers rounding.
-    let length = scale.value() * top_level * (BLOCK_LEN as f32).sqrt() * 1.001;
-    if (length * GAIN).is_finite() { length } else { f32::INFINITY }
+    scale.value() * top_level * (BLOCK_LEN as f32).sqrt()
 }

@@ -5,10 +5,13 @@
 //! [gains](super::gains) of the few blocks that have any (not `bf16`). Numbers are little-endian.
 //! Any bytes of the right length mean something, if only "not finite".
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use super::block::BLOCK_LEN;
 use super::gains::MAX_ENTRY_BYTES;
+use super::{fitted, one_of};
 
 pub(super) const SEED_BYTES: usize = size_of::<u64>();
 
@@ -23,6 +26,8 @@ pub enum Format {
     Int8,
     /// Rotated at random, then rounded to the nearest of a few levels.
     Rot(Bits),
+    /// Rotated at random. Then, of each so many values, only the place and the sign of the largest.
+    OneOf(Among),
 }
 
 /// How far a chunk has come on its way from a trainer to the optimizer.
@@ -56,12 +61,68 @@ impl Bits {
     }
 }
 
+/// How many values share one place and one sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Among {
+    Four,
+    Eight,
+    Sixteen,
+    ThirtyTwo,
+    SixtyFour,
+}
+
+impl Among {
+    /// As a number.
+    pub fn count(self) -> usize {
+        4 << self as usize
+    }
+}
+
 impl Format {
+    /// Every format, in the order of their [tags](Self::tag). Tags are stored, so a new format goes last.
+    pub const ALL: [Self; 12] = [
+        Self::F32,
+        Self::Bf16,
+        Self::Int8,
+        Self::Rot(Bits::One),
+        Self::Rot(Bits::Two),
+        Self::Rot(Bits::Three),
+        Self::Rot(Bits::Four),
+        Self::OneOf(Among::Four),
+        Self::OneOf(Among::Eight),
+        Self::OneOf(Among::Sixteen),
+        Self::OneOf(Among::ThirtyTwo),
+        Self::OneOf(Among::SixtyFour),
+    ];
+
+    /// The small number that stands for it.
+    pub fn tag(self) -> u8 {
+        Self::ALL.iter().position(|&format| format == self).expect("every format is listed") as u8
+    }
+
+    /// The format with this [tag](Self::tag).
+    pub fn from_tag(tag: u8) -> Option<Self> {
+        Self::ALL.get(usize::from(tag)).copied()
+    }
+
+    /// The variance that it adds to values, over their own. Formats finer than 2 bits count as adding none.
+    pub fn added_variance(self) -> f32 {
+        fitted::UPLOADS.iter().find(|(format, _)| *format == self).map_or(0.0, |&(_, variance)| variance)
+    }
+
+    /// Whether it rotates its blocks.
+    pub fn rotates(self) -> bool {
+        matches!(self, Self::Rot(_) | Self::OneOf(_))
+    }
+
     /// The size of a chunk of `value_count` values without its gains, of which a dense gradient has next to none.
     pub fn bytes(self, value_count: usize) -> usize {
         match self {
             Self::F32 => value_count * size_of::<f32>(),
-            _ => SEED_BYTES + value_count.div_ceil(BLOCK_LEN) * (self.scale_bytes() + self.code_bytes()),
+            _ => {
+                SEED_BYTES + (value_count.div_ceil(BLOCK_LEN) * (8 * self.scale_bytes() + self.code_bits())).div_ceil(8)
+            }
         }
     }
 
@@ -75,7 +136,7 @@ impl Format {
         match self {
             Self::F32 | Self::Bf16 => None,
             Self::Int8 => Some(4),
-            Self::Rot(_) => Some(2),
+            Self::Rot(_) | Self::OneOf(_) => Some(2),
         }
     }
 
@@ -85,6 +146,7 @@ impl Format {
             Self::F32 => 1.0,
             Self::Bf16 | Self::Int8 => 1.02,
             Self::Rot(_) => 64.0,
+            Self::OneOf(_) => 128.0,
         }
     }
 
@@ -92,18 +154,30 @@ impl Format {
     pub(super) fn scale_bytes(self) -> usize {
         match self {
             Self::F32 | Self::Bf16 => 0,
-            Self::Int8 | Self::Rot(_) => 2,
+            Self::Int8 | Self::Rot(_) | Self::OneOf(_) => 2,
         }
     }
 
     /// The size of one block's codes.
-    pub(super) fn code_bytes(self) -> usize {
-        let bits = match self {
-            Self::F32 => 32,
-            Self::Bf16 => 16,
-            Self::Int8 => 8,
-            Self::Rot(bits) => bits.count(),
-        };
-        bits * BLOCK_LEN / 8
+    pub(super) fn code_bits(self) -> usize {
+        match self {
+            Self::F32 => 32 * BLOCK_LEN,
+            Self::Bf16 => 16 * BLOCK_LEN,
+            Self::Int8 => 8 * BLOCK_LEN,
+            Self::Rot(bits) => bits.count() * BLOCK_LEN,
+            Self::OneOf(among) => one_of::block_bits(among.count()),
+        }
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::F32 => f.pad("f32"),
+            Self::Bf16 => f.pad("bf16"),
+            Self::Int8 => f.pad("int8"),
+            Self::Rot(bits) => f.pad(&format!("{}bit", bits.count())),
+            Self::OneOf(among) => f.pad(&format!("1of{}", among.count())),
+        }
     }
 }

@@ -61,8 +61,7 @@ impl<'a> Writer<'a> {
         };
         let (_, starts) = (take_below(first + 1), take_below(first + values.len()));
         // Only a rotation moves a zero.
-        let has_zeros =
-            matches!(self.format, Format::Rot(_)) && values.iter().fold(false, |any, &it| any | (it == 0.0));
+        let has_zeros = self.format.rotates() && values.iter().fold(false, |any, &it| any | (it == 0.0));
         if starts.is_empty() && !has_zeros {
             return;
         }

@@ -93,6 +93,11 @@ mod tests {
             ("rot2-3", "45b0b5e0e241"),
             ("rot3-4", "0da44871f998"),
             ("rot4-1", "47458859b51e"),
+            ("fitted-1of4", "8d43b27d5ceb"),
+            ("fitted-1of8", "4babdea47f2d"),
+            ("fitted-1of16", "09e87771f2b6"),
+            ("fitted-1of32", "51e52f80d3d2"),
+            ("fitted-1of64", "73caf1c3321d"),
         ];
         for level in levels() {
             FORCED.set(Some(level));

@@ -8,11 +8,13 @@ mod bf16;
 mod block;
 mod coded;
 mod eden;
+mod fitted;
 mod format;
 mod gains;
 mod int8;
 mod level;
 mod noise;
+mod one_of;
 mod packed;
 mod rotation;
 mod scale;
@@ -24,7 +26,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::coded::{Coded, CodedBuffer, WrongLength};
-pub use self::format::{Bits, Format, Stage};
+pub use self::format::{Among, Bits, Format, Stage};
 use crate::Chunk;
 
 /// A run's choice of format for each [`Stage`]. In text and in serde it is its name.
@@ -45,21 +47,36 @@ pub enum Codec {
         /// For updates.
         down: Bits,
     },
+    /// `fitted`, or `fitted-<finest>` as in `fitted-1of8`: each contribution takes a format that fits its link. The
+    /// update is a step in a third of a bit a value, so this is only for optimizers that run at the owners.
+    Fitted {
+        /// The finest format that a contribution may take: 2 bits, 1 bit, or 1 of some number.
+        finest: Format,
+    },
 }
 
 /// A name that no codec has.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("there is no codec `{0}`: choose f32, bf16, int8, or rot<up>-<down> with 1 to 4 bits each, as in rot2-4")]
+#[error(
+    "there is no codec `{0}`: choose f32, bf16, int8, rot<up>-<down> with 1 to 4 bits each, as in rot2-4, \
+     fitted, or fitted-<finest> with 2bit, 1of4, 1of8, 1of16, 1of32 or 1of64"
+)]
 pub struct UnknownCodec(String);
 
 impl Codec {
+    /// `fitted`, whose finest upload is 1 bit.
+    pub const FITTED: Self = Self::Fitted { finest: fitted::USUAL_FINEST };
+
     /// Every codec there is.
     pub fn all() -> impl Iterator<Item = Self> {
         let rotating = Bits::ALL.into_iter().flat_map(|up| Bits::ALL.map(|down| Self::Rot { up, down }));
-        [Self::F32, Self::Bf16, Self::Int8].into_iter().chain(rotating)
+        [Self::F32, Self::Bf16, Self::Int8]
+            .into_iter()
+            .chain(rotating)
+            .chain(fitted::UPLOADS.map(|(finest, _)| Self::Fitted { finest }))
     }
 
-    /// The format in which chunks travel at `stage`.
+    /// The format in which chunks travel at `stage`. For contributions it is the finest of the [uploads](Self::uploads).
     pub fn format(self, stage: Stage) -> Format {
         match (self, stage) {
             (Self::F32, _) => Format::F32,
@@ -69,7 +86,18 @@ impl Codec {
             // Group sums are a small share of the traffic, and there are too few for their noise to average out.
             (Self::Rot { .. }, Stage::GroupSum) => Format::Rot(Bits::Four),
             (Self::Rot { down, .. }, Stage::Update) => Format::Rot(down),
+            (Self::Fitted { finest }, Stage::Contribution) => finest,
+            (Self::Fitted { .. }, Stage::GroupSum) => fitted::GROUP_SUM,
+            (Self::Fitted { .. }, Stage::Update) => fitted::STEP,
         }
+    }
+
+    /// The formats that a contribution may take, from the finest to the coarsest.
+    pub fn uploads(self) -> impl Iterator<Item = Format> + Clone {
+        let finest = self.format(Stage::Contribution);
+        let table = if matches!(self, Self::Fitted { .. }) { &fitted::UPLOADS[..] } else { &[] };
+        let coarser = table.iter().map(|&(format, _)| format).skip_while(move |&format| format != finest).skip(1);
+        [finest].into_iter().chain(coarser)
     }
 
     /// The size of a chunk of `value_count` values at `stage`. See [`Format::bytes`].
@@ -105,6 +133,8 @@ impl fmt::Display for Codec {
             Self::Bf16 => f.pad("bf16"),
             Self::Int8 => f.pad("int8"),
             Self::Rot { up, down } => f.pad(&format!("rot{}-{}", up.count(), down.count())),
+            &Self::FITTED => f.pad("fitted"),
+            Self::Fitted { finest } => f.pad(&format!("fitted-{finest}")),
         }
     }
 }

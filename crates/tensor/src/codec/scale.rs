@@ -8,6 +8,7 @@ pub(super) struct Scale(pub u16);
 
 impl Scale {
     pub const ZERO: Self = Self(0);
+    pub const ONE: Self = Self(0x7f00);
     /// Marks a block in which something is not finite. All scales above it mean the same.
     pub const INFINITE: Self = Self(0xff00);
 

@@ -32,6 +32,7 @@ fn peak_limit(largest_move: f32, format: Format) -> f32 {
     let peak_over_rms = match format {
         Format::F32 | Format::Bf16 | Format::Int8 => return largest_move * format.peak_slack(),
         Format::Rot(bits) => 12.0 + 8.0 * bits.count() as f32,
+        Format::OneOf(_) => 16.0,
     };
     largest_move / PEAK_OVER_RMS as f32 * peak_over_rms
 }
@@ -84,7 +85,7 @@ impl Model {
         let seed = Hash::of_value("step seed", &(order.seed, order.number, index)).prefix();
         let row_starts = self.row_starts(index);
         let mut chunk = Chunk::from_values(clamped(wanted.to_vec()));
-        let mut coded = Coded::encode(format, &chunk, &row_starts, seed);
+        let mut coded = Coded::nearest(format, &chunk, &row_starts, seed);
         if coded.peak().is_infinite() {
             return Err(StepError::NotFinite(index));
         }
@@ -93,7 +94,7 @@ impl Model {
             if coded.peak() > limit {
                 let shrink = margin * limit / coded.peak();
                 chunk = Chunk::from_values(chunk.values().iter().map(|value| value * shrink).collect());
-                coded = Coded::encode(format, &chunk, &row_starts, seed);
+                coded = Coded::nearest(format, &chunk, &row_starts, seed);
             }
         }
         wanted.iter_mut().zip(clamped(coded.decode().into_values())).for_each(|(wanted, sent)| *wanted -= sent);
