@@ -71,7 +71,7 @@ impl Replica {
     }
 
     /// Once a download has been overtaken by a seal, it begins no more bands. Of the updates since, it needs only the
-    /// chunks for those that it has begun, unless the run clips by the whole update's norm.
+    /// chunks for those that it has begun, unless replicas clip by the whole update's norm.
     pub(super) fn narrow_download(&self, cx: &Context, exchange: &mut Exchange) {
         let Some(target) = &self.target else { return };
         let since = self.chain.after(target.hash()).unwrap_or_default();
@@ -82,7 +82,7 @@ impl Replica {
         let mut bands = cx.charter.model.bands();
         bands.retain(|band| !band.state().any(|index| exchange.expects(state, index)));
         exchange.skip(cx, state, bands.iter().flat_map(Band::state));
-        if cx.charter.clauses.clip_norm.is_none() {
+        if cx.charter.clauses.clip_norm.is_none() || cx.charter.model.steps_at_owners() {
             updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
         }
     }

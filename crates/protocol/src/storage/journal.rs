@@ -20,8 +20,6 @@ use crate::types::timing::work_patience;
 use crate::wire::action::{Action, JobId, Work};
 use crate::wire::note::Note;
 
-/// After so many updates the state is stored anew, which bounds the disk that they take and the time to replay them.
-const MAX_UPDATES: u64 = 16;
 /// A disk that has so many still to write has fallen behind.
 const MAX_BACKLOG: usize = 3;
 /// A gap in the journal is closed no sooner than this after a write has failed or was left out.
@@ -178,7 +176,8 @@ impl Checkpoints {
                 .insert(seal.rank(), Entry { seal: seal.clone(), writing: Some((job, cx.now)), was_found: false });
             seal.rank()
         });
-        let is_long = journal.updates.range(journal.base.unwrap_or_default()..).count() as u64 > MAX_UPDATES;
+        let is_long =
+            journal.updates.range(journal.base.unwrap_or_default()..).count() as u64 > cx.charter.longest_journal();
         // Each state that waits to be written stays in memory.
         if is_stored || (journal.end.is_none() || is_long) && !self.is_writing() {
             self.rebase(cx, held);

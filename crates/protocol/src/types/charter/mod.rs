@@ -16,6 +16,12 @@ const LARGE_STATE_BYTES: u64 = 512_000_000;
 const AWAITED_STATE_BYTES: u64 = 1_000_000_000;
 /// A download loses its unfinished bands at every seal, so they must be small.
 const MAX_BAND_CHUNKS: usize = 16;
+/// After so many updates a holder stores the state anew, which bounds the disk that they take and the time to replay them.
+const JOURNAL_UPDATES: u64 = 16;
+/// Owners' steps are so small that states would be nearly all that is written, so a journal holds up to this many.
+const JOURNAL_STEPS: u64 = 128;
+/// But only while they take no more than this.
+const JOURNAL_STEP_BYTES: u64 = 3_000_000_000;
 /// A sum of values that are each within a limit may round to this many times their limits.
 const ROUNDING: f32 = 1.01;
 
@@ -154,6 +160,14 @@ impl Charter {
     /// About the size of one state.
     pub fn state_bytes(&self) -> u64 {
         u64::from(self.model.state_chunks()) * Format::F32.bytes(self.model.longest_chunk_len()) as u64
+    }
+
+    /// The most updates that a holder stores after a whole state.
+    pub fn longest_journal(&self) -> u64 {
+        match self.model.steps_at_owners() {
+            true => (JOURNAL_STEP_BYTES / self.bytes(Stage::Update)).clamp(JOURNAL_UPDATES, JOURNAL_STEPS),
+            false => JOURNAL_UPDATES,
+        }
     }
 
     /// Whether its peers keep only one state in memory. With wide bands, such as LAMB's, they cannot.
