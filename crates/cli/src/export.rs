@@ -46,7 +46,8 @@ pub struct Command {
     // Turn it on when the swarm is gone. See journal/bugs/wrong-08-export-calls-older-the-newest.md.
     #[arg(long, requires = "dir", conflicts_with_all = ["invitation", "peers", "newest"])]
     offline: bool,
-    /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those
+    /// Write the optimizer's state too, as __optimizer__.<tensor>.<slot>. A strict load_state_dict refuses those. A run with
+    /// Muon has none to write
     // Lets a new run go on with the moments. What that gains in loss was not measured. Off because the file is larger
     // and fails a strict load. Turn it on to start a run from this one. See journal/first-weights-and-export.md.
     #[arg(long)]
@@ -138,6 +139,11 @@ impl Command {
             return Err(Problem::Later { file: self.file, theirs, ours }.into());
         }
         destination.write(&fetched, slots)?;
+        if self.optimizer && fetched.charter.model.steps_at_owners() {
+            println!(
+                "With Muon a state is only the weights, so a run that goes on from it begins its optimizer afresh."
+            );
+        }
         self.describe(wish, fetched);
         Ok(ExitCode::SUCCESS)
     }

@@ -1,15 +1,15 @@
 //! `swarmstep init`: makes a run, and tells its organiser what it will cost and what to do next.
 
+mod costs;
+
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use bytesize::ByteSize;
 use clap::Args;
 use swarmstep_node::trust::Place;
-use swarmstep_organiser::{Estimate, Founded, init, memory_bytes};
-use swarmstep_protocol::Charter;
-use swarmstep_tensor::{Codec, Tensor};
+use swarmstep_organiser::{Founded, init};
+use swarmstep_tensor::{Codec, Model, Optimizer, Tensor};
 
 use crate::Failure;
 
@@ -33,7 +33,7 @@ impl Command {
         let founded = init(&self.file, &self.dir, &self.peers)?;
         let mut out = io::stdout().lock();
         describe(&mut out, &founded)?;
-        estimate(&mut out, &founded.charter)?;
+        costs::describe(&mut out, &founded.charter, &founded.volunteers)?;
         advise(&mut out, &founded, &self.dir, self.peers.first())?;
         Ok(ExitCode::SUCCESS)
     }
@@ -57,6 +57,9 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     for (alias, name) in model.aliases() {
         writeln!(out, "  tied      {alias} is {name}")?;
     }
+    if model.steps_at_owners() {
+        describe_rules(out, model)?;
+    }
     writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
     writeln!(out, "  warm-up   {} epochs", model.schedule().warmup_steps)?;
     let skipped = model.steps_before().schedule;
@@ -66,6 +69,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     }
     match resumed {
         Some(steps) => writeln!(out, "  optimizer goes on with the file's state, after its {} steps", steps.optimizer)?,
+        None if first_epoch > 0 && model.steps_at_owners() => writeln!(out, "  optimizer begins afresh")?,
         None if first_epoch > 0 => {
             writeln!(out, "  optimizer begins afresh (a file from `export --optimizer` has the state to go on with)")?
         }
@@ -117,28 +121,19 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     Ok(())
 }
 
-fn estimate(out: &mut impl Write, charter: &Charter) -> io::Result<()> {
-    let size = |bytes| ByteSize(bytes).display().si();
-    let estimate = Estimate::of(&charter.model, charter.codec);
-    let (own, mean, epoch_s) = (estimate.own_bytes, estimate.mean_bytes(), estimate.epoch.as_secs_f64());
-    let (own_monthly, mean_monthly) = (size(estimate.monthly(own)), size(estimate.monthly(mean)));
-    let (state, own, mean) = (size(charter.model.state_values() * size_of::<f32>() as u64), size(own), size(mean));
-    let memory = size(memory_bytes(charter));
-    let computing = match charter.staleness.epochs() {
-        0 => "plus the time that volunteers need to compute its samples",
-        _ => "unless volunteers need longer to compute its samples",
-    };
-    writeln!(
-        out,
-        "
-On a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:
-  an epoch every {epoch_s:.0} s, {computing}
-  {state} for a volunteer to download on joining
-  {memory} of memory for the busiest peers, on top of what training the model takes
-  {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
-  {mean_monthly} a month at that pace if always on (at least {own_monthly}), and less if epochs are slower
-Tell your volunteers. They can set caps with --max-upload and --max-monthly."
-    )
+/// Muon's tensors were picked by their names, so the organiser must be able to check the choice.
+fn describe_rules(out: &mut impl Write, model: &Model) -> io::Result<()> {
+    for (index, group) in model.groups().iter().enumerate() {
+        let tensors = Vec::from_iter(model.trained().iter().filter(|tensor| tensor.group == index));
+        let Some(largest) = tensors.iter().rev().max_by_key(|tensor| tensor.parameters()) else { continue };
+        let (rule, kind) = match group.optimizer {
+            Optimizer::Muon(muon) => ("muon", if muon.transposed { "transposed matrices" } else { "matrices" }),
+            _ => ("adam", "tensors"),
+        };
+        let (count, rate) = (tensors.len(), (model.schedule().peak_rate * group.rate_scale) as f32);
+        writeln!(out, "  {rule}      {count} {kind} at lr {rate}; the largest is {:?}", largest.name)?;
+    }
+    writeln!(out, "            embeddings and heads need Adam (`rule = \"adam\"` in a [[group]] gives it)")
 }
 
 fn advise(out: &mut impl Write, founded: &Founded, dir: &Path, first: Option<&Place>) -> io::Result<()> {

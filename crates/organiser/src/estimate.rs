@@ -1,4 +1,4 @@
-//! What a run will ask of home links and machines, and which codec to give it if its organiser names none.
+//! What a run will ask of home links and machines.
 //!
 //! The links are those of scenarios/open-lexicon.toml: a quarter fibre (300 Mbit/s up, 500 down), a fifth DSL (10 and
 //! 60), and the rest cable (35 and 300). docs/capacity.md compares these sums with the simulator's figures.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use swarmstep_protocol::Charter;
-use swarmstep_tensor::{Bits, Codec, Model, Stage};
+use swarmstep_tensor::{Codec, Model, Shard, Stage};
 
 const MBIT: f64 = 1e6 / 8.0;
 /// An epoch is taken to need cable's samples, and not to wait for DSL's.
@@ -20,17 +20,10 @@ const STEP_VALUES_PER_S: f64 = 250e6;
 const MESSAGES: Duration = Duration::from_secs(2);
 /// An owner's sixth of a group's 32 contributions, and the sums that come of them.
 const OWNED_CONTRIBUTIONS: u64 = 6;
-const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
-
-/// From the exact to the coarsest that kept every run's loss within 2% of it (journal/codec-quality.md).
-const LADDER: [Codec; 4] = [
-    Codec::F32,
-    Codec::Int8,
-    Codec::Rot { up: Bits::Four, down: Bits::Four },
-    Codec::Rot { up: Bits::Two, down: Bits::Four },
-];
-/// An epoch that is this short already would gain too little from the ladder's next rung.
-const SHORT_EPOCH: Duration = Duration::from_secs(10);
+/// About so many peers share the optimizer's state in a swarm of several hundred, if it steps at its owners.
+pub const USUAL_OWNERS: u64 = 50;
+const DAY: Duration = Duration::from_secs(24 * 3600);
+const MONTH: Duration = DAY.saturating_mul(30);
 
 /// The pace that links allow, and the traffic at that pace.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +32,42 @@ pub struct Estimate {
     pub epoch: Duration,
     /// One contribution and one update, which is the least that a trainer moves in an epoch.
     pub own_bytes: u64,
+    /// What a newcomer downloads, and a holder writes at each checkpoint.
+    pub state_bytes: u64,
+    update_bytes: u64,
+}
+
+/// What an organiser expects of a run's volunteers. It is no part of the charter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Volunteers {
+    /// The traffic that the mean volunteer can give in a month, up and down together.
+    pub monthly_bytes: Option<u64>,
+    /// How fast all who are online compute together.
+    pub samples_per_s: Option<f64>,
+}
+
+impl Volunteers {
+    /// At the pace that both their links and their machines allow.
+    pub fn estimate(&self, charter: &Charter) -> Estimate {
+        let links = Estimate::of(&charter.model, charter.codec);
+        let computing_s = self.samples_per_s.map_or(0.0, |speed| charter.target.0 as f64 / speed);
+        let computing = Duration::from_secs_f64(computing_s.min(MONTH.as_secs_f64()));
+        let epoch = if charter.staleness.epochs() == 0 { links.epoch + computing } else { links.epoch.max(computing) };
+        Estimate { epoch, ..links }
+    }
+
+    /// The seconds of computing that an epoch must take to keep the mean volunteer within their monthly traffic. It is 0
+    /// if the links see to that by themselves.
+    pub fn least_computing_s(&self, charter: &Charter) -> f64 {
+        let links = Estimate::of(&charter.model, charter.codec);
+        let months = self.monthly_bytes.map_or(0.0, |budget| links.mean_bytes() as f64 / budget as f64);
+        let (needed_s, links_s) = (months * MONTH.as_secs_f64(), links.epoch.as_secs_f64());
+        match charter.staleness.epochs() {
+            _ if needed_s <= links_s => 0.0,
+            0 => needed_s - links_s,
+            _ => needed_s,
+        }
+    }
 }
 
 impl Estimate {
@@ -52,7 +81,12 @@ impl Estimate {
         let step_s = model.state_values() as f64 / STEP_VALUES_PER_S;
         let sealing = MESSAGES + Duration::from_secs_f64(upload_s + decide_s + step_s);
         let spreading = Duration::from_secs_f64(update / SERVING_BYTES_PER_S);
-        Self { epoch: sealing.max(spreading), own_bytes: (contribution + update) as u64 }
+        Self {
+            epoch: sealing.max(spreading),
+            own_bytes: (contribution + update) as u64,
+            state_bytes: model.state_values() * size_of::<f32>() as u64,
+            update_bytes: update as u64,
+        }
     }
 
     /// Up and down together, for the mean volunteer. Between them, peers also receive every contribution and send
@@ -65,21 +99,28 @@ impl Estimate {
     pub fn monthly(&self, bytes: u64) -> u64 {
         (bytes as f64 * MONTH.div_duration_f64(self.epoch)) as u64
     }
+
+    /// What a holder writes to its disk in a day: every update, and a whole state every so many epochs.
+    pub fn daily_writes(&self, state_every: u64) -> u64 {
+        ((self.update_bytes + self.state_bytes / state_every) as f64 * DAY.div_duration_f64(self.epoch)) as u64
+    }
 }
 
-/// About the most that a peer holds beside its trainer's own memory, as an owner in a full group.
-pub fn memory_bytes(charter: &Charter) -> u64 {
+/// About the most that a peer holds beside its trainer's own memory, as an owner in a full group. If the run steps at its
+/// owners, the peer is one of so many `owners` too.
+pub fn memory_bytes(charter: &Charter, owners: u64) -> u64 {
     let (state, contribution) = (charter.state_bytes(), charter.bytes(Stage::Contribution));
     let parts = OWNED_CONTRIBUTIONS * contribution;
     let (states, piles, parts) = match charter.is_large() {
         true => (1, 1, parts.min(charter.most_part_bytes())),
         false => (2, 1 + u64::from(charter.staleness.epochs()), parts),
     };
-    states * state + piles * charter.gradient_bytes() + contribution + parts + 2 * charter.bytes(Stage::Update)
+    let travelling = contribution + parts + 2 * charter.bytes(Stage::Update);
+    states * state + piles * charter.gradient_bytes() + travelling + shard_bytes(&charter.model, owners)
 }
 
-/// The most exact codec that gives short epochs, or else the coarsest that is known to train well.
-pub fn codec_for(model: &Model) -> Codec {
-    let [finer @ .., coarsest] = LADDER;
-    finer.into_iter().find(|&codec| Estimate::of(model, codec).epoch <= SHORT_EPOCH).unwrap_or(coarsest)
+/// An owner has its shards' states from before and after a step until the seal, and needs room to step the largest.
+fn shard_bytes(model: &Model, owners: u64) -> u64 {
+    let sizes = Vec::from_iter(model.shards().iter().map(Shard::state_bytes));
+    2 * sizes.iter().sum::<u64>() / owners + 3 * sizes.into_iter().max().unwrap_or(0)
 }

@@ -9,7 +9,7 @@ use swarmstep_node::trust::Place;
 use swarmstep_protocol::Charter;
 use swarmstep_tensor::{StepsBefore, checkpoint};
 
-use crate::{Recipe, RecipeError};
+use crate::{Recipe, RecipeError, Volunteers};
 
 /// A run that is ready to be started.
 #[derive(Debug)]
@@ -22,6 +22,8 @@ pub struct Founded {
     pub schedule_reached: Option<u64>,
     /// See [`Recipe::fixed_by_weights`].
     pub fixed_by_weights: Vec<String>,
+    /// See [`Recipe::volunteers`].
+    pub volunteers: Volunteers,
     /// The organiser's secret key. No peer needs it.
     pub key_file: PathBuf,
     /// The folder of the first voter, with the charter, an invitation and the first weights. It works on any machine,
@@ -52,7 +54,8 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
         return Err(InitError::Taken(taken.clone()));
     }
-    let Recipe { mut charter, initial_state, resumed, schedule_reached, fixed_by_weights } = Recipe::load(recipe)?;
+    let Recipe { mut charter, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers } =
+        Recipe::load(recipe)?;
     let secret = rand::random();
     charter.founder = public_key(secret);
     charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
@@ -64,5 +67,14 @@ pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, In
     keep_all_seals(&first_peer).map_err(OfficeError::from)?;
     write_first_weights(&first_peer, &charter.model, &initial_state)
         .map_err(|cause| InitError::Weights { folder: first_peer.clone(), cause })?;
-    Ok(Founded { charter, resumed, schedule_reached, fixed_by_weights, key_file, first_peer, starts_in_place })
+    Ok(Founded {
+        charter,
+        resumed,
+        schedule_reached,
+        fixed_by_weights,
+        volunteers,
+        key_file,
+        first_peer,
+        starts_in_place,
+    })
 }

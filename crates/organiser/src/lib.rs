@@ -1,11 +1,15 @@
 //! The two ends of a run: making it from a short TOML file and the first weights, and taking its model out again.
 
+mod choice;
 mod estimate;
 mod export;
 mod init;
 mod recipe;
 
-pub use estimate::{Estimate, codec_for, memory_bytes};
+pub use choice::{
+    MAX_DAILY_WRITES, checkpoint_interval, codec_for, codecs_to_consider, recommends_owners, with_owners,
+};
+pub use estimate::{Estimate, USUAL_OWNERS, Volunteers, memory_bytes};
 pub use export::{Destination, ExportError, Occupant};
 pub use init::{Founded, InitError, init};
 pub use recipe::{Flaw, Recipe, RecipeError};

@@ -1,6 +1,6 @@
 //! The codec that a run gets if it names none, and what its organiser is told to expect.
 
-use swarmstep_organiser::{Estimate, codec_for};
+use swarmstep_organiser::{Estimate, MAX_DAILY_WRITES, checkpoint_interval, codec_for, recommends_owners, with_owners};
 use swarmstep_tensor::{Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
 
 fn model(parameters: u64) -> Model {
@@ -24,5 +24,15 @@ fn the_estimate_is_within_an_eighth_of_the_simulated_pace_at_400m() {
         let epoch = Estimate::of(&model(400_000_000), codec.parse().unwrap()).epoch;
         let ratio = 3600.0 / epoch.as_secs_f64() / simulated;
         assert!((ratio - 1.0).abs() < 0.125, "{codec}: {ratio}");
+    }
+}
+
+#[test]
+fn a_run_that_steps_at_its_owners_spares_its_holders_disks_at_any_size() {
+    for parameters in [1_000, 1_000_000, 5_000_000, 30_000_000, 100_000_000, 400_000_000, 10_000_000_000] {
+        let stepped = with_owners(&model(parameters));
+        let estimate = Estimate::of(&stepped, codec_for(&stepped));
+        assert!(estimate.daily_writes(checkpoint_interval(&estimate)) <= MAX_DAILY_WRITES, "{parameters}");
+        assert_eq!(recommends_owners(&model(parameters)), parameters > 80_000_000, "{parameters}");
     }
 }

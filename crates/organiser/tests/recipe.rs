@@ -8,7 +8,9 @@ use safetensors::{Dtype as FileDtype, SafeTensors};
 use swarmstep_organiser::{Recipe, RecipeError};
 use swarmstep_protocol::Staleness;
 use swarmstep_tensor::weights::{self, Slots};
-use swarmstep_tensor::{Chunk, Decay, Dtype, Fixed, Lookahead, Moments, Optimizer, ParameterGroup, Schedule};
+use swarmstep_tensor::{
+    Chunk, Decay, Dtype, Fixed, Lookahead, Moments, Muon, Optimizer, ParameterGroup, Role, Schedule,
+};
 
 const SHORTEST: &str = "name = 'test'\nweights = 'first.safetensors'\ntarget_samples = 100\n";
 
@@ -283,4 +285,63 @@ fn lamb_is_refused_for_a_model_with_which_no_newcomer_could_catch_up() {
     let mut entries = entries();
     entries.push(("wide.weight", FileDtype::BF16, vec![PARAMETERS], vec![0; 2 * PARAMETERS]));
     assert_refused(&format!("{SHORTEST}[optimizer]\nkind = 'lamb'"), &file(&entries), 2, "never catch up");
+}
+
+fn with_matrices() -> Vec<u8> {
+    let zeros = |name, shape: [usize; 2]| (name, FileDtype::F32, shape.into(), vec![0; 4 * shape[0] * shape[1]]);
+    file(&[entries(), vec![zeros("up.weight", [64, 16]), zeros("wpe.weight", [32, 16])]].concat())
+}
+
+fn load_muon(before: &str, after: &str) -> swarmstep_tensor::Model {
+    let text = format!("{SHORTEST}{before}\n[optimizer]\nkind = 'muon'\n{after}");
+    load_with(&text, &with_matrices()).unwrap().charter.model
+}
+
+fn group_of(model: &swarmstep_tensor::Model, name: &str) -> ParameterGroup {
+    model.groups()[model.tensors().iter().find(|tensor| tensor.name == name).unwrap().group]
+}
+
+#[test]
+fn muon_takes_the_matrices_and_adam_the_rest_and_a_state_is_the_weights() {
+    let model = load_muon("codec = 'fitted'", "");
+    let groups = ["up.weight", "wpe.weight", "layer.bias"].map(|name| group_of(&model, name));
+    assert_eq!(groups, [Role::Matrix, Role::Table, Role::Vector].map(Role::group));
+    assert_eq!((&*model.tensors()[0].name, model.schedule().peak_rate), ("up.weight", Muon::DEFAULT_RATE));
+    assert_eq!((model.state_values(), model.averaged().count()), (model.parameters() + model.fixed_values(), 1));
+    let lookahead = |keys| group_of(&load_muon(keys, ""), "up.weight").optimizer.feedback().unwrap().lookahead;
+    assert_eq!(["staleness = 0", "staleness = 1"].map(lookahead), [0.0, 1.0]);
+}
+
+#[test]
+fn muons_keys_and_groups_overrule_its_defaults() {
+    let keys = "lr = 0.5\nadam_lr = 0.25\nmomentum = 0.7\nbetas = [0.1, 0.2]\nweight_decay = 0.3\nlookahead = 2\n";
+    let model = load_muon("", keys);
+    let (matrix, bias) = (group_of(&model, "up.weight"), group_of(&model, "layer.bias"));
+    assert_eq!([matrix.rate_scale, matrix.weight_decay, bias.rate_scale, bias.weight_decay], [1.0, 0.3, 0.5, 0.0]);
+    assert!(matches!(matrix.optimizer, Optimizer::Muon(it) if it.momentum == 0.7 && it.feedback.lookahead == 2.0));
+    assert!(matches!(bias.optimizer, Optimizer::OwnersAdam(it) if it.moments.beta2 == 0.2));
+
+    let groups =
+        "[[group]]\nnames = ['up.*']\nrule = 'adam'\n[[group]]\nnames = ['wpe.*']\nrule = 'muon_transposed'\nlr = 1";
+    let model = load_muon("", &format!("{keys}{groups}"));
+    let turned = group_of(&model, "wpe.weight");
+    assert_eq!((group_of(&model, "up.weight"), turned.rate_scale), (bias, 2.0));
+    assert!(matches!(turned.optimizer, Optimizer::Muon(it) if it.transposed));
+}
+
+#[test]
+fn mistakes_with_muon_are_refused_by_their_lines() {
+    for (more, line, words) in [
+        ("codec = 'fitted'", 4, "unless `kind` is \"muon\""),
+        ("[optimizer]\nadam_lr = 0.1", 5, "unless `kind` is \"muon\""),
+        ("[[group]]\nnames = ['up.*']\nrule = 'muon'", 6, "unless `kind` is \"muon\""),
+        ("[optimizer]\nkind = 'muon'\nadam_lr = 0", 6, "above 0"),
+        ("[optimizer]\nkind = 'muon'\nlookahead = 101", 6, "at most 100"),
+        ("[optimizer]\nkind = 'muon'\n[[group]]\nnames = ['*.bias']\nrule = 'muon'", 8, "needs a matrix"),
+        ("[optimizer]\nkind = 'muon'\n[[group]]\nnames = ['*.weight']\nlr = 0.1", 8, "no one `lr` suits both"),
+        ("[volunteers]\nmonthly_gb = 0", 5, "between"),
+        ("[volunteers]\nsamples_per_s = nan", 5, "between"),
+    ] {
+        assert_refused(&format!("{SHORTEST}{more}"), &with_matrices(), line, words);
+    }
 }

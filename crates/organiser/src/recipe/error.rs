@@ -64,6 +64,10 @@ pub enum Flaw {
     NoMatch { pattern: String, example: String },
     #[error("{0:?} matches only tensors that are fixed, or that an earlier group has taken")]
     Shadowed(String),
+    #[error("Muon needs a matrix, and {0:?} has fewer than two dimensions")]
+    NoMatrix(String),
+    #[error("Muon steps one of {0:?} and {1:?}, and Adam the other, so no one `lr` suits both: give each a group")]
+    OneRateForTwoRules(String, String),
     #[error("the weights have no tensor named {0:?}")]
     NoSuchTensor(String),
     #[error("{0:?} and {1:?} cannot be tied, because the weights give them different values")]

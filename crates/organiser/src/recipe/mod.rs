@@ -2,6 +2,7 @@
 
 mod error;
 mod fingerprint;
+mod muon;
 mod published;
 mod resume;
 mod settings;
@@ -13,16 +14,16 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use swarmstep_protocol::{Charter, Clauses, Manifest, PeerKey, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Fixed, Model, Optimizer, StepsBefore, buffers};
-use swarmstep_tensor::{Codec, weights::Weights};
+use swarmstep_tensor::{Chunk, Feedback, Fixed, Model, Optimizer, StepsBefore, buffers};
+use swarmstep_tensor::{Codec, Stage, weights::Weights};
 use toml::Spanned;
 
 pub use self::error::{Flaw, RecipeError};
 use self::error::{Mistake, checked};
-use self::settings::{Group, OptimizerTable, ScheduleTable};
-use crate::estimate::codec_for;
+use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
+use crate::{Volunteers, checkpoint_interval, codec_for};
 
-const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
+pub(crate) const DEFAULT_CHECKPOINT_EVERY: u64 = 10;
 /// Sound training stays orders of magnitude below this, and a gradient that is still scaled for float16 does not.
 const DEFAULT_GRADIENT_LIMIT: f64 = 1e4;
 
@@ -38,6 +39,8 @@ pub struct Recipe {
     pub schedule_reached: Option<u64>,
     /// The tensors that are not trained only because the file of weights says so.
     pub fixed_by_weights: Vec<String>,
+    /// What the organiser expects of them.
+    pub volunteers: Volunteers,
 }
 
 #[derive(Deserialize)]
@@ -60,7 +63,7 @@ struct File {
     gradient_limit: Option<Spanned<f64>>,
     clip_norm: Option<Spanned<f64>>,
     outlier_factor: Option<Spanned<f64>>,
-    codec: Option<Codec>,
+    codec: Option<Spanned<Codec>>,
     // Gains: with no quorum online, a peer that starts trains after a minute in place of waiting. The epochs that this
     // gains were not measured. Off because its first answer may then lack what is saved, and of the branches that peers
     // make apart only one is kept. Turn it on for a few friends who are seldom online together. See
@@ -81,6 +84,8 @@ struct File {
     schedule: ScheduleTable,
     #[serde(default)]
     group: Vec<Group>,
+    #[serde(default)]
+    volunteers: VolunteersTable,
 }
 
 impl Recipe {
@@ -122,7 +127,10 @@ impl Recipe {
         let clip_norm = checked(file.clip_norm.as_ref(), "clip_norm", rule, settings::is_positive)?;
         let outlier_factor =
             checked(file.outlier_factor.as_ref(), "outlier_factor", "2 or more, or inf", |it| *it >= 2.0)?;
-        let (schedule, mut groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
+        let suits = |codec: &Codec| file.optimizer.is_muon() || !matches!(codec, Codec::Fitted { .. });
+        let codec = checked(file.codec.as_ref(), "codec", "another, unless `kind` is \"muon\"", suits)?;
+        let volunteers = file.volunteers.resolve()?;
+        let (schedule, groups) = settings::resolve(&file.optimizer, &file.schedule, &file.group, staleness)?;
 
         let path = folder.join(file.weights.get_ref());
         let in_weights = |flaw| Mistake::at(&file.weights, flaw);
@@ -130,17 +138,29 @@ impl Recipe {
         let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
         let mut weights = Weights::parse(&bytes).map_err(unusable)?;
         let aliases = tensors::tie(&file, &mut weights)?;
-        let tensors::Sorted { mut trained, averaged, fixed, fixed_by_weights } =
-            tensors::sort(&file, &weights, &aliases)?;
-        for Fixed { name, shape, dtype } in &averaged {
-            buffers::append(&mut trained, &mut groups, name, shape, *dtype);
+        let tensors::Sorted { trained, averaged, fixed, fixed_by_weights } = tensors::sort(&file, &weights, &aliases)?;
+        let lay_out = |(mut tensors, mut groups)| {
+            for Fixed { name, shape, dtype } in &averaged {
+                buffers::append(&mut tensors, &mut groups, name, shape, *dtype);
+            }
+            let new = if file.optimizer.is_muon() { Model::in_shard_order } else { Model::new };
+            new(tensors, groups, schedule).with_fixed(fixed.clone())
+        };
+        let with_muon = |feedback| muon::regroup(&file.optimizer, &file.group, trained.clone(), feedback).map(lay_out);
+        let mut model = match file.optimizer.is_muon() {
+            true => with_muon(Feedback::DEFAULT)?,
+            false => lay_out((trained.clone(), groups)),
+        };
+        // The codec follows from the model's size, and Muon's lookahead from the codec.
+        let codec = codec.unwrap_or_else(|| codec_for(&model));
+        if file.optimizer.is_muon() {
+            model = with_muon(Feedback::suited_to(staleness.epochs(), codec.format(Stage::Update)))?;
         }
         weights.optimizer.take_if(|_| file.optimizer.reset);
         let resumed = weights.optimizer.as_ref().map(|state| state.steps);
         let start = resume::start(&file, &weights)?;
         let before = StepsBefore { schedule: start.schedule_steps, ..resumed.unwrap_or_default() };
-        let model =
-            Model::new(trained, groups, schedule).with_fixed(fixed).with_aliases(aliases).with_steps_before(before);
+        let model = model.with_aliases(aliases).with_steps_before(before);
         model.validate().map_err(|cause| in_weights(Flaw::Model(cause)))?;
         if let Some(state) = &weights.optimizer {
             let has_rule = if start.resumes { state.check_rule(&model) } else { Ok(()) };
@@ -151,11 +171,10 @@ impl Recipe {
         }
         let initial_state = weights.initial_state(&model).map_err(unusable)?;
 
-        let codec = file.codec.unwrap_or_else(|| codec_for(&model));
         // `init` names the founder, whose key it makes, and that peer is the steward.
         let founder = PeerKey([0; 32]);
         let steward = file.steward.unwrap_or(true).then_some(founder);
-        let charter = Charter {
+        let mut charter = Charter {
             name: file.name.into_inner(),
             model,
             initial_state: Manifest(initial_state.iter().map(Chunk::hash).collect()),
@@ -176,11 +195,16 @@ impl Recipe {
                 first_epoch: start.epoch,
             },
         };
+        // Files of the other kinds are older than this choice, and keep their meaning.
+        if every.is_none() && file.optimizer.is_muon() {
+            charter.checkpoint_every = checkpoint_interval(&volunteers.estimate(&charter));
+        }
         if !charter.lets_newcomers_catch_up() {
             let has_lamb = charter.model.groups().iter().any(|group| matches!(group.optimizer, Optimizer::Lamb(_)));
             let largest = charter.model.averaged().max_by_key(|buffer| buffer.parameters()).filter(|_| !has_lamb);
             return Err(in_weights(largest.map_or(Flaw::TooLargeForLamb, |it| Flaw::TooManyBuffers(it.name.clone()))));
         }
-        Ok(Self { charter, initial_state, resumed, schedule_reached: weights.schedule_steps, fixed_by_weights })
+        let schedule_reached = weights.schedule_steps;
+        Ok(Self { charter, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers })
     }
 }

@@ -1,17 +1,20 @@
 //! The tables that say how to train: the optimizer, the schedule and the parameter groups. Keys that PyTorch has a
-//! name for have that name, and its default, but for AdamW at staleness 1.
+//! name for have that name, and its default, but for Muon, and for AdamW at staleness 1.
 
 use serde::Deserialize;
 use swarmstep_protocol::Staleness;
-use swarmstep_tensor::{Decay, Lookahead, Moments, Optimizer, ParameterGroup, Schedule};
+use swarmstep_tensor::{Decay, Lookahead, Moments, Muon, Optimizer, ParameterGroup, Schedule};
 use toml::Spanned;
 
 use super::error::{Mistake, checked};
+use super::muon::Rule;
+use crate::Volunteers;
 
 const DEFAULT_RATE: f64 = 1e-3;
 const DEFAULT_ADAM_WEIGHT_DECAY: f64 = 0.01;
 /// Without a long warm-up, lookahead gains nothing over plain AdamW (journal/staleness.md).
 const STALE_WARMUP_EPOCHS: u64 = 100;
+const NEEDS_MUON: &str = "left out, unless `kind` is \"muon\"";
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -19,16 +22,17 @@ pub(super) struct OptimizerTable {
     #[serde(default)]
     kind: Kind,
     lr: Option<Spanned<f64>>,
-    weight_decay: Option<Spanned<f64>>,
-    betas: Option<Spanned<Vec<f64>>>,
-    eps: Option<Spanned<f64>>,
-    momentum: Option<Spanned<f64>>,
-    // These two are on at staleness 1, and off at 0, so that a run there is PyTorch's AdamW step for step. At 0, plain
+    pub adam_lr: Option<Spanned<f64>>,
+    pub weight_decay: Option<Spanned<f64>>,
+    pub betas: Option<Spanned<Vec<f64>>>,
+    pub eps: Option<Spanned<f64>>,
+    pub momentum: Option<Spanned<f64>>,
+    // With AdamW these are on at staleness 1, and off at 0, so that a run there is PyTorch's step for step. At 0, plain
     // AdamW needed 1.06 to 1.09 times the epochs of the best rule at 128 rows an epoch (lookahead 0.4), and 1.22 times
     // at 1,024 (caution). That was one small GPT. Turn them on at 0 if you can tune them and need not match PyTorch.
     // See journal/staleness.md.
-    lookahead: Option<Spanned<f64>>,
-    cautious: Option<Spanned<bool>>,
+    pub lookahead: Option<Spanned<f64>>,
+    pub cautious: Option<Spanned<bool>>,
     // Takes an export's weights without its optimizer's state, so a new run can use another optimizer or other betas.
     // Off so that moments are never dropped unasked. Turn it on when `init` refuses the moments. Its effect on the loss
     // was not measured. See journal/first-weights-and-export.md.
@@ -43,6 +47,10 @@ enum Kind {
     AdamW,
     Lamb,
     Sgd,
+    // Gains: at 400M parameters about twice the epochs an hour, on a quarter of the traffic. Not the default, since a file
+    // that names no kind has rates that were chosen for AdamW. Choose it when `init` recommends it. See
+    // journal/owners-optimizer.md.
+    Muon,
 }
 
 #[derive(Default, Deserialize)]
@@ -67,8 +75,26 @@ enum Curve {
 #[serde(deny_unknown_fields)]
 pub(super) struct Group {
     pub names: Spanned<Vec<Spanned<String>>>,
-    lr: Option<Spanned<f64>>,
-    weight_decay: Option<Spanned<f64>>,
+    pub lr: Option<Spanned<f64>>,
+    pub weight_decay: Option<Spanned<f64>>,
+    pub rule: Option<Spanned<Rule>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct VolunteersTable {
+    monthly_gb: Option<Spanned<f64>>,
+    samples_per_s: Option<Spanned<f64>>,
+}
+
+impl VolunteersTable {
+    pub fn resolve(&self) -> Result<Volunteers, Mistake> {
+        let (rule, holds) = ("between 0.001 and 1e9", |value: &f64| (1e-3..=1e9).contains(value));
+        Ok(Volunteers {
+            monthly_bytes: checked(self.monthly_gb.as_ref(), "monthly_gb", rule, holds)?.map(|it| (it * 1e9) as u64),
+            samples_per_s: checked(self.samples_per_s.as_ref(), "samples_per_s", rule, holds)?,
+        })
+    }
 }
 
 pub(super) fn is_positive(value: &f64) -> bool {
@@ -83,41 +109,52 @@ fn is_share(value: &f64) -> bool {
     (0.0..1.0).contains(value)
 }
 
-/// The schedule, and the parameter groups: first the one for tensors that no `[[group]]` names, and then those.
+/// The schedule, and the parameter groups: first the one for tensors that no `[[group]]` names, and then those. Muon's
+/// depend on the tensors too, so it has none yet.
 pub(super) fn resolve(
     optimizer: &OptimizerTable,
     schedule: &ScheduleTable,
     groups: &[Group],
     staleness: Staleness,
 ) -> Result<(Schedule, Vec<ParameterGroup>), Mistake> {
-    let peak_rate = checked(optimizer.lr.as_ref(), "lr", "above 0", is_positive)?.unwrap_or(DEFAULT_RATE);
-    let rest = optimizer.group(staleness)?;
-    let mut resolved = vec![rest];
+    checked(optimizer.lr.as_ref(), "lr", "above 0", is_positive)?;
+    let (peak_rate, rest) = (optimizer.peak_rate(), optimizer.group(staleness)?);
+    let mut resolved = Vec::from_iter(rest);
     for group in groups {
         checked(Some(&group.names), "names", "a list of at least one pattern", |names| !names.is_empty())?;
         let rate = checked(group.lr.as_ref(), "lr", "above 0", |rate| is_positive(&(rate / peak_rate)))?;
         let weight_decay = checked(group.weight_decay.as_ref(), "weight_decay", "0 or more", is_amount)?;
-        resolved.push(ParameterGroup {
+        checked(group.rule.as_ref(), "rule", NEEDS_MUON, |_| optimizer.is_muon())?;
+        resolved.extend(rest.map(|rest| ParameterGroup {
             weight_decay: weight_decay.unwrap_or(rest.weight_decay),
             rate_scale: rate.map_or(1.0, |rate| rate / peak_rate),
             ..rest
-        });
+        }));
     }
-    let is_stale_adamw = optimizer.kind == Kind::AdamW && staleness == Staleness::One;
-    let warmup_steps =
-        schedule.warmup_epochs.unwrap_or(if is_stale_adamw { schedule.stale_warmup_epochs() } else { 0 });
+    let warms_up = optimizer.is_muon() || optimizer.kind == Kind::AdamW && staleness == Staleness::One;
+    let warmup_steps = schedule.warmup_epochs.unwrap_or(if warms_up { schedule.stale_warmup_epochs() } else { 0 });
     Ok((Schedule { peak_rate, warmup_steps, decay: schedule.decay(peak_rate)? }, resolved))
 }
 
 impl OptimizerTable {
-    fn group(&self, staleness: Staleness) -> Result<ParameterGroup, Mistake> {
-        let is_sgd = self.kind == Kind::Sgd;
-        checked(self.momentum.as_ref(), "momentum", "left out, unless `kind` is \"sgd\"", |_| is_sgd)?;
+    pub fn is_muon(&self) -> bool {
+        self.kind == Kind::Muon
+    }
+
+    pub fn peak_rate(&self) -> f64 {
+        self.lr.as_ref().map_or(if self.is_muon() { Muon::DEFAULT_RATE } else { DEFAULT_RATE }, |rate| *rate.get_ref())
+    }
+
+    fn group(&self, staleness: Staleness) -> Result<Option<ParameterGroup>, Mistake> {
+        let (is_sgd, is_muon) = (self.kind == Kind::Sgd, self.is_muon());
+        checked(self.adam_lr.as_ref(), "adam_lr", NEEDS_MUON, |_| is_muon)?;
+        let needs_sgd = "left out, unless `kind` is \"sgd\" or \"muon\"";
+        checked(self.momentum.as_ref(), "momentum", needs_sgd, |_| is_sgd || is_muon)?;
         checked(self.betas.as_ref(), "betas", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
         checked(self.eps.as_ref(), "eps", "left out when `kind` is \"sgd\"", |_| !is_sgd)?;
-        let (is_adamw, needs_adamw) = (self.kind == Kind::AdamW, "left out, unless `kind` is \"adamw\"");
-        checked(self.lookahead.as_ref(), "lookahead", needs_adamw, |_| is_adamw)?;
-        let cautious = checked(self.cautious.as_ref(), "cautious", needs_adamw, |_| is_adamw)?;
+        let (is_adamw, needs_adamw) = (self.kind == Kind::AdamW, "left out, unless `kind` is \"adamw\" or \"muon\"");
+        checked(self.lookahead.as_ref(), "lookahead", needs_adamw, |_| is_adamw || is_muon)?;
+        let cautious = checked(self.cautious.as_ref(), "cautious", needs_adamw, |_| is_adamw || is_muon)?;
 
         let momentum = checked(self.momentum.as_ref(), "momentum", "at least 0 and below 1", is_share)?;
         let are_betas = |betas: &Vec<f64>| betas.len() == 2 && betas.iter().all(is_share);
@@ -138,9 +175,10 @@ impl OptimizerTable {
             Kind::AdamW => Optimizer::AdamW(moments),
             Kind::Lamb => Optimizer::Lamb(moments),
             Kind::Sgd => Optimizer::Sgd { momentum: momentum.unwrap_or(0.0) },
+            Kind::Muon => return Ok(None),
         };
         let weight_decay = weight_decay.unwrap_or(if is_sgd { 0.0 } else { DEFAULT_ADAM_WEIGHT_DECAY });
-        Ok(ParameterGroup { weight_decay, ..ParameterGroup::new(optimizer) })
+        Ok(Some(ParameterGroup { weight_decay, ..ParameterGroup::new(optimizer) }))
     }
 }
 

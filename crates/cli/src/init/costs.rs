@@ -1,0 +1,162 @@
+//! What `init` says that a run will cost its volunteers, and what would cost them less.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+use bytesize::ByteSize;
+use swarmstep_organiser::{
+    MAX_DAILY_WRITES, USUAL_OWNERS, Volunteers, codec_for, codecs_to_consider, memory_bytes, recommends_owners,
+    with_owners,
+};
+use swarmstep_protocol::Charter;
+
+/// A need of so much more memory is worth a warning.
+const NOTABLE_BYTES: u64 = 100_000_000;
+
+fn size(bytes: u64) -> impl Display {
+    ByteSize(bytes).display().si()
+}
+
+fn daily_writes(charter: &Charter, volunteers: &Volunteers) -> u64 {
+    volunteers.estimate(charter).daily_writes(charter.checkpoint_every.min(charter.longest_journal()))
+}
+
+pub(super) fn describe(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+    writeln!(out, "\nOn a typical mix of home links (25% fibre, 55% cable, 20% DSL), expect roughly:")?;
+    estimate(out, charter, volunteers)?;
+    writeln!(out, "Tell your volunteers. They can set caps with --max-upload and --max-monthly.")?;
+    let [one, four, many] = [1, 4, USUAL_OWNERS].map(|owners| memory_bytes(charter, owners));
+    if one - many > NOTABLE_BYTES {
+        let (one, four) = (size(one), size(four));
+        writeln!(
+            out,
+            "Note: peers that can be dialled share the optimizer's state, so with few of them each needs more"
+        )?;
+        writeln!(out, "memory: {four} if there are four, and {one} for one alone, as the first peer is at the start.")?;
+    }
+    if daily_writes(charter, volunteers) > MAX_DAILY_WRITES {
+        let most = size(MAX_DAILY_WRITES);
+        writeln!(
+            out,
+            "Note: writing over {most} a day wears an SSD out early. A larger `target_samples` writes less."
+        )?;
+    }
+    let other = (!charter.model.steps_at_owners() && recommends_owners(&charter.model)).then(|| {
+        let model = with_owners(&charter.model);
+        let other = Charter { codec: codec_for(&model), model, ..charter.clone() };
+        Charter { checkpoint_every: swarmstep_organiser::checkpoint_interval(&volunteers.estimate(&other)), ..other }
+    });
+    if let Some(other) = &other {
+        writeln!(
+            out,
+            "\nFor a model of this size, `kind = \"muon\"` under [optimizer] is recommended. With it, expect:"
+        )?;
+        estimate(out, other, volunteers)?;
+        writeln!(out, "It has rates of its own, so leave out `lr`, as well as `codec` and `checkpoint_every`.")?;
+    }
+    if let Some(budget) = volunteers.monthly_bytes {
+        writeln!(out, "\nTo keep the mean volunteer within {} a month, if always on:", size(budget))?;
+        for codec in codecs_to_consider(&charter.model).into_iter().filter(|&codec| codec != charter.codec) {
+            fit(out, &format!("codec {codec}"), &Charter { codec, ..charter.clone() }, volunteers)?;
+        }
+        other.iter().try_for_each(|other| fit(out, "kind muon", other, volunteers))?;
+        fit(out, "this run", charter, volunteers)?;
+    }
+    Ok(())
+}
+
+fn estimate(out: &mut impl Write, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+    let estimate = volunteers.estimate(charter);
+    let (own, mean, epoch_s) = (estimate.own_bytes, estimate.mean_bytes(), estimate.epoch.as_secs_f64());
+    let (own_monthly, mean_monthly) = (size(estimate.monthly(own)), size(estimate.monthly(mean)));
+    let (state, own, mean) = (size(estimate.state_bytes), size(own), size(mean));
+    let memory = size(memory_bytes(charter, USUAL_OWNERS));
+    let (writes, every) = (size(daily_writes(charter, volunteers)), charter.checkpoint_every);
+    let computing = match charter.staleness.epochs() {
+        _ if volunteers.samples_per_s.is_some() => "with the time that volunteers need to compute its samples",
+        0 => "plus the time that volunteers need to compute its samples",
+        _ => "unless volunteers need longer to compute its samples",
+    };
+    writeln!(
+        out,
+        "  an epoch every {epoch_s:.0} s, {computing}
+  {state} for a volunteer to download on joining
+  {memory} of memory for the busiest peers, on top of what training the model takes
+  {mean} an epoch, up and down together, for the mean volunteer: at least {own} for a trainer, far more on fibre
+  {mean_monthly} a month at that pace if always on (at least {own_monthly}), and less if epochs are slower
+  {writes} a day written to the disks that hold the checkpoints, which are made every {every} epochs"
+    )
+}
+
+/// One line on the target with which a run keeps within the volunteers' monthly traffic.
+fn fit(out: &mut impl Write, name: &str, charter: &Charter, volunteers: &Volunteers) -> io::Result<()> {
+    let least_s = volunteers.least_computing_s(charter);
+    write!(out, "  {name:13} {} an epoch: ", size(volunteers.estimate(charter).mean_bytes()))?;
+    match volunteers.samples_per_s.map(|speed| (speed * least_s).ceil() as u64) {
+        _ if least_s == 0.0 => writeln!(out, "fits with any target"),
+        Some(target) if target <= charter.target.0 => {
+            writeln!(out, "fits, and would down to target_samples = {target}")
+        }
+        Some(target) => writeln!(out, "needs target_samples = {target} or more, for an epoch every {least_s:.0} s"),
+        None => writeln!(out, "needs a target of what all volunteers together compute in {least_s:.0} s"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_protocol::{PeerKey, Samples};
+    use swarmstep_tensor::{Model, Moments, Optimizer, ParameterGroup, Schedule, Tensor};
+
+    use super::*;
+
+    fn adamw(matrices: usize) -> Model {
+        let tensors = (0..matrices).map(|at| Tensor::new(at.to_string(), &[4096, 1024], 0)).collect();
+        Model::new(tensors, vec![ParameterGroup::new(Optimizer::AdamW(Moments::default()))], Schedule::constant(1e-3))
+    }
+
+    fn said(model: Model, checkpoint_every: u64, volunteers: Volunteers) -> String {
+        let (name, initial_state, staleness, clauses) = Default::default();
+        let charter = Charter {
+            name,
+            codec: codec_for(&model),
+            model,
+            initial_state,
+            target: Samples(32_768),
+            rows: None,
+            staleness,
+            checkpoint_every,
+            gradient_limit: 1.0,
+            founder: PeerKey([0; 32]),
+            go_on_alone: false,
+            clauses,
+        };
+        let mut out = Vec::new();
+        describe(&mut out, &charter, &volunteers).unwrap();
+        String::from_utf8(out).unwrap()
+    }
+
+    #[test]
+    fn muon_is_recommended_for_a_large_model_with_both_estimates() {
+        let large = said(adamw(95), 10, Volunteers::default());
+        let (own, muon) = large.split_once("`kind = \"muon\"`").unwrap();
+        assert!(own.contains("4.8 GB for a volunteer") && own.contains("wears an SSD"), "{own}");
+        assert!(muon.contains("1.6 GB for a volunteer") && muon.contains("an epoch every"), "{muon}");
+        assert!(!said(adamw(2), 10, Volunteers::default()).contains("muon"));
+    }
+
+    #[test]
+    fn a_large_run_with_muon_warns_of_the_memory_of_few_owners() {
+        let text = said(with_owners(&adamw(95)), 100, Volunteers::default());
+        assert!(text.contains("GB for one alone") && !text.contains("recommended") && !text.contains("SSD"), "{text}");
+    }
+
+    #[test]
+    fn a_monthly_budget_gives_the_target_that_fits() {
+        // With rot2-4 the mean volunteer moves 610 MB an epoch, so 1 TB lasts for an epoch every 1,581.6 s.
+        let with =
+            |samples_per_s| said(adamw(95), 10, Volunteers { monthly_bytes: Some(10_u64.pow(12)), samples_per_s });
+        assert!(with(None).ends_with("compute in 1582 s\n"), "{}", with(None));
+        assert!(with(Some(100.0)).contains("needs target_samples = 1581"));
+        assert!(with(Some(10.0)).contains("fits, and would down to target_samples = 1581"));
+    }
+}
