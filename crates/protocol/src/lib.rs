@@ -24,7 +24,7 @@ mod types;
 mod wire;
 
 /// Raise this with any change to the messages, or to the bits that a codec gives.
-pub const VERSION: u32 = 20;
+pub const VERSION: u32 = 21;
 
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
@@ -56,7 +56,7 @@ pub use crate::types::seal::{
 };
 pub use crate::types::time::Time;
 pub use crate::types::weight::{Amount, BadWeight, Weight};
-pub use crate::wire::action::{AccumulatorId, Action, JobId, Work};
+pub use crate::wire::action::{AccumulatorId, Action, JobId, ShardParts, Work};
 pub use crate::wire::assurance::Assurance;
 pub use crate::wire::event::Event;
 pub use crate::wire::message::{DecodeError, MAX_MESSAGE_BYTES, Message, Traffic};

@@ -35,6 +35,11 @@ impl Clip {
     }
 }
 
+/// The length of a vector whose parts have these lengths. Owners clip by that of their shards.
+pub fn joint_length(lengths: impl IntoIterator<Item = f32>) -> f32 {
+    lengths.into_iter().map(|length| f64::from(length) * f64::from(length)).sum::<f64>().sqrt() as f32
+}
+
 impl Model {
     /// The sum of the squares of the gradients in chunk `index` of a gradient or an update. Averaged buffers do not count.
     pub fn squared_norm(&self, index: u32, chunk: &Chunk) -> f64 {

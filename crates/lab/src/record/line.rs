@@ -132,6 +132,8 @@ pub enum Entry {
     Held { epoch: u64, reason: Hold },
     /// The peer, as a key's host, has given an owner's chunks to others in mid-round.
     Replaced { second_round: bool, failing: Failing },
+    /// In the epoch after this seal, the peer steps the shard that begins with this chunk from zero.
+    Reset { parent: Digest, chunk: u32 },
     /// The peer begins or ends an activity.
     Doing { activity: Activity, on: bool },
     /// The peer gains or loses a say in closing the current epoch.
@@ -329,6 +331,9 @@ pub struct Sealed {
     /// What the seal itself says of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub listing: Option<Listing>,
+    /// Who made which of the update's chunks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub owners: Vec<(Name, Vec<u32>)>,
     /// The update's hash.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub update: Option<Digest>,

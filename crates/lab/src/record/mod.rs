@@ -8,6 +8,7 @@ mod line;
 mod listing;
 mod merge;
 mod note;
+mod resets;
 #[cfg(test)]
 pub(crate) mod script;
 #[cfg(test)]
@@ -20,3 +21,4 @@ pub use keys::Keys;
 pub use line::{Anchored, Entry, Exit, FOOTPRINT_EVERY, Line, Name, Offered, Sealed, Span, Wait, Warranted};
 pub use listing::Listing;
 pub use merge::Merger;
+pub(crate) use resets::Resets;

@@ -24,8 +24,11 @@ impl Entry {
     pub fn of_seal(seal: &Seal, name_of: impl Fn(&PeerKey) -> Name) -> Self {
         let named = |contribution: &Contribution| (name_of(&contribution.contributor), offered(contribution));
         let listing = seal.update.as_ref().map(|update| Listing::of(update.contributions().map(named)));
+        let vouchers = seal.update.iter().flat_map(|update| &update.vouchers);
+        let owners = vouchers.map(|it| (name_of(&it.owner), it.sums.iter().map(|&(chunk, _)| chunk).collect()));
         Self::Sealed(Box::new(Sealed {
             listing,
+            owners: owners.collect(),
             rollback: (seal.eras.rollback > 0).then_some(seal.eras.rollback),
             ..sealed(seal)
         }))
@@ -85,6 +88,7 @@ impl Entry {
             Note::Reached { epoch, stage } => Self::Reached { epoch: epoch.0, stage },
             Note::Held { epoch, reason } => Self::Held { epoch: epoch.0, reason },
             Note::Replaced { second_round, failing } => Self::Replaced { second_round, failing },
+            Note::Reset { parent, chunk } => Self::Reset { parent: parent.into(), chunk },
             Note::Doing(activity, on) => doing(activity, on),
             Note::Refused { reason, .. } => Self::Refused { reason: reason.to_string() },
         }

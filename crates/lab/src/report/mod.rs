@@ -55,6 +55,9 @@ pub struct Report {
     pub first_epoch_s: Option<f64>,
     /// Epochs sealed on branches that were abandoned.
     pub epochs_discarded: usize,
+    /// How often a shard's optimizer started from zero in the counted epochs. Only where owners run it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shard_resets: Option<usize>,
     /// Samples counted in each epoch.
     pub samples_per_epoch: Spread,
     /// The share of the connected peers' online time spent within one epoch of the newest.
@@ -148,6 +151,7 @@ impl Report {
         let regulars = peers.iter().filter(|peer| 2.0 * peer.attendee.online_s() >= scenario.duration_s);
         let epochs_online = |peer: &Participant| (peer.attendee.online_s() * epochs.per_hour() / 3600.0).max(1.0);
         let loads: Vec<_> = regulars.filter_map(|peer| Some((peer.measured.load?, epochs_online(peer)))).collect();
+        let resets = record::Resets::of(lines);
         let (violations, excuses) = check::examine(lines);
 
         Self {
@@ -159,6 +163,8 @@ impl Report {
             phases_s: mean_s(&Phased::all(lines, &history)),
             first_epoch_s: history.first_close_s().map(|at_s| at_s - launch_s),
             epochs_discarded: epochs.discarded,
+            shard_resets: (!resets.is_empty())
+                .then(|| epochs.counted.iter().map(|(sealed, _)| resets.in_seal(sealed).len()).sum()),
             samples_per_epoch: epochs.samples(),
             in_sync_share: ratio(attendance.in_sync_s, attendance.connected_s),
             catch_up_s: attendance.catch_ups_s.iter().copied().collect(),

@@ -52,6 +52,9 @@ impl Report {
             let phases: Vec<_> = self.phases_s.iter().map(|(phase, s)| format!("{} {s:.1}", phase.name())).collect();
             writeln!(f, "Mean epoch   {} s", phases.join(", "))?;
         }
+        if let Some(resets) = self.shard_resets {
+            writeln!(f, "Resets       {resets} shards started from zero after the first epoch")?;
+        }
         if *epochs_discarded > 0 {
             writeln!(f, "Discarded    {epochs_discarded} epochs, on abandoned branches")?;
         }

@@ -6,7 +6,7 @@
 //! remembers are exactly those of the seal's history.
 
 use rustc_hash::FxHashMap;
-use swarmstep_protocol::{Charter, Payload, Seal};
+use swarmstep_protocol::{Charter, Manifest, Payload, Seal};
 use swarmstep_tensor::{Hash, Stage};
 
 use super::symbol::{self, Lineage, Makeup, Meaning, Symbol};
@@ -40,6 +40,12 @@ pub enum Breach {
     /// A contribution is missing, doubled, foreign or out of order in one of the updates that led to a state.
     #[error("a state was taken for seal {0:.8}, but its updates are not the sealed contributions once each, in order")]
     NotAsSealed(Hash),
+    /// An unsealed round or an abandoned branch has left a trace in a keeper.
+    #[error("the optimizer state of the shard at chunk {0} is not the one that the last sealed step left")]
+    ForeignOptimizerState(u32),
+    /// A keeper has not clipped by the norm of the whole gradient.
+    #[error("the shard at chunk {0} was clipped by the wrong factor")]
+    WrongClip(u32),
     /// A seal is in use that no peer has said that it made.
     #[error("seal {0:.8} came from nowhere")]
     UnknownSeal(Hash),
@@ -57,11 +63,13 @@ pub enum Breach {
 /// What the history of each seal must have made of the state.
 pub struct Audit {
     lineages: FxHashMap<Hash, Lineage>,
+    /// For each seal, the last update on its history.
+    updates: FxHashMap<Hash, Manifest>,
 }
 
 impl Audit {
     pub fn new(genesis: Hash) -> Self {
-        Self { lineages: FxHashMap::from_iter([(genesis, Lineage::default())]) }
+        Self { lineages: FxHashMap::from_iter([(genesis, Lineage::default())]), updates: FxHashMap::default() }
     }
 
     /// A seal has been made.
@@ -69,6 +77,9 @@ impl Audit {
         let parent = self.lineage_of(seal.parent)?;
         let update = seal.update.as_ref().and_then(|update| Makeup::of_update(&update.groups));
         self.lineages.insert(seal.hash(), update.map_or(parent, |update| parent.after(update)));
+        if let Some(last) = seal.update_manifest().or(self.updates.get(&seal.parent)).cloned() {
+            self.updates.insert(seal.hash(), last);
+        }
         Ok(())
     }
 
@@ -76,6 +87,12 @@ impl Audit {
     pub fn taken(&self, charter: &Charter, seal: Hash, state: &[Payload]) -> Result<(), Breach> {
         let as_sealed = whole_state(charter, state)? == self.lineage_of(seal)?;
         if as_sealed { Ok(()) } else { Err(Breach::NotAsSealed(seal)) }
+    }
+
+    /// A keeper goes on after `parent` from a state, for the shard that begins with chunk `first`.
+    pub fn resumed(&self, parent: Hash, first: u32, state: &Payload) -> Result<(), Breach> {
+        let sealed = self.updates.get(&parent).map(|update| Meaning::Optimizer(update.0[first as usize]));
+        if sealed == Some(Symbol::of(state).meaning) { Ok(()) } else { Err(Breach::ForeignOptimizerState(first)) }
     }
 
     fn lineage_of(&self, seal: Hash) -> Result<Lineage, Breach> {
@@ -97,6 +114,12 @@ pub fn step(charter: &Charter, state: &[Payload], update: &[Payload], number: u6
     }
     if let Some(at) = update.iter().position(|chunk| chunk.peak() > charter.gradient_limit) {
         return Err(Breach::Unsound(at));
+    }
+    if charter.model.steps_at_owners() {
+        let limits = charter.model.step_peak_limits(number, charter.codec.format(Stage::Update));
+        if let Some(at) = update.iter().zip(limits).position(|(chunk, limit)| chunk.peak() > limit) {
+            return Err(Breach::Unsound(at));
+        }
     }
     if number != lineage.steps + 1 {
         return Err(Breach::WrongNumber { number, steps: lineage.steps });

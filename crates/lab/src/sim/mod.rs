@@ -10,6 +10,7 @@ mod calm;
 mod costs;
 mod disk;
 mod halt;
+mod keeper;
 mod machine;
 mod meter;
 mod mischief;

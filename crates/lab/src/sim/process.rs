@@ -11,6 +11,7 @@ use swarmstep_tensor::{Hash, Stage};
 use super::agenda::Agenda;
 use super::audit::{self, Audit, Breach};
 use super::disk::{Disk, File, Write};
+use super::keeper::Mean;
 use super::trainer::Trainer;
 use super::{costs, symbol};
 
@@ -63,7 +64,7 @@ pub struct Process {
     frozen_at: Option<Duration>,
     frozen_for: Duration,
     /// Results by when they are ready. Like all work, they go by [`Self::work_time`].
-    results: Agenda<(JobId, Option<Vec<Payload>>)>,
+    results: Agenda<Event>,
     /// When the thread that sums and steps will have done all that it has been given.
     arithmetic_free_at: Duration,
     /// Work on the disk, each piece with the time at which it ends.
@@ -149,6 +150,7 @@ impl Process {
         let update_s = charter.bytes(Stage::Update) as f64 / DISK_BYTES_PER_S;
         let if_slow = |added_s| if disk.slow { added_s } else { 0.0 };
         let is_trainers = matches!(work, Work::Gather { .. });
+        let mut length = None;
         let (output, takes) = match work {
             Work::Gather { accumulator, contribution } => {
                 (Some(self.trainer.gather(charter, accumulator, &contribution)?), costs::gather(charter))
@@ -157,6 +159,15 @@ impl Process {
                 let format = charter.codec.format(stage);
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
                 (sums, costs::sum(charter, &columns, format))
+            }
+            Work::Measure(parts) => {
+                let mean = Mean::of(charter, &parts)?;
+                length = Some(mean.length());
+                (Some(Vec::new()), mean.summing)
+            }
+            Work::Optimize { parts, state, parent, clip } => {
+                let (mean, fault) = (Mean::of(charter, &parts)?, self.missteps.then(|| parent.hash().prefix()));
+                (mean.step(audit, &parent, state.as_ref(), clip, fault)?, mean.stepping())
             }
             Work::Step { state, update, number } => {
                 let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
@@ -214,7 +225,10 @@ impl Process {
             self.arithmetic_free_at = ends_at.max(self.arithmetic_free_at + takes);
             ends_at = self.arithmetic_free_at;
         }
-        self.results.add(ends_at, (job, output));
+        if let Some(length) = length {
+            self.results.add(ends_at, Event::Measured { job, length });
+        }
+        self.results.add(ends_at, Event::Finished { job, output });
         Ok(())
     }
 
@@ -255,7 +269,7 @@ impl Process {
             }
         }
         if self.results.next_at() <= now {
-            return self.results.pop().map(|(job, output)| Event::Finished { job, output });
+            return self.results.pop();
         }
         self.trainer.finish(now).map(Event::Computed)
     }

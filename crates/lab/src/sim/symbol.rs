@@ -82,6 +82,8 @@ pub enum Meaning {
     /// Part of a contribution, of a group's sum or of an update.
     Gradient(Makeup),
     State(Lineage),
+    /// A shard's optimizer state, after the step whose first chunk has this hash.
+    Optimizer(Hash),
     /// A sum of things that do not belong together.
     Garbage(u64),
     /// Bytes that a link or a disk has changed.
@@ -167,10 +169,30 @@ pub fn sum(parts: &[Payload], divisor: Option<Weight>, format: Format) -> Option
     Some(Symbol::payload(first.index, meaning, first.value_count, format, peak))
 }
 
-/// A chunk with the same meaning as `chunk`, for another place.
+/// A shard's chunks of a step, each with its peak, and then its next state. As with real ones, their hashes depend on the
+/// state before.
+pub fn optimized(mean: &[Payload], peaks: impl Iterator<Item = f32>, state: Option<&Payload>) -> Vec<Payload> {
+    let before = state.map(|state| state.hash());
+    let step = |(mean, peak): (&Symbol, f32)| Symbol {
+        peak,
+        hash: Hash::of_value("step", &(mean.hash, peak, before)),
+        ..*mean
+    };
+    let steps: Vec<Symbol> = mean.iter().map(Symbol::of).zip(peaks).map(step).collect();
+    let next =
+        steps.first().map(|first| Symbol::payload(first.index, Meaning::Optimizer(first.hash), 0, Format::F32, 0.0));
+    steps.into_iter().map(Payload::new).chain(next).collect()
+}
+
+/// The length of a shard's mean gradient, given its first chunk. It differs by shard and by set.
+pub fn length(first: u32, meaning: Meaning) -> f32 {
+    (Hash::of_value("length", &(first, meaning)).prefix() % 1000) as f32
+}
+
+/// A chunk with the same meaning as `chunk`, for another place. It has no peak, since places differ in their limits.
 pub fn sibling(chunk: &Payload, index: u32) -> Payload {
     let chunk = Symbol::of(chunk);
-    Symbol::payload(index, chunk.meaning, chunk.value_count, chunk.format, chunk.peak)
+    Symbol::payload(index, chunk.meaning, chunk.value_count, chunk.format, 0.0)
 }
 
 /// The chunk with some of its bytes flipped.

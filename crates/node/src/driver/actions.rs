@@ -90,6 +90,11 @@ impl Driver {
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
             }
+            Work::Measure(parts) => self.arithmetic.submit(arithmetic::Task::Measure(job, parts.into())),
+            Work::Optimize { parts, state, parent, clip } => {
+                let (parts, number) = (parts.into(), parent.closed + 1);
+                self.arithmetic.submit(arithmetic::Task::Optimize { job, parts, state, number, clip });
+            }
             Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), all(&update), number),
             Work::Rehearse { state, update, number } => {
                 self.step(job, Manner::Rehearse, all(&state), all(&update), number)

@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, JobId, Weight};
-use swarmstep_tensor::Stage;
+use swarmstep_protocol::{Charter, Event, JobId, Payload, Weight};
+use swarmstep_tensor::{Clip, Stage, StepOrder};
 
 use super::cores;
-use super::stepping::Step;
+use super::optimizing::Parts;
+use super::stepping::{self, Step};
 use super::worker::{Reports, Worker, measured};
 use crate::counters::Labour;
 use crate::disk::{Page, Shelf};
@@ -15,6 +16,8 @@ use crate::{Counters, StopError};
 
 pub(super) enum Task {
     Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage },
+    Measure(JobId, Parts),
+    Optimize { job: JobId, parts: Parts, state: Option<Payload>, number: u64, clip: Clip },
     Step(JobId, Step),
 }
 
@@ -32,6 +35,7 @@ pub(super) fn spawn(
     counters: Arc<Counters>,
     reports: &Reports,
 ) -> io::Result<Worker<Task>> {
+    let shards = if charter.model.steps_at_owners() { charter.model.shards() } else { Vec::new() };
     Worker::spawn("arithmetic", reports, move |task, reports| match task {
         Task::Sum { job, columns, divisor, stage } => {
             // Each column's parts are let go as soon as they are summed.
@@ -51,9 +55,29 @@ pub(super) fn spawn(
                 sums => reports.finish_with(job, "sum a chunk's parts", sums),
             }
         }
+        Task::Measure(job, parts) => {
+            let shard = &shards[parts.shard as usize];
+            let length = parts.measure(&charter.model, shard, &counters);
+            if let Ok(length) = length {
+                reports.send(Ok(Event::Measured { job, length }));
+            }
+            finish_shard(reports, job, length.map(|_| Vec::new()));
+        }
+        Task::Optimize { job, parts, state, number, clip } => {
+            let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
+            let (shard, order) = (&shards[parts.shard as usize], StepOrder { number, clip, format, seed: 0, threads });
+            finish_shard(reports, job, parts.optimize(&charter.model, shard, state, &order, &counters));
+        }
         Task::Step(job, step) => {
             let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
             reports.finish_with(job, "take a step", next);
         }
     })
+}
+
+fn finish_shard(reports: &Reports, job: JobId, result: Result<Vec<Payload>, stepping::Error>) {
+    match result {
+        Err(stepping::Error::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
+        result => reports.finish_with(job, "run the optimizer on a shard", result),
+    }
 }

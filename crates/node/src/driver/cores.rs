@@ -17,7 +17,12 @@ pub fn threads_for(model: &Model) -> usize {
 
 /// What `work` makes of each item and its index, in order. An item is dropped as soon as it has been worked on.
 pub(super) fn map<T: Send, U: Send>(model: &Model, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {
-    map_on(threads_for(model).min(thread::available_parallelism().map_or(1, usize::from)), items, work)
+    map_on(threads_here(model), items, work)
+}
+
+/// As many of [`threads_for`] as this machine has cores for.
+pub(super) fn threads_here(model: &Model) -> usize {
+    threads_for(model).min(thread::available_parallelism().map_or(1, usize::from))
 }
 
 fn map_on<T: Send, U: Send>(threads: usize, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {

@@ -3,6 +3,7 @@
 mod actions;
 mod arithmetic;
 mod cores;
+mod optimizing;
 mod shelving;
 mod stepping;
 mod storage;

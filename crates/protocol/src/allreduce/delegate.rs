@@ -7,6 +7,7 @@ use swarmstep_tensor::Hash;
 use super::cadence::Cadence;
 use super::follower::Follower;
 use super::group_leader::GroupLeader;
+use super::keeper::Keeper;
 use super::member::Status;
 use super::owner::Owner;
 use super::round_leader::Deadline;
@@ -19,7 +20,7 @@ use crate::types::plan::{Key, Plan};
 use crate::types::progress::{Dated, FIRST_HORIZON};
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, work_patience};
-use crate::wire::message::{Ask, Brief, Counts, GroupTally, Holding, RoundMessage, Tally};
+use crate::wire::message::{Ask, Brief, Counts, GroupTally, Holding, KeeperReport, RoundMessage, Tally};
 
 /// The second round's owners are dialled when the close is this near, so that no handshake is left for then.
 pub(crate) const WARM_UP: Duration = ms(4000);
@@ -39,6 +40,8 @@ pub(crate) struct Delegate {
     /// For it to go on with, should it become the leader.
     pub deadline: Deadline,
     horizon: Duration,
+    /// See [`RoundMessage::Norm`].
+    norm: Option<(Hash, f32)>,
     report_timers: ReportTimers,
 }
 
@@ -47,8 +50,8 @@ type RollGist = (usize, usize);
 /// What makes a group's tally news: its counts, its roll, and how many members can be forecast.
 type GroupGist = (Counts, RollGist, usize);
 
-/// What the swarm waits for: the set that an owner has vouched for, and a group's receipt.
-type Proofs = (Option<Hash>, Option<Hash>);
+/// What the swarm waits for: the set that an owner has vouched for, a group's receipt, and a keeper's report.
+type Proofs = (Option<Hash>, Option<Hash>, Option<KeeperReport>);
 
 /// A tally's large parts are repeated less often than the tally.
 #[derive(Default)]
@@ -71,6 +74,7 @@ impl Delegate {
             closing: None,
             deadline: Deadline::default(),
             horizon: FIRST_HORIZON,
+            norm: None,
             report_timers: ReportTimers::default(),
         }
     }
@@ -105,8 +109,26 @@ impl Delegate {
         (self.follower.answered && cx.since(since) > work_patience(0) && cx.since(since) > limit()).then_some(leader)
     }
 
-    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, status: &Status, group: Option<&GroupLeader>) {
-        self.owner.advance(cx);
+    pub fn on_norm(&mut self, set: Hash, norm: f32) {
+        if self.norm.replace((set, norm)) != Some((set, norm)) {
+            self.owner.retract();
+        }
+    }
+
+    /// It has a `keeper` in a run whose owners run the optimizer.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        plan: &Plan,
+        status: &Status,
+        group: Option<&GroupLeader>,
+        mut keeper: Option<&mut Keeper>,
+    ) {
+        match &mut keeper {
+            Some(keeper) => self.owner.optimize(cx, keeper, self.norm),
+            None => self.owner.advance(cx),
+        }
+        let report = keeper.map(|keeper| keeper.report());
         let holding = self.owner.holding();
         let roll_gist =
             |leader: &GroupLeader| (leader.roll().count(), leader.roll().map(|(info, _)| info.checkpoints.len()).sum());
@@ -114,9 +136,12 @@ impl Delegate {
         let gap = self.follower.gap(cx, plan);
         let forecasts = if group.is_some() { (2 * gap).max(HEARTBEAT / 2) } else { HEARTBEAT };
         let heartbeat = self.follower.heartbeat(gap).min(forecasts);
-        let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt));
+        let proofs = (self.owner.vouched(), gist.as_ref().and_then(|(counts, ..)| counts.receipt), report.clone());
         if !self.report_timers.tally.is_due(cx, heartbeat, gap, proofs, (holding.clone(), status.may_own(), gist)) {
             return;
+        }
+        if let Some(report) = report {
+            cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::Keeping(report));
         }
         let unheard = !self.follower.answered;
         let group = group.map(|leader| {

@@ -202,7 +202,7 @@ impl GroupLeader {
         self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
-        self.reducer.bar_overdue(cx, plan);
+        self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
         for failing in self.reducer.staff(cx, candidates) {
             cx.note(Note::Replaced { second_round: false, failing });
         }

@@ -1,13 +1,16 @@
 //! An owner of chunks: holds each input's parts apart, and sums only the set that the proposer names.
 //!
 //! Nothing is added up as it arrives. So a contribution counts in every chunk or in none, whoever dies in mid-upload,
-//! and a replacement owner that sums the same set gets the same bits (promise 3).
+//! and a replacement owner that sums the same set gets the same bits (promise 3). A [`Keeper`] goes on from that
+//! sum to a step, whose bits also depend on the state that it has.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use swarmstep_tensor::{Hash, Stage};
 
+use super::keeper::Keeper;
+use super::placement;
 use crate::runtime::context::Context;
 use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS};
 use crate::types::ids::{PeerId, PeerKey, Seat};
@@ -15,7 +18,7 @@ use crate::types::layout::{Layout, SliceId};
 use crate::types::payload::Payload;
 use crate::types::receipt::{Receipt, Set, Voucher};
 use crate::types::weight::Amount;
-use crate::wire::action::{Action, JobId, Work};
+use crate::wire::action::{Action, JobId, ShardParts, Work};
 use crate::wire::message::{Churn, Holding, Level, Orders, Part};
 use crate::wire::note::Refusal;
 
@@ -158,40 +161,69 @@ impl Owner {
         true
     }
 
-    /// Sums the named set, once all its parts are here.
-    pub fn advance(&mut self, cx: &mut Context) {
-        let Some(holding) = &mut self.holding else { return };
-        let Some(set) = self.set.as_ref().filter(|set| !set.inputs.is_empty()) else { return holding.voucher = None };
+    /// Brings its voucher up to date, and says whether the named set is here and has yet to be summed.
+    fn is_due(&mut self) -> bool {
+        let Some(holding) = &mut self.holding else { return false };
+        holding.voucher = None;
+        let Some(set) = self.set.as_ref().filter(|set| !set.inputs.is_empty()) else { return false };
         let id = set.id();
         let done = |sums: &&Sums| sums.set == id && sums.chunks.iter().map(|(index, _)| index).eq(&self.slice);
         holding.voucher = self.sums.as_ref().filter(done).map(|sums| sums.voucher.clone());
         // A true set names each input once. A longer one could make the columns as large as it liked.
         let ready = set.inputs.len() <= holding.inputs.len()
             && set.inputs.iter().all(|input| holding.inputs.binary_search(input).is_ok());
-        if holding.voucher.is_none()
+        ready && holding.voucher.is_none()
+    }
+
+    /// Sums the named set, once all its parts are here.
+    pub fn advance(&mut self, cx: &mut Context) {
+        if self.is_due()
             && self.summing.is_none()
-            && ready
+            && let Some(set) = &self.set
             && let Some(columns) = (0..self.slice.len()).map(|nth| self.column(set, nth)).collect()
         {
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
             let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
             let divisor = set.divisor.map(|_| amount.weight());
             let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage };
-            self.summing = Some((cx.run(work), id, amount, self.slice.clone()));
+            self.summing = Some((cx.run(work), set.id(), amount, self.slice.clone()));
         }
+    }
+
+    /// In place of [`advance`](Self::advance), has a keeper take the named set's step. `norm` is the last that the leader
+    /// has given, with its set.
+    pub fn optimize(&mut self, cx: &mut Context, keeper: &mut Keeper, norm: Option<(Hash, f32)>) {
+        let is_due = self.is_due();
+        let Some(set) = self.set.as_ref().filter(|_| is_due) else { return };
+        let (id, amount) = (set.id(), set.inputs.iter().map(|input| self.amounts[input]).sum::<Amount>());
+        let shards = Vec::from_iter(self.slice.iter().filter_map(|&index| placement::beginning_at(&cx.shards, index)));
+        let parts = |cx: &Context, shard: u32| {
+            let column = |index| self.column(set, self.slice.binary_search(&index).ok()?);
+            let columns = cx.shards[shard as usize].chunks().map(column).collect::<Option<_>>()?;
+            Some(ShardParts { shard, columns, divisor: amount.weight() })
+        };
+        let norm = norm.filter(|(of, _)| *of == id).map(|(_, norm)| norm);
+        if let Some(chunks) = keeper.step(cx, (id, norm), &shards, parts) {
+            self.sign(cx, id, amount, chunks);
+            self.is_due();
+        }
+    }
+
+    /// Takes back its sums, which were clipped by a norm that no longer holds.
+    pub fn retract(&mut self) {
+        self.sums = None;
     }
 
     /// Takes a job's result if the job is this owner's, and gives the new sums.
     pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) -> Option<&Sums> {
         let (_, set, amount, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
         let chunks: Vec<(u32, Payload)> = slice.into_iter().zip(output?.iter().cloned()).collect();
+        Some(self.sign(cx, set, amount, chunks))
+    }
+
+    fn sign(&mut self, cx: &Context, set: Hash, amount: Amount, chunks: Vec<(u32, Payload)>) -> &Sums {
         let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
-        Some(self.sums.insert(Sums {
-            set,
-            amount,
-            chunks,
-            voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer),
-        }))
+        self.sums.insert(Sums { set, amount, chunks, voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer) })
     }
 
     pub fn holding(&self) -> Option<Holding> {

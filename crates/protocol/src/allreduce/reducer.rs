@@ -7,7 +7,7 @@ use std::time::Duration;
 use swarmstep_tensor::{Format, Hash, Stage};
 
 use super::allowance::Allowance;
-use super::eviction::Eviction;
+use super::eviction::{Candidates, Eviction};
 use crate::runtime::context::Context;
 use crate::types::ids::{BytesPerSecond, InvitationId, PeerId, Seat};
 use crate::types::layout::{Layout, SliceId};
@@ -36,6 +36,8 @@ pub(crate) struct Reducer {
     candidates: Vec<(Seat, BytesPerSecond)>,
     /// Whether parts may be under way, so that a chunk must stay where it is unless its owner fails.
     fixed: bool,
+    /// Whether the chunks are to be dealt again even among the same candidates.
+    is_stale: bool,
     eviction: Eviction,
     churn: Churn,
     /// How many own chunks under [`Churn::FewOwners`].
@@ -59,6 +61,7 @@ impl Reducer {
             slices: BTreeMap::new(),
             candidates: Vec::new(),
             fixed: inherited.is_some(),
+            is_stale: false,
             eviction: Eviction::default(),
             churn: Churn::Low,
             few: 0,
@@ -104,6 +107,11 @@ impl Reducer {
     /// From now on, a chunk moves only if its owner fails.
     pub fn fix(&mut self) {
         self.fixed = true;
+    }
+
+    /// Has the chunks dealt again, since more is known of the candidates.
+    pub fn deal_again(&mut self) {
+        self.is_stale = true;
     }
 
     /// Tells it of the round's churn, and how many are `few` owners.
@@ -163,7 +171,18 @@ impl Reducer {
 
     /// Deals the chunks among `candidates`, or to the proposer if there are none. A named set lapses as soon as an owner
     /// lacks any of it. Gives the failing of each owner that is replaced in mid-round.
-    pub fn staff(&mut self, cx: &Context, mut candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
+    pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
+        let chunks = cx.charter.model.gradient_chunks();
+        self.staff_by(cx, candidates, |candidates, before| Layout::deal(chunks, candidates, before))
+    }
+
+    /// The same with another way to deal. That is given the layout before, if parts may be under way by it.
+    pub fn staff_by(
+        &mut self,
+        cx: &Context,
+        mut candidates: Vec<(Seat, BytesPerSecond)>,
+        deal: impl FnOnce(&Candidates, Option<&Layout>) -> Layout,
+    ) -> Vec<Failing> {
         let mut failings = Vec::new();
         self.eviction.note_speeds(&candidates);
         if self.churn != Churn::Low {
@@ -178,13 +197,13 @@ impl Reducer {
         if candidates.is_empty() {
             candidates.push((self.seat, BytesPerSecond(0)));
         }
-        if candidates != self.candidates {
+        if std::mem::take(&mut self.is_stale) || candidates != self.candidates {
             let replaced =
                 self.slices.keys().filter(|seat| self.fixed && candidates.iter().all(|(other, _)| other != *seat));
             failings.extend(replaced.map(|&seat| self.eviction.failing_of(seat).unwrap_or(Failing::Gone)));
 
             let before = self.layout().filter(|_| self.fixed);
-            let layout = Layout::deal(cx.charter.model.gradient_chunks(), &candidates, before);
+            let layout = deal(&candidates, before);
             self.slices = layout.slices().into_iter().map(|(seat, own)| (seat, SliceId::of(&own))).collect();
             if self.layout.as_ref() != Some(&layout) {
                 self.dealt_at = cx.now;
@@ -203,7 +222,8 @@ impl Reducer {
     }
 
     /// Bars the owners that have not vouched for the set long after another has. Where none has, all may be slow.
-    pub fn bar_overdue(&mut self, cx: &Context, plan: &Plan) {
+    /// Each has the time for its sums, and the time for any `other_work`.
+    pub fn bar_overdue(&mut self, cx: &Context, plan: &Plan, other_work: impl Fn(&Layout, Seat) -> Duration) {
         let (Some(set), Some(layout)) = (&self.set, &self.layout) else { return };
         let id = set.id();
         let has_vouched =
@@ -221,7 +241,7 @@ impl Reducer {
             set.inputs.len() as u64 * cx.charter.chunk_bytes(parts) + cx.charter.full_chunk_bytes(Format::F32);
         for (seat, slice) in layout.slices() {
             let patience = work_patience(slice.len() as u64 * chunk_bytes) + 2 * cx.head_of_line(plan.contact(seat).id);
-            if late.contains(&seat) && waited > patience {
+            if late.contains(&seat) && waited > patience + other_work(layout, seat) {
                 self.eviction.bar(seat, Failing::Overdue);
             }
         }

@@ -23,6 +23,7 @@ use self::lender::Lender;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 use self::startup::{Clearance, Hearsay};
 use self::sync::Desk;
+use crate::allreduce::keeper::Keeper;
 use crate::finality::Anchoring;
 use crate::membership::lobby::Lobby;
 use crate::replica::Replica;
@@ -60,6 +61,7 @@ pub struct Peer {
     cx: Context,
     replica: Replica,
     training: Training,
+    keeper: Keeper,
     checkpoints: Checkpoints,
     anchoring: Anchoring,
     clearance: Clearance,
@@ -124,6 +126,7 @@ impl Peer {
         anchoring.set_records(&mut cx, checkpoints.records());
         Self {
             training,
+            keeper: Keeper::new(replica.tip()),
             checkpoints,
             anchoring,
             clearance: Clearance::default(),
@@ -178,7 +181,10 @@ impl Peer {
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
             }
-            Event::Measured { job, length } => self.training.on_measured(job, length),
+            Event::Measured { job, length } => {
+                self.training.on_measured(job, length);
+                self.keeper.on_measured(job, length);
+            }
             Event::Computed(computed) => {
                 self.training.on_computed(&mut self.cx, &computed);
                 self.train();
@@ -241,6 +247,7 @@ impl Peer {
         let cx = &mut self.cx;
         cx.finished(job);
         self.training.on_finished(cx, job, output);
+        self.keeper.on_finished(cx, job, output);
         self.replica.on_finished(cx, job, output);
         if self.life == Life::Leaving && self.replica.is_carrying() {
             self.replica.conclude_carry(cx, &mut self.exchange);
@@ -420,7 +427,7 @@ impl Peer {
             offers: self.training.offers(),
             uplink: &self.uplink,
         };
-        round.advance(&mut self.cx, &status, &self.replica, &mut self.exchange)
+        round.advance(&mut self.cx, &status, &self.replica, &mut self.exchange, &mut self.keeper)
     }
 
     /// Ends every call: delivers what this peer has sent to itself, and fills the uplink.

@@ -190,6 +190,7 @@ impl Peer {
         self.uplink.left_out =
             left.as_ref().is_some_and(|round| round.seat.is_some()) && self.training.offers().is_empty();
         self.training.follow(&mut self.cx, &tip);
+        self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
             let (id, fresh) = (plan.id, !self.desk.entered.contains(&plan.id));
             self.desk.entered.extend(fresh.then_some(id));
@@ -202,8 +203,13 @@ impl Peer {
             self.lobby.share(&mut self.cx, &plan);
             self.hearsay.hear_roster(self.cx.anchors.newest(), &plan);
             self.anchoring.rounds.enter(&self.cx, tip.clone(), plan.clone());
-            let mut round =
-                Round::new(&self.cx, tip, plan, fresh && (self.desk.has_sat || self.replica.is_ready()), age);
+            let mut round = Round::new(
+                &self.cx,
+                &self.replica.chain,
+                plan,
+                fresh && (self.desk.has_sat || self.replica.is_ready()),
+                age,
+            );
             left.iter().for_each(|left| round.succeed(&self.cx, left));
             self.desk.has_sat |= round.seat.is_some();
             self.round = Some(round);

@@ -336,7 +336,7 @@ impl Replica {
             return self.step_to(cx, Held { seal, state, applied: None });
         };
         // No honest decider votes for an unsound update.
-        if exchange.whole(update).is_some() && !exchange.has_sound_update(cx, update) {
+        if exchange.whole(update).is_some() && !exchange.has_sound_update(cx, &held.seal, update) {
             if self.misstep.replace(seal.hash()) != Some(seal.hash()) {
                 cx.refuse(None, Refusal::UnsoundGradient);
             }

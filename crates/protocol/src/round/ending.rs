@@ -17,7 +17,8 @@ impl Round {
     pub fn to_rehearse(&self, cx: &Context, exchange: &Exchange) -> Option<Rehearsal> {
         let pending = self.decider.as_ref()?.pending().and_then(|proposal| proposal.update_root());
         let draft = self.draft.as_ref().map(|(root, _)| *root);
-        let update = pending.into_iter().chain(draft).find(|&root| exchange.has_sound_update(cx, root))?;
+        let update =
+            pending.into_iter().chain(draft).find(|&root| exchange.has_sound_update(cx, &self.parent, root))?;
         Some(Rehearsal { round: self.plan.id, update, twice: self.plan.deciders.len() == 1 })
     }
 
@@ -64,6 +65,7 @@ impl Round {
                     false => Ending::Update(draft.update.clone(), state.clone()),
                 })
             });
+            let update = update.or(leader.cannot_step().then(|| Ending::Skip(parent.epoch.next())));
             let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
             if !is_running {
                 if decision::is_outdated(cx, leader, plan)

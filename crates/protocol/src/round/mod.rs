@@ -17,15 +17,18 @@ use swarmstep_tensor::Hash;
 
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::group_leader::{GroupLeader, Word};
+use crate::allreduce::keeper::Keeper;
 use crate::allreduce::member::Member;
 pub(crate) use crate::allreduce::member::Status;
 use crate::allreduce::past::Past;
+use crate::allreduce::placement::Placement;
 use crate::allreduce::round_leader::{Draft, RoundLeader};
 use crate::commit::decider::Decider;
 use crate::commit::decision;
 use crate::replica::Replica;
 use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::chain::Chain;
 use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
@@ -73,6 +76,8 @@ pub(crate) struct Round {
     pub mark: Epoch,
     /// See [`Brief::copies`](crate::wire::message::Brief::copies).
     pub copies: Option<(Epoch, u32)>,
+    /// In a run whose owners run the optimizer.
+    placement: Option<Placement>,
     member: Member,
     group_leader: Option<GroupLeader>,
     delegate: Option<Delegate>,
@@ -98,7 +103,8 @@ pub(crate) struct Round {
 impl Round {
     /// `may_sit` must be false if this peer has been in the round before, since it has forgotten what it held and
     /// promised.
-    pub fn new(cx: &Context, parent: Seal, plan: Arc<Plan>, may_sit: bool, age: Duration) -> Self {
+    pub fn new(cx: &Context, chain: &Chain, plan: Arc<Plan>, may_sit: bool, age: Duration) -> Self {
+        let (parent, vouchers) = (chain.tip().clone(), chain.last_update().map_or(&[][..], |update| &update.vouchers));
         let seat = plan.seat_of(cx.me.id).filter(|_| may_sit);
         let place = plan.deciders.iter().position(|&decider| Some(decider) == seat);
         let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.contact(mate));
@@ -112,6 +118,7 @@ impl Round {
             working: None,
             mark: Epoch(0),
             copies: None,
+            placement: (!cx.shards.is_empty()).then(|| Placement::new(&cx.charter, cx.shards.clone(), &plan, vouchers)),
             member: Member::new(cx, &plan),
             group_leader: None,
             delegate: None,
@@ -201,9 +208,10 @@ impl Round {
         status: &Status,
         replica: &Replica,
         exchange: &mut Exchange,
+        keeper: &mut Keeper,
     ) -> Option<Outcome> {
         self.step_down(cx);
-        self.pass_over_idle_leader(cx, status.uplink);
+        self.pass_over_idle_leader(cx, status.uplink, keeper.slowness());
         self.cast(cx);
         let lag = status.behind_for.map(|_| exchange.lag(cx, cx.since(self.vouched_at), status.uplink.speed()));
         self.was_starved |= lag == Some(Lag::Starved) && self.plan.has_few_servers();
@@ -211,7 +219,13 @@ impl Round {
         self.member.advance(cx, &self.plan, self.seat, status, lag);
         self.lead_group(cx);
         if let Some(delegate) = &mut self.delegate {
-            delegate.advance(cx, &self.plan, status, self.group_leader.as_ref());
+            delegate.advance(
+                cx,
+                &self.plan,
+                status,
+                self.group_leader.as_ref(),
+                self.placement.is_some().then_some(keeper),
+            );
         }
         self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);

@@ -11,6 +11,7 @@ use crate::allreduce::round_leader::RoundLeader;
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
 use crate::types::ids::{Contact, PeerId, Seat};
+use crate::types::layout::Layout;
 use crate::types::plan::Key;
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{RoundMessage, View};
@@ -32,7 +33,10 @@ impl Round {
             }
             _ => self.group_leader = None,
         }
-        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        let owners = match &self.placement {
+            Some(placement) => &placement.candidates,
+            None => plan.owners_of(cx.charter.model.gradient_chunks()),
+        };
         let stands_in = plan.contact(seat).address.is_none() && !self.member.owner.slice().is_empty();
         if self.group_leader.is_some() || self.decider.is_some() || owners.contains(&seat) || stands_in {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
@@ -42,8 +46,9 @@ impl Round {
             delegate.on_new_leader();
         }
         if delegate.follower.is_led_by(plan, self.seat) {
-            self.round_leader
-                .get_or_insert_with(|| RoundLeader::new(cx, plan, &self.parent, seat, delegate, self.past));
+            self.round_leader.get_or_insert_with(|| {
+                RoundLeader::new(cx, plan, &self.parent, seat, delegate, self.past).with_keepers(self.placement.clone())
+            });
         } else {
             self.round_leader = None;
         }
@@ -64,10 +69,16 @@ impl Round {
     }
 
     /// Goes on to the next leader of the swarm's key, if this one says that all is well and does not close the round.
-    pub(super) fn pass_over_idle_leader(&mut self, cx: &mut Context, uplink: &Uplink) {
+    pub(super) fn pass_over_idle_leader(&mut self, cx: &mut Context, uplink: &Uplink, slowness: Option<f32>) {
         let Some(delegate) = self.delegate.as_mut().filter(|_| self.round_leader.is_none()) else { return };
-        let limit =
-            || round_leader::longest_close(cx, &self.plan, uplink.time_for(cx.charter.bytes(Stage::Contribution)));
+        let limit = || {
+            let slowest = |layout: &Layout| {
+                let patience = |seat| round_leader::optimizer_patience(cx, layout, seat, slowness);
+                layout.owners().into_iter().map(patience).max()
+            };
+            round_leader::longest_close(cx, &self.plan, uplink.time_for(cx.charter.bytes(Stage::Contribution)))
+                + 2 * delegate.layout.as_ref().and_then(slowest).unwrap_or_default()
+        };
         let Some(leader) = delegate.idle_leader(cx, &self.plan, limit) else { return };
         if !delegate.passed_over.contains(&leader) {
             delegate.passed_over.push(leader);

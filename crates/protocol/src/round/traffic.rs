@@ -89,15 +89,28 @@ impl Round {
                     leader.rehearsals.insert(seat, (update, state));
                 }
             }
+            RoundMessage::Keeping(report) if report.is_well_formed(cx.shards.len()) => {
+                if let (Some(leader), Some(seat)) = (&mut self.round_leader, plan.seat_of(from)) {
+                    leader.on_keeper_report(seat, report);
+                }
+            }
+            RoundMessage::Norm(set, norm) if norm >= 0.0 => {
+                if let Some(delegate) = self.delegate.as_mut().filter(|it| it.follower.leader(plan).id == from) {
+                    delegate.on_norm(set, norm);
+                }
+            }
             RoundMessage::Redirect(key, view) => self.on_redirect(cx, from, key, view),
             RoundMessage::Paxos(message) => {
                 if let Some(decider) = &mut self.decider {
                     decider.on_message(cx, plan, &self.parent, from, message);
                 }
             }
-            RoundMessage::Notice(_) | RoundMessage::Brief(_) | RoundMessage::Draft(_) | RoundMessage::Rehearsed(..) => {
-                cx.refuse(Some(from), Refusal::Malformed)
-            }
+            RoundMessage::Notice(_)
+            | RoundMessage::Brief(_)
+            | RoundMessage::Draft(_)
+            | RoundMessage::Rehearsed(..)
+            | RoundMessage::Keeping(_)
+            | RoundMessage::Norm(..) => cx.refuse(Some(from), Refusal::Malformed),
         }
     }
 

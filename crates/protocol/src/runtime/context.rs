@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
-use swarmstep_tensor::Stage;
+use swarmstep_tensor::{Shard, Stage};
 
 use super::confirmations::Confirmations;
 use super::detour::Detours;
@@ -64,6 +64,8 @@ struct Signs {
 
 pub(crate) struct Context {
     pub charter: Arc<Charter>,
+    /// The model's, if its owners run the optimizer. Otherwise there are none.
+    pub shards: Arc<[Shard]>,
     /// See [`Start::one_state`].
     pub one_state: bool,
     pub me: Contact,
@@ -101,6 +103,7 @@ impl Context {
     pub fn new(start: &Start, now: Time) -> Self {
         Self {
             charter: start.charter.clone(),
+            shards: if start.charter.model.steps_at_owners() { start.charter.model.shards().into() } else { [].into() },
             one_state: start.one_state,
             me: Contact { id: start.id, address: None },
             signer: start.signer.clone(),
@@ -321,7 +324,9 @@ impl Context {
     pub fn run(&mut self, work: Work) -> JobId {
         self.jobs += 1;
         match work {
-            Work::Sum { .. } => _ = self.sums.running.insert(JobId(self.jobs), self.now),
+            Work::Sum { .. } | Work::Measure(_) | Work::Optimize { .. } => {
+                _ = self.sums.running.insert(JobId(self.jobs), self.now)
+            }
             Work::Step { .. } | Work::Rehearse { .. } => _ = self.steps.running.insert(JobId(self.jobs), self.now),
             _ => {}
         }

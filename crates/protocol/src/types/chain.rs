@@ -5,7 +5,7 @@ use swarmstep_tensor::Hash;
 use super::branch::Rank;
 use super::charter::Staleness;
 use super::plan::Plan;
-use super::seal::{Seal, SealError};
+use super::seal::{Seal, SealError, Update};
 
 /// How many seals are kept behind the one that the peer is working from, and how many in all.
 const KEPT_BEHIND: usize = 8;
@@ -24,6 +24,11 @@ impl Chain {
 
     pub fn tip(&self) -> &Seal {
         self.0.last().expect("a chain is never empty")
+    }
+
+    /// The newest update in it.
+    pub fn last_update(&self) -> Option<&Update> {
+        self.0.iter().rev().find_map(|seal| seal.update.as_ref())
     }
 
     fn position(&self, seal: Hash) -> Option<usize> {

@@ -26,6 +26,12 @@ impl SliceId {
     }
 }
 
+impl FromIterator<Seat> for Layout {
+    fn from_iter<I: IntoIterator<Item = Seat>>(owners: I) -> Self {
+        Self(owners.into_iter().collect())
+    }
+}
+
 impl Layout {
     /// Deals `chunks` among `candidates`, of whom there must be one. A chunk stays with its owner in `before` if that
     /// one is still a candidate, so only a dead owner's chunks are ever sent again.

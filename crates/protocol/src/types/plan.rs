@@ -19,6 +19,8 @@ pub const MAX_DECIDERS: usize = 7;
 const LEADERS_PER_KEY: usize = 4;
 /// The second round has two owners for every group, and at least this many where there are enough strong peers.
 const MIN_SWARM_OWNERS: usize = 12;
+/// The optimizer's work alone never calls for more owners than this.
+pub const MAX_KEEPERS: usize = 64;
 
 /// A key of the round, under which peers check in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub struct Plan {
     pub deciders: Vec<Seat>,
     /// Those who own chunks in the second round.
     pub swarm_owners: Vec<Seat>,
+    /// The same line, but long enough for owners that run the optimizer.
+    pub keeper_line: Vec<Seat>,
     /// Those who can be dialled.
     pub servers: Vec<Seat>,
     /// Where they listen.
@@ -103,6 +107,7 @@ impl Plan {
         }
         let owners = (2 * groups.len()).max(MIN_SWARM_OWNERS);
         let mut swarm_owners = closest_strong(&roster, &everyone, Hash::of_value("owner key", &id), owners);
+        let keeper_line = swarm_owners.iter().copied().take(owners.max(MAX_KEEPERS)).collect();
         swarm_owners.truncate(owners);
         let address = |seat: &Seat| roster.0[seat.0 as usize].info.contact.address;
         let addresses = everyone.iter().filter_map(address).collect();
@@ -110,7 +115,20 @@ impl Plan {
         let is_running = roster.0.iter().any(|member| member.info.started.is_none());
         let elders = elders(&roster, everyone);
         let seniority = elders.iter().map(|seat| roster.0[seat.0 as usize].info.contact.id.key).zip(0..).collect();
-        Self { id, term, roster, groups, deciders, swarm_owners, servers, addresses, is_running, elders, seniority }
+        Self {
+            id,
+            term,
+            roster,
+            groups,
+            deciders,
+            swarm_owners,
+            keeper_line,
+            servers,
+            addresses,
+            is_running,
+            elders,
+            seniority,
+        }
     }
 
     /// The members, each once, in the order in which they are asked to vote and to hold checkpoints.

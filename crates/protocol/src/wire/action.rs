@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::{Clip, Hash, Stage};
 
 use super::message::Message;
 use super::note::Note;
@@ -85,6 +85,17 @@ pub enum Action {
     Stop,
 }
 
+/// The groups' sums of one shard.
+#[derive(Debug)]
+pub struct ShardParts {
+    /// Its place among the model's [shards](swarmstep_tensor::Model::shards).
+    pub shard: u32,
+    /// The parts of each of its chunks, in the order of summing.
+    pub columns: Vec<Vec<Payload>>,
+    /// The weight of all the parts.
+    pub divisor: Weight,
+}
+
 /// Work that takes time. The disk has four queues, each worked off in the order given, and none waiting for another:
 /// marks, votes, states and updates. The rest may overlap.
 #[derive(Debug)]
@@ -107,6 +118,19 @@ pub enum Work {
         divisor: Option<Weight>,
         /// What the sums are to be encoded as.
         stage: Stage,
+    },
+    /// Raises [`Measured`](crate::Event::Measured) for a shard's mean gradient. Gives nothing.
+    Measure(ShardParts),
+    /// Runs the optimizer on a shard's mean gradient. Gives its chunks of the update, and then its next state.
+    Optimize {
+        /// What the mean is of.
+        parts: ShardParts,
+        /// The optimizer's state before, which must stay as it is. Without one the shard starts from zero.
+        state: Option<Payload>,
+        /// The seal that the step follows.
+        parent: Seal,
+        /// What the mean is multiplied by.
+        clip: Clip,
     },
     /// Gives the state after one optimizer step, for which the update is clipped if the charter says so.
     Step {

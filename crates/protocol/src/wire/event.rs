@@ -38,6 +38,7 @@ pub enum Event {
     /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
     Computed(Computed),
     /// Comes before the end of a [`Gather`](crate::Work::Gather). A contribution without it is never an outlier.
+    /// It also comes before the end of a [`Measure`](crate::Work::Measure).
     Measured {
         /// Which.
         job: JobId,

@@ -195,6 +195,13 @@ pub enum Note {
         /// Why.
         failing: Failing,
     },
+    /// This peer steps a shard from zero, since it has no optimizer state for it.
+    Reset {
+        /// The hash of the seal that the step follows.
+        parent: Hash,
+        /// The shard's first chunk.
+        chunk: u32,
+    },
     /// The peer has left a branch for a better one.
     Discarded {
         /// At least this many closed epochs were given up.

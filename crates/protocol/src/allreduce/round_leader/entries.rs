@@ -22,8 +22,11 @@ pub(super) struct Entry {
     pub ask: Ask,
     /// For each contribution in `ask.exclude`, the proposer whose receipt has it.
     excluded_for: Vec<PeerId>,
-    pub told: Told<(Orders, u32, Ask, bool)>,
+    pub told: Told<Gist>,
 }
+
+/// What makes a brief news: the orders, a renewed receipt, the ask, whether the round works, and the norm.
+type Gist = (Orders, u32, Ask, bool, Option<(Hash, f32)>);
 
 #[derive(Default)]
 pub(super) struct Entries(pub BTreeMap<PeerId, Entry>);

@@ -10,6 +10,7 @@ mod delay_budget;
 mod dropouts;
 mod entries;
 mod forecast;
+mod keepers;
 mod newcomers;
 mod receipts;
 mod register;
@@ -30,6 +31,8 @@ pub(crate) use self::delay_budget::DelayBudget;
 pub(crate) use self::dropouts::Dropouts;
 use self::entries::Entries;
 use self::forecast::Forecast;
+use self::keepers::Keepers;
+pub(crate) use self::keepers::optimizer_patience;
 use self::newcomers::Newcomers;
 use self::register::Register;
 use self::spare_samples::Reserve;
@@ -42,6 +45,7 @@ use super::cadence::Stocktaking;
 use super::delegate::Delegate;
 use super::leading::{MAX_ENTRIES, Tenure};
 use super::past::Past;
+use super::placement::Placement;
 use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
 use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
@@ -54,7 +58,7 @@ use crate::types::roster::{MAX_ROSTER, PeerInfo};
 use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::{HEARTBEAT, SILENCE};
-use crate::wire::message::{Brief, Churn, GroupTally, Notice, RoundMessage, Tally, View};
+use crate::wire::message::{Brief, Churn, GroupTally, KeeperReport, Notice, RoundMessage, Tally, View};
 use crate::wire::note::{Hold, Note, Refusal, Stage};
 
 /// A round that has been about to close for this long, and a few transfers and jobs besides, is no longer called
@@ -82,7 +86,10 @@ pub(crate) struct RoundLeader {
     long_rounds: u32,
     /// See [`Past::median_norm`].
     last_median_norm: Option<MedianNorm>,
+    parent: Seal,
     sum: Sum,
+    /// In a run whose owners run the optimizer.
+    keepers: Option<Keepers>,
     /// The update that each decider last said it had rehearsed, and the state that it got.
     pub rehearsals: BTreeMap<Seat, (Hash, Manifest)>,
     stragglers: Stragglers,
@@ -124,7 +131,9 @@ impl RoundLeader {
             long_rounds: past.long_rounds,
             last_median_norm: past.median_norm,
             deadline: delegate.deadline,
+            parent: parent.clone(),
             sum: Sum::new(cx, seat, layout),
+            keepers: None,
             rehearsals: BTreeMap::new(),
             stragglers: Stragglers::new(cx, plan, parent),
             noted_hold: None,
@@ -132,6 +141,36 @@ impl RoundLeader {
             quorate_at: cx.now,
             stocktaking: Stocktaking::default(),
         }
+    }
+
+    /// Has it deal whole shards, if there is a placement.
+    pub fn with_keepers(self, placement: Option<Placement>) -> Self {
+        Self { keepers: placement.map(Keepers::new), ..self }
+    }
+
+    pub fn on_keeper_report(&mut self, seat: Seat, report: KeeperReport) {
+        if let Some(keepers) = &mut self.keepers {
+            keepers.on_report(&mut self.sum.reducer, seat, report);
+        }
+    }
+
+    /// Those who may own chunks at the second level.
+    fn candidates<'a>(&'a self, cx: &Context, plan: &'a Plan) -> &'a [Seat] {
+        match &self.keepers {
+            Some(keepers) => &keepers.placement.candidates,
+            None => plan.owners_of(cx.charter.model.gradient_chunks()),
+        }
+    }
+
+    /// Whether there will be no draft, since the keepers cannot step these contributions.
+    pub fn cannot_step(&self) -> bool {
+        self.draft().is_none() && self.keepers.as_ref().is_some_and(Keepers::cannot_step)
+    }
+
+    /// How long the slowest keeper may take over the optimizer.
+    fn optimizer_time(&self, cx: &Context) -> Duration {
+        let (Some(keepers), Some(layout)) = (&self.keepers, self.sum.reducer.layout()) else { return Duration::ZERO };
+        keepers.placement.candidates.iter().map(|&seat| keepers.patience(cx, layout, seat)).max().unwrap_or_default()
     }
 
     pub fn on_tally(&mut self, cx: &mut Context, plan: &Plan, seat: Seat, terms: Terms, from: PeerId, tally: Tally) {
@@ -166,22 +205,24 @@ impl RoundLeader {
     /// Moves the round on. Each new draft is left as the `bequest`, since its chunks may yet arrive here after one of
     /// their owners has been given up.
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange, bequest: &mut Option<Draft>) {
-        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.has_sound_update(cx, draft.root)) {
+        if let Some(draft) = bequest.as_ref().filter(|draft| exchange.has_sound_update(cx, &self.parent, draft.root)) {
             self.inherit(cx, plan, draft);
         }
-        let owners = plan.owners_of(cx.charter.model.gradient_chunks());
+        let owners = self.candidates(cx, plan).to_vec();
         for peer in self.entries.expire(cx) {
             self.register.strike(peer);
             if plan.seat_of(peer).is_some_and(|seat| owners.contains(&seat)) {
                 self.dropouts.on_dropout(cx.now, peer.key);
             }
         }
-        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, owners));
+        // To leave the work to a few would cost all the other keepers their states.
+        let dispensable = if self.keepers.is_some() { &[] } else { &owners[..] };
+        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, dispensable));
         self.sum.reducer.set_churn(self.dropouts.churn, dropouts::few_owners(plan));
         self.register.expire(cx);
         self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
-        let fetched = self.draft().is_some_and(|draft| exchange.has_sound_update(cx, draft.root));
+        let fetched = self.draft().is_some_and(|draft| exchange.has_sound_update(cx, &self.parent, draft.root));
         // A downlink may be far thinner than any uplink. The draft's chunks are few, so this cannot last.
         if let Some(at) = self.draft().and_then(|draft| exchange.arrival_of(draft.root)) {
             self.distant_at = self.distant_at.max(at);
@@ -190,7 +231,12 @@ impl RoundLeader {
             self.staff(cx, plan, exchange);
             self.entries.acknowledge(&self.sum.receipts);
             self.sum.keep_named(cx, self.entries.receipts());
-            if let Some(draft) = self.sum.try_draft(cx) {
+            if let Some(keepers) = &mut self.keepers {
+                keepers.advance(cx, &mut self.sum.reducer);
+            }
+            if self.keepers.as_ref().is_none_or(|keepers| keepers.agree_on_norm(&self.sum.reducer))
+                && let Some(draft) = self.sum.try_draft(cx)
+            {
                 *bequest = Some(draft.clone());
             }
         }
@@ -225,21 +271,27 @@ impl RoundLeader {
     /// Keeps every chunk of the second round with an owner that works.
     fn staff(&mut self, cx: &mut Context, plan: &Plan, exchange: &Exchange) {
         self.sum.reducer.suspect(cx, self.entries.most_blamed(self.sum.reducer.owners()));
-        self.sum.reducer.bar_overdue(cx, plan);
+        let keepers = self.keepers.as_ref();
+        self.sum
+            .reducer
+            .bar_overdue(cx, plan, |layout, seat| keepers.map(|it| it.patience(cx, layout, seat)).unwrap_or_default());
         self.sum.bar_silent_owners(cx, plan, self.entries.delivered());
-        self.sum.bar_barren_owners(cx, exchange);
+        self.sum.bar_barren_owners(cx, &self.parent, exchange);
         let candidate = |&seat: &Seat| {
             let entry = self.entries.0.get(&plan.contact(seat).id);
             let candidate = self.tenure.candidate(cx, plan, seat, entry.map(|entry| (&entry.info, entry.may_own)));
             candidate.filter(|_| entry.is_some() || self.sum.reducer.presumes(seat))
         };
-        let mut candidates: Vec<_> =
-            plan.owners_of(cx.charter.model.gradient_chunks()).iter().filter_map(candidate).collect();
+        let mut candidates: Vec<_> = self.candidates(cx, plan).iter().filter_map(candidate).collect();
         if candidates.is_empty() {
             let able = self.entries.0.values().filter(|entry| entry.may_own).map(|entry| (entry.seat, &entry.info));
             candidates.extend(self.tenure.stand_in(cx, able));
         }
-        for failing in self.sum.reducer.staff(cx, candidates) {
+        let failings = match keepers {
+            Some(keepers) => self.sum.reducer.staff_by(cx, candidates, |able, before| keepers.deal(plan, able, before)),
+            None => self.sum.reducer.staff(cx, candidates),
+        };
+        for failing in failings {
             cx.note(Note::Replaced { second_round: true, failing });
         }
     }
@@ -278,7 +330,8 @@ impl RoundLeader {
         let (reducer, draft) = (&self.sum.reducer, self.sum.draft.as_ref());
         for (&peer, entry) in &mut self.entries.0 {
             let Some(orders) = reducer.orders(reducer.is_owner(entry.seat)) else { return };
-            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some());
+            let norm = self.keepers.as_ref().and_then(|keepers| keepers.norm).filter(|_| orders.set.is_some());
+            let gist = (orders.clone(), self.sum.renewals, entry.ask.clone(), heads.is_some(), norm);
             if entry.told.is_due(cx, gist, outlook, entry.group.is_some()) {
                 let senders = self.sum.senders(entry.seat);
                 let ask = entry.ask.clone();
@@ -298,6 +351,9 @@ impl RoundLeader {
                     copies,
                 };
                 cx.send_in(plan.id, peer.into(), RoundMessage::Brief(brief));
+                if let Some((set, norm)) = norm {
+                    cx.send_in(plan.id, peer.into(), RoundMessage::Norm(set, norm));
+                }
             }
             if entry.told.is_new_draft(draft.map(|draft| draft.root))
                 && let Some(draft) = draft
@@ -324,7 +380,7 @@ impl RoundLeader {
         // And they fetch the draft from the owners, who may be slower than any of them.
         let owners = self.sum.reducer.time_to_send(bytes).min(MAX_OWNERS_UPLOAD);
         let upload = uplink.time_for(bytes).max(middle.unwrap_or_default()).max(owners);
-        let patience = CLOSING_PATIENCE + 8 * upload + cx.slowness();
+        let patience = CLOSING_PATIENCE + 8 * upload + cx.slowness() + self.optimizer_time(cx);
         let wedged = cx.since(self.distant_at) > patience
             || self.deadline.has_passed(cx.now, 2 * patience + self.stragglers.patience, self.long_rounds);
         let deciders = plan.deciders.iter().filter(|&&seat| self.entries.has(plan.contact(seat).id)).count();

@@ -17,7 +17,7 @@ use crate::types::layout::Layout;
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
 use crate::types::receipt::Set;
-use crate::types::seal::Update;
+use crate::types::seal::{Seal, Update};
 use crate::types::time::Time;
 use crate::types::timing::SILENCE;
 
@@ -64,10 +64,10 @@ impl Sum {
 
     /// Takes the chunks from an owner that vouched for them, and does not serve them, serves other bytes, or made them
     /// unsound.
-    pub fn bar_barren_owners(&mut self, cx: &Context, exchange: &Exchange) {
+    pub fn bar_barren_owners(&mut self, cx: &Context, parent: &Seal, exchange: &Exchange) {
         let Some(&Draft { root, .. }) = self.draft.as_ref() else { return };
         if let Some(update) = exchange.whole(root) {
-            self.reducer.bar_owners_of(cx.charter.unsound_chunks(update));
+            self.reducer.bar_owners_of(cx.charter.unsound_chunks(update, parent.closed + 1));
         } else if exchange.stalled_for(cx, root).min(cx.since(self.drafted_at)) > 2 * SILENCE {
             let missing = (0..cx.charter.model.gradient_chunks()).filter(|&index| !exchange.has(root, index));
             self.reducer.bar_owners_of(missing);

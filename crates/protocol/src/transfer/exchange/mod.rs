@@ -24,6 +24,7 @@ use super::priority::Claim;
 use crate::runtime::context::Context;
 use crate::types::ids::{BytesPerSecond, Contact, PeerId};
 use crate::types::payload::{Manifest, Payload};
+use crate::types::seal::Seal;
 use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{Have, Lag};
@@ -157,9 +158,9 @@ impl Exchange {
         self.blobs.get(&root)?.whole.as_ref()
     }
 
-    /// Whether the whole update under `root` is here, and fit to be sealed.
-    pub fn has_sound_update(&self, cx: &Context, root: Hash) -> bool {
-        self.whole(root).is_some_and(|update| cx.charter.unsound_chunks(update).next().is_none())
+    /// Whether the whole update under `root` is here, and fit to be sealed after `parent`.
+    pub fn has_sound_update(&self, cx: &Context, parent: &Seal, root: Hash) -> bool {
+        self.whole(root).is_some_and(|update| cx.charter.unsound_chunks(update, parent.closed + 1).next().is_none())
     }
 
     pub fn has(&self, root: Hash, index: u32) -> bool {

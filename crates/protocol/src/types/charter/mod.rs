@@ -118,10 +118,18 @@ impl Charter {
         }
     }
 
-    /// The chunks of a whole update that are malformed, not finite or over the limit.
-    pub(crate) fn unsound_chunks(&self, update: &[Payload]) -> impl Iterator<Item = u32> {
+    /// The chunks of the whole update `number` that are malformed, not finite or over the limit.
+    pub(crate) fn unsound_chunks(&self, update: &[Payload], number: u64) -> impl Iterator<Item = u32> {
         let limit = self.peak_limit(Stage::Update, Amount::default());
-        let is_sound = move |index, chunk: &Payload| self.fits(Stage::Update, index, chunk) && chunk.peak() <= limit;
+        let step_limits = match self.model.steps_at_owners() {
+            true => self.model.step_peak_limits(number, self.codec.format(Stage::Update)),
+            false => Vec::new(),
+        };
+        let is_sound = move |index: u32, chunk: &Payload| {
+            // Averaged buffers are a mean in every run.
+            let limit = step_limits.get(index as usize).copied().filter(|it| it.is_finite()).unwrap_or(limit);
+            self.fits(Stage::Update, index, chunk) && chunk.peak() <= limit
+        };
         (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
     }
 

@@ -38,6 +38,31 @@ pub enum RoundMessage {
     Rehearsed(Hash, Manifest),
     /// Between deciders.
     Paxos(Paxos),
+    /// Goes ahead of each tally of one who may keep shards.
+    Keeping(KeeperReport),
+    /// The round's leader, to a keeper in a run that clips: this set's mean gradient has this norm.
+    Norm(Hash, f32),
+}
+
+/// See [`RoundMessage::Keeping`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeeperReport {
+    /// How many times their [cost](swarmstep_tensor::Shard::cost) its steps have taken, if it has taken any.
+    pub slowness: Option<f32>,
+    /// The set that it has last worked on in this round. The rest is about that set.
+    pub set: Hash,
+    /// In a run that clips, the length of each shard's mean gradient.
+    pub lengths: Vec<(u32, f32)>,
+    /// The norm by which it clips.
+    pub norm: Option<f32>,
+    /// Whether it could not step one of its shards.
+    pub has_failed: bool,
+}
+
+impl KeeperReport {
+    pub(crate) fn is_well_formed(&self, shards: usize) -> bool {
+        self.lengths.len() <= shards && self.slowness.is_none_or(|slowness| (0.0..=f32::MAX).contains(&slowness))
+    }
 }
 
 /// Counts the leaders that a key has had. View `v` is with the `v`th in line, round and round.

@@ -1,0 +1,80 @@
+//! An owner's work on one shard in a run that steps at its owners: the mean gradient, and its length or its step.
+
+use std::io;
+
+use swarmstep_protocol::{Contents, Payload, ShardParts, Weight};
+use swarmstep_tensor::{Chunk, Coded, Format, Hash, Model, Shard, ShardState, StepError, StepOrder};
+
+use super::actions::page;
+use super::cores;
+use super::stepping::Error;
+use super::worker::measured;
+use crate::Counters;
+use crate::counters::Labour;
+use crate::disk::Page;
+
+/// The groups' sums of one shard.
+pub(super) struct Parts {
+    pub shard: u32,
+    /// For each of its chunks.
+    pub columns: Vec<Vec<Page>>,
+    pub divisor: Weight,
+}
+
+/// The protocol only holds it, so it is never hashed, sent or shelved.
+struct Kept(ShardState);
+
+impl Contents for Kept {
+    fn value_count(&self) -> usize {
+        0
+    }
+    fn format(&self) -> Format {
+        Format::F32
+    }
+    fn hash(&self) -> Hash {
+        Hash::default()
+    }
+    fn peak(&self) -> f32 {
+        0.0
+    }
+}
+
+impl From<ShardParts> for Parts {
+    fn from(ShardParts { shard, columns, divisor }: ShardParts) -> Self {
+        Self { shard, columns: columns.iter().map(|parts| parts.iter().map(page).collect()).collect(), divisor }
+    }
+}
+
+impl Parts {
+    /// The Euclidean length of the shard's mean gradient.
+    pub(super) fn measure(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<f32, Error> {
+        let mean = self.mean(model, shard, counters)?;
+        Ok(shard.chunks().zip(&mean).map(|(index, chunk)| model.squared_norm(index, chunk)).sum::<f64>().sqrt() as f32)
+    }
+
+    /// The shard's chunks of the step, and then its next state.
+    pub(super) fn optimize(
+        self,
+        model: &Model,
+        shard: &Shard,
+        state: Option<Payload>,
+        order: &StepOrder,
+        counters: &Counters,
+    ) -> Result<Vec<Payload>, Error> {
+        let (mean, state) = (self.mean(model, shard, counters)?, state.as_ref().map(|it| &it.contents::<Kept>().0));
+        let (step, next) = counters.charge(Labour::Step, || model.step_shard(shard, state, mean, order))?;
+        Ok(step.into_iter().map(measured).chain([Payload::new(Kept(next))]).collect())
+    }
+
+    fn mean(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<Vec<Chunk>, Error> {
+        let means = cores::map(model, self.columns, |at, pages| {
+            let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
+            let len = model.gradient_chunk_len(shard.chunks().start + at);
+            if parts.is_empty() || parts.iter().any(|part| part.value_count() != len) {
+                return Err(StepError::UpdateLayout.into());
+            }
+            Ok(counters.charge(Labour::Sum, || Coded::total(&parts, Some(self.divisor.divisor()))))
+        });
+        means.into_iter().collect()
+    }
+}
