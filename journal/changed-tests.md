@@ -528,3 +528,6 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `mornings` in `nights.rs` and `a_forced_warrant_takes_the_fewest_voters_…` force the warrant where those away could confirm a round. So do the visitor's unit tests. In `unanchored.rs` the newcomer beside one voter of three waits ("Let no warrant leave out enough voters to confirm") | Together they demanded [WRONG 49](bugs/wrong-49-confirmed-by-voters-who-missed-a-warrant.md) | **Weaker on going on.** The same faults and seeds, and nothing saved may be given up. New tests hold the unforced numbers | |
 | The model in `reading.rs` has no restart, and `TrustsRestartedVoters` is `HasNobodyToSpare` (the same commit) | The rule no longer asks whether a voter has restarted | The same property, with warrants added. Two voters, or a few with a steward, need not be able to confirm beside a lock | |
 | `test_three_peers_train_a_batchnorm_network_…` compares the first layer's means in units of each column's spread | It failed on a mean of 0.85 that was 0.00015 off, of values near 10,000, which `float32` holds to 0.001 | The same tolerances: tighter for the four small columns, and looser for the four large | |
+| `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | Not reviewed |
+| `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | Not reviewed |
+| `a_peer_whose_link_cannot_carry_an_update…` sets `datagrams: None`; the two tests of `lab_run/hosts.rs` begin their search for ports by their process id; `upnp_forwards` and `forget_after` cover UDP (Carry connections over QUIC) | The first slows only TCP, which QUIC would go round. The second pair took the same ports when they started together | Yes: the same cases and assertions. The UPnP tests now also demand as many UDP forwards as TCP ones | Not reviewed |

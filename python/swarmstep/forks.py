@@ -38,12 +38,12 @@ class _Claims(threading.local):
             return any(os.path.samestat(facts, lock) for lock in self.locks)
         borrowed = socket.SocketType(fileno=descriptor)
         try:
-            if borrowed.family not in (socket.AF_INET, socket.AF_INET6) or borrowed.type != socket.SOCK_STREAM:
+            if borrowed.family not in (socket.AF_INET, socket.AF_INET6):
                 return False
             if borrowed.getsockname()[1] in self.ports:
                 return True
             host, port, *_ = borrowed.getpeername()
-            return (ip_address(host), port) in self.dialled
+            return borrowed.type == socket.SOCK_STREAM and (ip_address(host), port) in self.dialled
         finally:
             borrowed.detach()
 

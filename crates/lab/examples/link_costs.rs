@@ -40,7 +40,7 @@ mod linux {
         let (descriptors, _) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
         assert!(peers * (2.0 * connections + 5.0) < descriptors as f64, "raise ulimit -n, or ask for less");
         let table = Arc::new(Table::create(peers as usize).unwrap());
-        let link = Link { up_mbit: Some(up_mbit), down_mbit: Some(down_mbit), latency_ms };
+        let link = Link { up_mbit: Some(up_mbit), down_mbit: Some(down_mbit), latency_ms, loss_percent: 0.0 };
         table.rows().iter().for_each(|row| row.set_link(link));
         let received: Vec<Arc<AtomicU64>> = table.rows().iter().map(|_| Arc::default()).collect();
         for (peer, received) in received.iter().cloned().enumerate() {

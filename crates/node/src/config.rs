@@ -8,7 +8,7 @@ use std::time::Duration;
 use swarmstep_tensor::Chunk;
 use swarmstep_trust::{Invitation, SignedCharter};
 
-use crate::transport::{self, RawTransport};
+use crate::transport::{self, Datagrams, RawTransport};
 
 /// A node's settings. Begin with [`Config::new`], and change the fields that matter.
 pub struct Config {
@@ -55,10 +55,12 @@ pub struct Config {
     pub one_state: bool,
     /// Makes the transport beneath encryption. Called inside a tokio runtime.
     pub transport: Box<dyn Fn() -> RawTransport + Send>,
+    /// Makes the socket beneath QUIC. With `None`, or `SWARMSTEP_QUIC=0` in the environment, all goes over `transport`.
+    pub datagrams: Option<Datagrams>,
 }
 
 impl Config {
-    /// A peer that listens on any free TCP port and knows only what its invitation and its folder tell it.
+    /// A peer that listens on any free port and knows only what its invitation and its folder tell it.
     pub fn new(folder: impl Into<PathBuf>, invitation: impl Into<Option<Invitation>>) -> Self {
         Self {
             folder: folder.into(),
@@ -77,6 +79,7 @@ impl Config {
             keeps_status: true,
             one_state: false,
             transport: Box::new(transport::tcp),
+            datagrams: Some(transport::udp()),
         }
     }
 }

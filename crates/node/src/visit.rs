@@ -368,6 +368,7 @@ async fn undialable_network(
         public_address: None,
         former_port: None,
         upnp: false,
+        datagrams: None,
         max_chunk_values: charter.model.longest_chunk_len(),
         max_queued_bytes: MAX_QUEUED_BYTES,
         counters: Arc::default(),

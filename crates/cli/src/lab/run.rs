@@ -30,12 +30,9 @@ pub struct Run {
     // needs root. Turn it on after changing the transport, or to check a figure. See journal/kernel-links.md.
     #[arg(long)]
     kernel_links: bool,
-    /// On the kernel's links, lose so many of each peer's packets at random
-    // Shows how a swarm bears bad lines: at 1%, an epoch took three to five times as long with Cubic. Off because the
-    // lab's other figures are for lines that lose nothing. Turn it on after changing pacing or timeouts. See
-    // journal/kernel-links.md.
-    #[arg(long, value_name = "P", default_value_t = 0.0, requires = "kernel_links")]
-    loss_percent: f64,
+    /// On the kernel's links, give every class this `loss_percent`
+    #[arg(long, value_name = "P", requires = "kernel_links")]
+    loss_percent: Option<f64>,
     /// On the kernel's links, let peers choose BBR, as root may. Most volunteers have only Cubic
     // At 1% loss and 1085dbe, BBR gave 93 epochs an hour on a busy machine and Cubic none; Cubic has trained since
     // 1f3d4dd. Off because Linux grants BBR only to root, or where an administrator allows it. Turn it on to measure

@@ -25,7 +25,9 @@ impl Hosts {
     fn new() -> Self {
         let lab = Lab::new(&(swarm(PEERS.into(), 15) + EVENTS));
         let is_free = |first: &u16| (*first..first + PEERS).all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok());
-        let first_port = (22_000..30_000).step_by(PEERS.into()).find(is_free).unwrap();
+        // Tests that start together would otherwise find the same ports free.
+        let mut firsts = (22_000..30_000).step_by(PEERS.into()).skip(std::process::id() as usize % 1000);
+        let first_port = firsts.find(is_free).unwrap();
         #[allow(clippy::disallowed_methods, reason = "hosts are given a start time by the wall clock")]
         let start_at_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 1;
         Self { lab, start_at_s, first_port }

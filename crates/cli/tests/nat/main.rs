@@ -108,3 +108,21 @@ fn peers_find_each_other_after_a_restart_when_all_that_the_invitation_names_are_
     swarm.join("public", &public, any_port, Some((public.ip, 0).into()));
     assert!(swarm.train_together() > before);
 }
+
+#[test]
+fn peers_without_udp_train_by_tcp_and_the_others_by_quic() {
+    let Some(mut swarm) = Swarm::found() else { return };
+    let mut homes = [(); 3].map(|()| swarm.home(Nat::PortPreserving));
+    let [office, forwarded, ordinary] = homes.each_mut().map(|home| home.host().unwrap());
+    homes[0].outside.run("nft add rule inet router passing meta l4proto udp drop").unwrap();
+    let only_tcp = format!("nft add rule inet router by_hand tcp dport {PORT} dnat ip to {}", forwarded.ip);
+    homes[1].outside.run(&only_tcp).unwrap();
+    homes[2].outside.run("nft add rule inet router passing meta l4proto udp counter").unwrap();
+    swarm.join("office", &office, Way::default(), None);
+    swarm.join("forwarded", &forwarded, Way::default(), Some(at(&homes[1].outside)));
+    swarm.join("ordinary", &ordinary, Way::default(), None);
+    swarm.train_together();
+    let counters = homes[2].outside.run("nft list chain inet router passing").unwrap();
+    let udp_bytes = counters.split_whitespace().skip_while(|word| *word != "bytes").nth(1).unwrap();
+    assert!(udp_bytes.parse::<usize>().unwrap() > peer::PARAMETERS, "{counters}");
+}

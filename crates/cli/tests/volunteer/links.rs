@@ -40,6 +40,7 @@ fn a_peer_whose_link_cannot_carry_an_update_an_epoch_leaves_and_says_so() {
     eventually("three at work", || others.iter().all(|peer| peer.status().samples_counted > 0).then_some(()));
     let config = Config {
         transport: Box::new(|| slow_downlink(DOWNLINK_BYTES_PER_S)),
+        datagrams: None,
         slow_link_patience: Some(Duration::from_secs(18)),
         ..swarm.config("ben")
     };

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use super::error::LaunchError;
 use crate::netns::{Host, Internet, Nat, Router};
-use crate::scenario::{Deed, Scenario};
+use crate::scenario::{Deed, Link, Scenario};
 
 /// What the kernel's links are like, beyond the scenario's rates and latencies.
 #[derive(Clone, Copy, Debug)]
 pub struct KernelLinks {
-    /// How many of each peer's packets are lost at random.
-    pub loss_percent: f64,
+    /// How many packets every line loses each way, in place of what the scenario says.
+    pub loss_percent: Option<f64>,
     /// Whether peers may use BBR in place of Cubic.
     pub allow_bbr: bool,
 }
@@ -31,13 +31,11 @@ impl Homes {
         }
         let (mut internet, mut homes) = (Internet::new()?, Vec::new());
         for peer in scenario.enrol() {
-            let mut router = internet.home(Nat::PortPreserving, peer.link)?;
+            let loss_percent = links.loss_percent.unwrap_or(peer.link.loss_percent);
+            let mut router = internet.home(Nat::PortPreserving, Link { loss_percent, ..peer.link })?;
             let host = router.host()?;
             if peer.reachable {
                 router.forward(port, &host)?;
-            }
-            if links.loss_percent > 0.0 {
-                router.lose(links.loss_percent, &host)?;
             }
             if links.allow_bbr {
                 host.unlock_congestion_control()?;

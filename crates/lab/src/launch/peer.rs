@@ -27,7 +27,7 @@ use tracing_subscriber::prelude::*;
 
 use super::clock::Clock;
 use super::pipe::{self, Assignment, Briefing, Tally, Word};
-use crate::link::{LinkTransport, Router, Table};
+use crate::link::{LinkTransport, Router, Table, datagrams};
 use crate::record::{Entry, Line, Name};
 use crate::standin::{Controls, Network, StandIn};
 
@@ -162,6 +162,10 @@ impl Peer {
             // Nobody looks at a lab peer's status, and its link is the scenario's affair.
             keeps_status: false,
             slow_link_patience: None,
+            datagrams: Some(match assignment.home_ip {
+                Some(_) => transport::udp(),
+                None => datagrams(router.clone()),
+            }),
             transport: match assignment.home_ip {
                 Some(_) => Box::new(transport::tcp),
                 None => Box::new(move || transport::boxed(LinkTransport::new(link.clone()))),

@@ -9,6 +9,8 @@ use super::queue;
 use super::router::{Direction, Route};
 use crate::home_router::{BUFFER, PACKET_BYTES, QUIET_BYTES};
 
+const BEAT: Duration = Duration::from_millis(8);
+
 /// The most that a lane holds when neither end is limited.
 const WINDOW_BYTES_MAX: usize = 16 << 20;
 
@@ -97,7 +99,7 @@ impl Exit {
     /// The next segment, once it is due and nothing is in its way.
     pub(super) async fn take(&mut self) -> Option<Vec<u8>> {
         let (due, segment) = self.segments.recv().await?;
-        self.route.router.pace(due, segment.len() > PACKET_BYTES).await;
+        self.route.router.pace(due, (segment.len() > PACKET_BYTES).then_some(BEAT)).await;
         self.route.until_passable(self.direction).await;
         self.taken_bytes.send_modify(|taken| *taken += segment.len() as u64);
         Some(segment)

@@ -38,6 +38,16 @@ impl Queue {
         self.push(bytes, bytes_per_s)
     }
 
+    /// Joins the back of the buffer as of `at`, unless that is full. Returns when the bytes will have left.
+    pub(super) fn offer(&self, at: Instant, bytes: usize, bytes_per_s: u64) -> Option<Instant> {
+        let mut drained_at = self.drained_at.lock().expect("no panic holds this lock");
+        // Streams keep the buffer full to the brim, and would otherwise leave no room for any datagram.
+        (*drained_at <= at + BUFFER + REFILL).then(|| {
+            *drained_at = at.max(*drained_at) + Duration::from_secs_f64(bytes as f64 / bytes_per_s as f64);
+            *drained_at
+        })
+    }
+
     /// Joins the back of the buffer without waiting for a turn. Returns when the bytes will have left.
     pub(super) fn push(&self, bytes: usize, bytes_per_s: u64) -> Instant {
         let mut drained_at = self.drained_at.lock().expect("no panic holds this lock");

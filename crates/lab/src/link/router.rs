@@ -14,9 +14,6 @@ use super::table::{Row, Table};
 /// Bytes that are due this soon go at once, since tokio's timers are no finer. The queue has charged for them anyway.
 const EARLY: Duration = Duration::from_millis(1);
 
-/// Bulk bytes go on this beat, which all of a peer's connections share, so that they share wakeups too.
-const BEAT: Duration = Duration::from_millis(8);
-
 /// A timer that is later than this counts against the machine.
 const LATE: Duration = Duration::from_millis(50);
 
@@ -72,13 +69,14 @@ impl Router {
         }
     }
 
-    /// Waits until bytes are due, and counts it if the machine was too busy to wake us.
-    pub(super) async fn pace(&self, due: Instant, bulk: bool) {
+    /// Waits until bytes are due, and counts it if the machine was too busy to wake us. Bulk bytes go on a `beat`,
+    /// which all of a peer's connections share, so that they share wakeups too.
+    pub(super) async fn pace(&self, due: Instant, beat: Option<Duration>) {
         if due <= Instant::now() + EARLY {
             return;
         }
-        let beats = (due - self.born).as_nanos().div_ceil(BEAT.as_nanos());
-        let wake_at = if bulk { self.born + BEAT * beats as u32 } else { due };
+        let wake_at =
+            beat.map_or(due, |beat| self.born + beat * (due - self.born).as_nanos().div_ceil(beat.as_nanos()) as u32);
         let row = self.row();
         let naps = row.naps();
         sleep_until(wake_at).await;

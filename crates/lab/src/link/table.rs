@@ -34,6 +34,7 @@ pub struct Row {
     up_bytes_per_s: AtomicU64,
     down_bytes_per_s: AtomicU64,
     latency_us: AtomicU64,
+    lost_per_million: AtomicU64,
     undialable: AtomicU64,
     /// A packed [`Berth`]; 0 if the whole lab is on this machine.
     berth: AtomicU64,
@@ -125,12 +126,13 @@ impl Table {
 }
 
 impl Row {
-    /// Sets the rates and the latency. Bytes that are queued already keep their times.
+    /// Sets the rates, the latency and the loss. Bytes that are queued already keep their times.
     pub fn set_link(&self, link: Link) {
         let bytes_per_s = |mbit: Option<f64>| mbit.map_or(0, |mbit| ((mbit * 1e6 / 8.0) as u64).max(1));
         self.up_bytes_per_s.store(bytes_per_s(link.up_mbit), SeqCst);
         self.down_bytes_per_s.store(bytes_per_s(link.down_mbit), SeqCst);
         self.latency_us.store((link.latency_ms * 1e3) as u64, SeqCst);
+        self.lost_per_million.store((link.loss_percent * 1e4) as u64, SeqCst);
     }
 
     /// Sets whether dials to the peer are answered.
@@ -176,8 +178,17 @@ impl Row {
         Berth::unpack(self.berth.load(SeqCst))
     }
 
+    pub(super) fn is_dialable(&self) -> bool {
+        self.undialable.load(SeqCst) == 0
+    }
+
+    /// The share of its packets that it loses, each way.
+    pub(super) fn loss(&self) -> f64 {
+        self.lost_per_million.load(Relaxed) as f64 / 1e6
+    }
+
     pub(super) fn answers_dials(&self) -> bool {
-        self.undialable.load(SeqCst) == 0 && !self.is_frozen()
+        self.is_dialable() && !self.is_frozen()
     }
 
     pub(super) fn up_bytes_per_s(&self) -> Option<u64> {
@@ -197,7 +208,7 @@ impl Row {
         self.naps.load(SeqCst)
     }
 
-    fn is_frozen(&self) -> bool {
+    pub(super) fn is_frozen(&self) -> bool {
         self.naps() % 2 == 1
     }
 

@@ -94,7 +94,7 @@ async fn new_address(transport: &mut LinkTransport) -> SocketAddr {
 }
 
 fn link(up_mbit: f64, down_mbit: f64, latency_ms: f64) -> Link {
-    Link { up_mbit: Some(up_mbit), down_mbit: Some(down_mbit), latency_ms }
+    Link { up_mbit: Some(up_mbit), down_mbit: Some(down_mbit), latency_ms, loss_percent: 0.0 }
 }
 
 /// Checks each flood's rate to 2%, once the queues have settled.
@@ -283,4 +283,69 @@ async fn a_peer_that_moves_leaves_silence_behind_and_listens_at_its_new_address(
     assert!(stays_pending(read_byte(&mut stayer)).await);
     assert!(stays_pending(network.dial(0, old)).await);
     network.dial(0, new).await.unwrap();
+}
+
+/// A datagram socket on a peer's link.
+struct Udp(Box<dyn noq::AsyncUdpSocket>);
+
+impl Udp {
+    fn of(network: &Network, peer: usize) -> (Self, SocketAddr) {
+        let socket = datagrams(network.routers[peer].clone())(([0, 0, 0, 0], 0).into()).unwrap();
+        let address = (network.table.ip(peer), socket.local_addr().unwrap().port()).into();
+        (Self(socket), address)
+    }
+
+    /// Sends so many datagrams of 1,000 bytes, all of them `byte`.
+    fn send(&self, destination: SocketAddr, byte: u8, count: usize) {
+        let contents = &vec![byte; 1000 * count];
+        let transmit = noq::udp::Transmit { destination, ecn: None, contents, segment_size: Some(1000), src_ip: None };
+        let cx = &mut std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(self.0.create_sender().as_mut().poll_send(&transmit, cx).is_ready());
+    }
+
+    /// Where the next datagrams come from, their first byte, and how many they are.
+    async fn receive(&mut self) -> (SocketAddr, u8, usize) {
+        let (mut buffer, mut arrivals) = (vec![0; 1 << 16], [noq::udp::RecvMeta::default()]);
+        let next = poll_fn(|cx| self.0.poll_recv(cx, &mut [std::io::IoSliceMut::new(&mut buffer)], &mut arrivals));
+        timeout(60 * SECOND, next).await.unwrap().unwrap();
+        (arrivals[0].addr, buffer[0], arrivals[0].len / arrivals[0].stride)
+    }
+}
+
+/// How many of 1,000 datagrams that are sent at once get through.
+async fn datagrams_through(links: [Link; 2]) -> usize {
+    let network = Network::new(&links);
+    let ((near, _), (mut far, to), mut count) = (Udp::of(&network, 0), Udp::of(&network, 1), 0);
+    near.send(to, 1, 1000);
+    while let (_, 1, more) = far.receive().await {
+        count += more;
+        // They have all been queued or lost by now, so whatever is sent next marks their end.
+        network.change(0, |row| row.set_link(Link { latency_ms: 500.0, ..Link::default() }));
+        network.change(1, |row| row.set_link(Link::default()));
+        near.send(to, 0, 1);
+    }
+    count
+}
+
+#[tokio::test]
+async fn datagrams_are_lost_on_both_links_and_by_a_full_queue() {
+    let through = datagrams_through([Link { loss_percent: 10.0, ..Link::default() }; 2]).await;
+    assert!((770..850).contains(&through), "{through}");
+    let through = datagrams_through([link(8.0, 8.0, 0.0), Link::default()]).await;
+    assert!((120..150).contains(&through), "{through}");
+}
+
+#[tokio::test]
+async fn datagrams_pass_a_nat_only_as_replies_and_follow_a_peer_that_moves() {
+    let network = Network::new(&[Link::default(); 3]);
+    network.change(0, |row| row.set_dialable(false));
+    let [(mut home, at_home), (mut friend, at_friend), (stranger, _)] = [0, 1, 2].map(|peer| Udp::of(&network, peer));
+    stranger.send(at_home, 1, 1);
+    home.send(at_friend, 2, 1);
+    assert_eq!(friend.receive().await, (at_home, 2, 1));
+    friend.send(at_home, 3, 1);
+    assert_eq!(home.receive().await, (at_friend, 3, 1));
+    network.change(0, Row::readdress);
+    home.send(at_friend, 4, 1);
+    assert_eq!(friend.receive().await, ((network.table.ip(0), at_home.port()).into(), 4, 1));
 }

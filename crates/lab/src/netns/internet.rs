@@ -35,10 +35,23 @@ impl Internet {
         Ok(host)
     }
 
-    /// A new home's router, with a public address, on a line with this speed and latency. Latency needs root.
+    /// A new home's router, with a public address, on a line with this speed, latency and loss. Latency needs root.
     pub fn home(&mut self, nat: Nat, link: Link) -> io::Result<Router> {
         let router = Router::home(self.host()?, nat)?;
         router.shape(link)?;
+        if link.loss_percent > 0.0 {
+            for (end, interface) in [(&self.namespace, &self.last_port()[..]), (&router.outside.namespace, "wan")] {
+                // The kernel would otherwise carry a whole burst as one packet, and lose all of it or none.
+                end.run(&format!(
+                    "ip link set {interface} gso_max_segs 1
+                     nft 'table inet loss {{ chain {interface} {{
+                         type filter hook prerouting priority raw;
+                         iif {interface} numgen random mod 1000000 < {:.0} drop;
+                     }}; }}'",
+                    link.loss_percent * 1e4
+                ))?;
+            }
+        }
         if link.latency_ms > 0.0 {
             let (port, queue) = (self.last_port(), self.hosts);
             self.delays.push(Delay::start(

@@ -86,14 +86,6 @@ impl Router {
         Ok(())
     }
 
-    /// Loses this share of the packets that `host` sends, at random.
-    pub fn lose(&self, percent: f64, host: &Host) -> io::Result<()> {
-        // The kernel would otherwise carry a whole burst as one packet, and lose all of it or none.
-        host.run("ip link set wan gso_max_segs 1")?;
-        let rule = format!("ip saddr {} numgen random mod 1000000 < {:.0} drop", host.ip, percent * 1e4);
-        self.outside.run(&format!("nft 'add rule inet router passing {rule}'")).map(drop)
-    }
-
     /// Forwards a port to the same one of `host`, as its owner might by hand.
     pub fn forward(&self, port: u16, host: &Host) -> io::Result<()> {
         let rule = format!("meta l4proto {{ tcp, udp }} th dport {port} dnat ip to {}", host.ip);
@@ -109,7 +101,9 @@ impl Router {
     pub fn forget_after(&self, quiet: Duration) -> io::Result<()> {
         let script = format!(
             "cd /proc/sys/net/netfilter
-             echo {} > nf_conntrack_tcp_timeout_established
+             echo {0} > nf_conntrack_tcp_timeout_established
+             echo {0} > nf_conntrack_udp_timeout
+             echo {0} > nf_conntrack_udp_timeout_stream
              echo 0 > nf_conntrack_tcp_loose",
             quiet.as_secs()
         );
@@ -130,9 +124,11 @@ impl Router {
         Ok(())
     }
 
-    /// How many ports are forwarded because somebody asked by UPnP.
+    /// How many ports are forwarded because somebody asked by UPnP. It is an error if that differs for TCP and UDP.
     pub fn upnp_forwards(&self) -> io::Result<usize> {
-        Ok(self.outside.run("nft list chain inet router upnp_in")?.matches("dnat").count())
+        let rules = self.outside.run("nft list chain inet router upnp_in")?;
+        let [tcp, udp] = ["0x6 ", "0x11 "].map(|protocol| rules.matches(protocol).count());
+        if tcp == udp && tcp + udp == rules.matches("dnat").count() { Ok(tcp) } else { Err(io::Error::other(rules)) }
     }
 }
 

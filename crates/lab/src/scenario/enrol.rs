@@ -50,7 +50,12 @@ impl Scenario {
                     class: class_index,
                     samples_per_s: class.samples_per_s * spread.sample(&mut speeds),
                     batch: class.batch,
-                    link: Link { up_mbit: class.up_mbit, down_mbit: class.down_mbit, latency_ms: class.latency_ms },
+                    link: Link {
+                        up_mbit: class.up_mbit,
+                        down_mbit: class.down_mbit,
+                        latency_ms: class.latency_ms,
+                        loss_percent: class.loss_percent,
+                    },
                     reachable: class.reachable,
                     online_at_start: number < class.count,
                     bootstrap: false,

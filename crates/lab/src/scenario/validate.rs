@@ -99,6 +99,7 @@ fn validate_class(table: &Table, class: &Class) -> Result<(), Flaw> {
     table.within("up_mbit", class.up_mbit, RATE)?;
     table.within("down_mbit", class.down_mbit, RATE)?;
     table.within("latency_ms", class.latency_ms, 0.0..=60_000.0)?;
+    table.within("loss_percent", class.loss_percent, 0.0..=50.0)?;
     table.within("punch_share", class.punch_share, 0.0..=1.0)?;
     table.within("stay_s", class.stay_s, PERIOD_S)?;
     let exits =

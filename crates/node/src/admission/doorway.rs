@@ -42,6 +42,23 @@ impl Doorway {
     pub(crate) fn new(identity: &Identity, admission: Arc<Admission>) -> Self {
         Self { noise: noise::Config::new(&identity.keypair()).expect("an Ed25519 key can sign"), admission }
     }
+
+    /// Asks to enter, on a stream that is encrypted already, and waits for the answer.
+    pub(crate) async fn knock(self, listener: PeerKey, mut stream: impl Socket) -> io::Result<Presence> {
+        wire::write(&mut stream, self.admission.version, &Knock::Enter(self.admission.pass.clone())).await?;
+        let (version, answer) = wire::read(&mut stream).await?;
+        accept(&self.admission, &listener, version, answer)
+    }
+
+    /// The other side of [`Self::knock`].
+    pub(crate) async fn answer(self, caller: PeerKey, stream: impl Socket) -> io::Result<Presence> {
+        Ok(receive(self.admission, caller, stream).await?.0)
+    }
+}
+
+fn accept(admission: &Arc<Admission>, listener: &PeerKey, version: u32, answer: Answer) -> io::Result<Presence> {
+    let accepted = admission.on_answer(listener, version, answer);
+    accepted.inspect_err(|rebuff| debug!(peer = ?listener, "no connection: {rebuff}")).map_err(io::Error::other)
 }
 
 impl UpgradeInfo for Doorway {
@@ -62,7 +79,8 @@ impl<S: Socket> InboundConnectionUpgrade<S> for Doorway {
         async move {
             let (peer, stream) = self.noise.upgrade_inbound(socket, info).await.map_err(io::Error::other)?;
             let key = key_of(&peer).ok_or(io::ErrorKind::Unsupported)?;
-            Ok((peer, receive(self.admission, key, stream).await?))
+            let (presence, stream) = receive(self.admission, key, stream).await?;
+            Ok((peer, Guarded { stream: Some(stream), standing: Standing::Admitted { _presence: presence } }))
         }
         .boxed()
     }
@@ -92,7 +110,7 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Doorway {
 }
 
 /// Answers a knock. An error means that the connection is not for the swarm, though an errand may go on with it.
-async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream: S) -> io::Result<Guarded<S>> {
+async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream: S) -> io::Result<(Presence, S)> {
     let (version, knock) = wire::read(&mut stream).await?;
     let judged = match &knock {
         Knock::Enter(pass) | Knock::Charter(pass) | Knock::Directory(pass) => admission.judge(&peer, pass),
@@ -117,7 +135,7 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
         (Ok(()), Knock::Enter(pass)) => {
             let presence = admission.enter(pass);
             wire::write(&mut stream, admission.version, &welcome).await?;
-            return Ok(Guarded { stream: Some(stream), standing: Standing::Admitted { _presence: presence } });
+            return Ok((presence, stream));
         }
         (Ok(()), Knock::Charter(pass)) => attend(&admission.newcomers.clone(), pass.volunteer.key, async move {
             wire::write(&mut stream, admission.version, &welcome).await?;
@@ -184,9 +202,7 @@ impl<S: Socket> AsyncRead for Guarded<S> {
                 attend(&admission.newcomers, pass.volunteer.key, callers::bring_charter(admission.clone(), stream));
                 return Poll::Ready(Err(io::ErrorKind::NotConnected.into()));
             }
-            let accepted = admission.on_answer(listener, version, answer);
-            let accepted = accepted.inspect_err(|rebuff| debug!(peer = ?listener, "no connection: {rebuff}"));
-            *standing = Standing::Admitted { _presence: accepted.map_err(io::Error::other)? };
+            *standing = Standing::Admitted { _presence: accept(admission, listener, version, answer)? };
         }
         open(stream)?.poll_read(cx, buffer)
     }

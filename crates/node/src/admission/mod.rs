@@ -63,7 +63,7 @@ struct State {
 }
 
 /// Counts a connection as open for as long as it lives.
-struct Presence(Arc<Admission>, (PeerKey, VolunteerKey));
+pub(crate) struct Presence(Arc<Admission>, (PeerKey, VolunteerKey));
 
 impl Drop for Presence {
     fn drop(&mut self) {

@@ -21,6 +21,7 @@ const MIN_TURN_BYTES: usize = 1024;
 const SLACK: Duration = Duration::from_millis(25);
 
 /// What all of a node's sockets share.
+#[derive(Debug)]
 pub(crate) struct Meter {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
@@ -29,6 +30,7 @@ pub(crate) struct Meter {
     pace: Option<Pace>,
 }
 
+#[derive(Debug)]
 struct Pace {
     bytes_per_s: f64,
     /// When all that has been written would have left at this speed.
@@ -65,7 +67,8 @@ impl Meter {
     /// The same transport, with every socket going through this meter.
     pub(crate) fn wrap(self: &Arc<Self>, raw: RawTransport) -> RawTransport {
         let meter = self.clone();
-        raw.map(move |socket, _| Box::new(Metered { socket, meter, pause: None }) as Box<dyn Socket>).boxed()
+        raw.map(move |socket, _| Box::new(Metered { socket, meter, pause: Pause::default() }) as Box<dyn Socket>)
+            .boxed()
     }
 
     pub(crate) fn sent_bytes(&self) -> u64 {
@@ -81,12 +84,26 @@ impl Meter {
     }
 
     /// Sets how much may have been moved, counted from the node's start.
-    pub(super) fn allow(&self, moved_bytes: u64) {
+    pub(crate) fn allow(&self, moved_bytes: u64) {
         self.allowed_bytes.store(moved_bytes, Relaxed);
     }
 
+    /// The most that one write may take.
+    pub(super) fn turn_bytes(&self) -> usize {
+        self.pace.as_ref().map_or(usize::MAX, Pace::turn_bytes)
+    }
+
+    pub(super) fn count_sent(&self, bytes: usize) -> Pause {
+        self.sent_bytes.fetch_add(bytes as u64, Relaxed);
+        Pause(self.pace.as_ref().and_then(|pace| pace.charge(bytes)).map(|until| Box::pin(sleep_until(until))))
+    }
+
+    pub(super) fn count_received(&self, bytes: usize) {
+        self.received_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
     /// How many of `wanted` bytes may still be moved.
-    fn grant(&self, wanted: usize) -> io::Result<usize> {
+    pub(super) fn grant(&self, wanted: usize) -> io::Result<usize> {
         match self.allowed_bytes.load(Relaxed).saturating_sub(self.moved_bytes()) {
             0 => Err(io::ErrorKind::QuotaExceeded.into()),
             left => Ok(left.min(wanted as u64) as usize),
@@ -94,17 +111,31 @@ impl Meter {
     }
 }
 
+/// How long a connection must wait before it sends again.
+#[derive(Debug, Default)]
+pub(super) struct Pause(Option<Pin<Box<Sleep>>>);
+
+impl Pause {
+    pub(super) fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        if let Some(sleep) = &mut self.0 {
+            ready!(sleep.poll_unpin(cx));
+        }
+        self.0 = None;
+        Poll::Ready(())
+    }
+}
+
 struct Metered<S> {
     socket: S,
     meter: Arc<Meter>,
-    pause: Option<Pin<Box<Sleep>>>,
+    pause: Pause,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<usize>> {
         let granted = self.meter.grant(buffer.len())?;
         let read = ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer[..granted]))?;
-        self.meter.received_bytes.fetch_add(read as u64, Relaxed);
+        self.meter.count_received(read);
         Poll::Ready(Ok(read))
     }
 }
@@ -112,14 +143,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
 impl<S: AsyncWrite + Unpin> AsyncWrite for Metered<S> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let Self { socket, meter, pause } = &mut *self;
-        if let Some(sleep) = pause {
-            ready!(sleep.poll_unpin(cx));
-            *pause = None;
-        }
-        let granted = meter.grant(bytes.len())?.min(meter.pace.as_ref().map_or(usize::MAX, Pace::turn_bytes));
+        ready!(pause.poll(cx));
+        let granted = meter.grant(bytes.len())?.min(meter.turn_bytes());
         let written = ready!(Pin::new(socket).poll_write(cx, &bytes[..granted]))?;
-        meter.sent_bytes.fetch_add(written as u64, Relaxed);
-        *pause = meter.pace.as_ref().and_then(|pace| pace.charge(written)).map(|until| Box::pin(sleep_until(until)));
+        *pause = meter.count_sent(written);
         Poll::Ready(Ok(written))
     }
 
@@ -140,7 +167,7 @@ mod tests {
     use super::*;
 
     fn metered<S>(socket: S, meter: &Arc<Meter>) -> Metered<S> {
-        Metered { socket, meter: meter.clone(), pause: None }
+        Metered { socket, meter: meter.clone(), pause: Pause::default() }
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! The volunteer's caps on upload speed and on monthly data. Both act on the sockets, beneath encryption, so they
 //! cover every byte, and the protocol measures a capped link just as it would a slow one.
 
+mod datagrams;
 mod meter;
 mod month;
 

@@ -87,7 +87,7 @@ impl Driver {
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
         let (invitation, signed) = join::papers(&mut config).await?;
-        let history_bytes = config.history_bytes;
+        let (history_bytes, datagrams) = (config.history_bytes, config.datagrams.take());
         let Config { folder, initial_state, listen, public_address, upnp, bootstrap, one_state, transport, .. } =
             config;
         let charter = signed.charter().clone();
@@ -119,6 +119,7 @@ impl Driver {
             former_port: survey.former_port(),
             routing_wait_seconds: rand::random_range(1..=OPENING_SECONDS),
             upnp,
+            datagrams: datagrams.map(|datagrams| watcher.meter.wrap_datagrams(datagrams)),
             max_chunk_values: charter.model.longest_chunk_len(),
             max_queued_bytes: (2 * charter.state_bytes()).min(MAX_QUEUED_CHUNK_BYTES) + QUEUE_SLACK_BYTES,
             counters: counters.clone(),

@@ -59,7 +59,8 @@ use crate::Counters;
 use crate::admission::Admission;
 use crate::clock::Clock;
 use crate::keys::Identity;
-use crate::transport::{RawTransport, multiaddr};
+use crate::quic::Quic;
+use crate::transport::{Datagrams, RawTransport, multiaddr};
 use crate::tuning::WITNESSES;
 
 /// How many frames may have been read and not yet handled.
@@ -76,6 +77,7 @@ pub(crate) struct Settings {
     /// The port of its last life, which it takes again if it may choose and that is free.
     pub former_port: Option<u16>,
     pub upnp: bool,
+    pub datagrams: Option<Datagrams>,
     /// How long after the start it first uses Kademlia, unless it needs it sooner.
     pub routing_wait_seconds: u32,
     pub max_chunk_values: usize,
@@ -117,8 +119,9 @@ impl Network {
         let mut seconds = interval(Duration::from_secs(1));
         seconds.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let allowances = Arc::new(Allowances::new(admission.clone(), max_queued_bytes));
+        let quic = Quic::new(&identity, settings.datagrams);
         let mut network = Self {
-            swarm: stack::swarm(raw, &identity, &admission),
+            swarm: stack::swarm(raw, quic.clone(), &identity, &admission),
             admission,
             members: Members::default(),
             identity,
@@ -151,6 +154,7 @@ impl Network {
                 event => network.on_swarm_event(event),
             }
         }
+        quic.open(network.listen_address);
         network.reach = Reach::new(settings.public_address.map(|public| match public.port() {
             0 => SocketAddr::new(public.ip(), network.listen_address.port()),
             _ => public,

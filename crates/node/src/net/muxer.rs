@@ -15,9 +15,8 @@ use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade}
 use libp2p_mplex::Multiplex;
 
 use super::short_frames::{MAX_FRAME_BYTES, ShortFrames};
+use crate::tuning::MAX_STREAMS;
 
-/// Ours, one each way, and Kademlia's, which keeps to 32 each way.
-const MAX_STREAMS: usize = 66;
 /// With more than this waiting on any stream, the socket is not read. A stream that is only written to never reads the
 /// two that confirm its protocol.
 const MAX_UNREAD_FRAMES: usize = 4;

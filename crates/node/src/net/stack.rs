@@ -1,13 +1,16 @@
-//! What is laid over the raw transport: Noise, admission, a multiplexer, and the libp2p swarm.
+//! What is laid over the raw transports: QUIC or else Noise and a multiplexer, admission, and the libp2p swarm.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use libp2p::connection_limits::{self, ConnectionLimits};
 use libp2p::core::muxing::StreamMuxerBox;
-use libp2p::core::upgrade::Version;
+use libp2p::core::transport::timeout::TransportTimeout;
+use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade, UpgradeInfo, Version};
 use libp2p::swarm::{self, NetworkBehaviour};
-use libp2p::{Swarm, Transport};
+use libp2p::{PeerId, Swarm, Transport};
+use multistream_select::{dialer_select_proto, listener_select_proto};
 
 use super::handshakes::Handshakes;
 use super::muxer::{self, Muxer};
@@ -15,7 +18,8 @@ use super::routing::{self, Kademlia};
 use super::streams::Streams;
 use crate::admission::{Admission, Doorway};
 use crate::keys::Identity;
-use crate::transport::RawTransport;
+use crate::quic::{Answered, Quic, Race};
+use crate::transport::{RawTransport, Socket};
 use crate::tuning::HANDSHAKE_TIMEOUT;
 
 /// A connection that has carried no message closes this long after Kademlia last used it.
@@ -35,15 +39,49 @@ pub(super) struct Behaviour {
     pub kademlia: Kademlia,
 }
 
-pub(super) fn swarm(raw: RawTransport, identity: &Identity, admission: &Arc<Admission>) -> Swarm<Behaviour> {
-    let local = identity.keypair().public().to_peer_id();
-    // Each layer has one choice, so the dialler need not wait to hear it confirmed: three round trips saved.
-    let transport = raw
-        .upgrade(Version::V1Lazy)
-        .authenticate(Doorway::new(identity, admission.clone()))
-        .multiplex(muxer::config())
-        .timeout(HANDSHAKE_TIMEOUT)
-        .map(|(peer, muxer), _| (peer, StreamMuxerBox::new(Muxer(muxer))));
+/// What a dialler asks for in place of Noise, if its QUIC has been answered.
+const QUIC: &str = "/swarmstep/quic";
+
+/// Encrypts a connection, admits its other end, and gives it streams.
+async fn upgrade(
+    socket: Box<dyn Socket>,
+    answered: Option<Answered>,
+    is_dialler: bool,
+    quic: Arc<Quic>,
+    doorway: Doorway,
+) -> io::Result<(PeerId, StreamMuxerBox)> {
+    let (mplex, boxed) = (muxer::config(), |(peer, muxer)| (peer, StreamMuxerBox::new(muxer)));
+    // The dialler offers one choice at each layer, so it need not wait to hear it confirmed: three round trips saved.
+    let (peer, streams) = if let Some(answered) = answered {
+        let (_, socket) = dialer_select_proto(socket, [QUIC], Version::V1Lazy).await?;
+        return quic.enter(doorway, socket, answered).await.map(boxed);
+    } else if is_dialler {
+        let (name, socket) = dialer_select_proto(socket, doorway.protocol_info(), Version::V1Lazy).await?;
+        let (peer, socket) = doorway.upgrade_outbound(socket, name).await?;
+        let (name, socket) = dialer_select_proto(socket, mplex.protocol_info(), Version::V1Lazy).await?;
+        (peer, StreamMuxerBox::new(Muxer(mplex.upgrade_outbound(socket, name).await?)))
+    } else {
+        let (name, socket) = listener_select_proto(socket, doorway.protocol_info().chain([QUIC])).await?;
+        if name == QUIC {
+            return quic.receive(doorway, socket).await.map(boxed);
+        }
+        let (peer, socket) = doorway.upgrade_inbound(socket, name).await?;
+        let (name, socket) = listener_select_proto(socket, mplex.protocol_info()).await?;
+        (peer, StreamMuxerBox::new(Muxer(mplex.upgrade_inbound(socket, name).await?)))
+    };
+    Ok((peer, streams))
+}
+
+pub(super) fn swarm(
+    raw: RawTransport,
+    quic: Arc<Quic>,
+    identity: &Identity,
+    admission: &Arc<Admission>,
+) -> Swarm<Behaviour> {
+    let (local, doorway) = (identity.keypair().public().to_peer_id(), Doorway::new(identity, admission.clone()));
+    let transport = Race { raw, quic: quic.clone() }
+        .and_then(|(socket, answered), point| upgrade(socket, answered, point.is_dialer(), quic, doorway));
+    let transport = TransportTimeout::new(transport, HANDSHAKE_TIMEOUT);
     let transport = Handshakes::at_most(MAX_HANDSHAKES_EACH_WAY as usize, Transport::boxed(transport));
     // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.
     let _ = rlimit::increase_nofile_limit(2 * u64::from(MAX_CONNECTIONS));

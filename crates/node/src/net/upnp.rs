@@ -3,8 +3,9 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
+use igd_next::PortMappingProtocol::{self, TCP, UDP};
 use igd_next::aio::tokio::{Tokio, search_gateway};
-use igd_next::{AddPortError, GetExternalIpError, PortMappingProtocol::TCP, SearchError, SearchOptions};
+use igd_next::{AddPortError, GetExternalIpError, SearchError, SearchOptions};
 use swarmstep_protocol::Scope;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinHandle;
@@ -58,7 +59,7 @@ impl Upnp {
             return None;
         }
         let ((told, port), (stop, stopped)) = (watch::channel(None), oneshot::channel());
-        let mut forward = Forward { listen, fixed_port, held: None };
+        let mut forward = Forward { listen, fixed_port, held: None, holds_udp: false };
         let task = tokio::spawn(async move {
             tokio::select! {
                 () = forward.keep(told) => {}
@@ -81,6 +82,8 @@ struct Forward {
     fixed_port: Option<u16>,
     /// The router, and the port that it last granted.
     held: Option<(Gateway, u16)>,
+    /// Whether it granted the same port for UDP.
+    holds_udp: bool,
 }
 
 impl Forward {
@@ -108,8 +111,13 @@ impl Forward {
         let inside = SocketAddr::new(ip, self.listen.port());
         let first = self.fixed_port.or(self.held.as_ref().map(|(_, port)| *port)).unwrap_or(inside.port());
         for port in (first..=u16::MAX).take(if self.fixed_port.is_some() { 1 } else { PORTS_TRIED }) {
-            match add(&gateway, port, inside).await {
-                Ok(()) => return Ok(self.held.insert((gateway, port)).1),
+            match add(&gateway, TCP, port, inside).await {
+                Ok(()) => {
+                    let (gateway, _) = self.held.insert((gateway, port));
+                    let for_udp = add(gateway, UDP, port, inside).await;
+                    self.holds_udp = for_udp.inspect_err(|error| debug!("only TCP is forwarded: {error}")).is_ok();
+                    return Ok(port);
+                }
                 Err(AddPortError::PortInUse | AddPortError::ActionNotAuthorized) => {}
                 Err(error) => return Err(error.into()),
             }
@@ -120,17 +128,25 @@ impl Forward {
     }
 
     async fn remove(self) {
-        if let Some((gateway, port)) = self.held
-            && let Err(error) = gateway.remove_port(TCP, port).await
-        {
-            debug!("the router would not close port {port}: {error}");
+        let Some((gateway, port)) = self.held else { return };
+        for protocol in [TCP].into_iter().chain(self.holds_udp.then_some(UDP)) {
+            if let Err(error) = gateway.remove_port(protocol, port).await {
+                debug!("the router would not close port {port}: {error}");
+            }
         }
     }
 }
 
-async fn add(gateway: &Gateway, port: u16, inside: SocketAddr) -> Result<(), AddPortError> {
-    match gateway.add_port(TCP, port, inside, LEASE_SECONDS, DESCRIPTION).await {
-        Err(AddPortError::OnlyPermanentLeasesSupported) => gateway.add_port(TCP, port, inside, 0, DESCRIPTION).await,
+async fn add(
+    gateway: &Gateway,
+    protocol: PortMappingProtocol,
+    port: u16,
+    inside: SocketAddr,
+) -> Result<(), AddPortError> {
+    match gateway.add_port(protocol, port, inside, LEASE_SECONDS, DESCRIPTION).await {
+        Err(AddPortError::OnlyPermanentLeasesSupported) => {
+            gateway.add_port(protocol, port, inside, 0, DESCRIPTION).await
+        }
         result => result,
     }
 }

@@ -189,7 +189,7 @@ pub struct Cpu {
     pub step_s: f64,
 }
 
-/// Bytes on the sockets: encryption is included, and TCP's and IP's headers are not.
+/// Bytes on the sockets: encryption is included, and the headers of TCP, UDP and IP are not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Since the peer started.

@@ -1,6 +1,7 @@
-//! The raw transport: plain byte streams, on top of which a node lays encryption and multiplexing.
+//! The raw transports: plain byte streams and datagrams, on top of which a node lays encryption and multiplexing.
 
 mod tcp;
+mod udp;
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -9,6 +10,8 @@ use libp2p::Multiaddr;
 use libp2p::core::Transport;
 use libp2p::core::transport::Boxed;
 use libp2p::multiaddr::Protocol;
+
+pub use self::udp::{Datagrams, udp};
 
 /// An unencrypted connection.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}

@@ -23,6 +23,8 @@ struct Access {
     /// Indexed by [`Way`].
     bytes_per_s: [f64; 2],
     latency: Duration,
+    /// The share of its packets that it does not lose, each way.
+    survival: f64,
 }
 
 /// What stands between machines.
@@ -37,11 +39,16 @@ pub struct Paths {
 impl Paths {
     pub fn new(links: &[Link]) -> Self {
         let latency = |link: &Link| Duration::from_secs_f64(link.latency_ms / 1e3).max(LATENCY_MIN);
+        let access = |link| Access {
+            bytes_per_s: speeds(link),
+            latency: latency(link),
+            survival: 1.0 - link.loss_percent / 100.0,
+        };
         Self {
             partitions: Partitions::default(),
             frozen: vec![false; links.len()],
             lookahead: links.iter().map(|link| 2 * latency(link)).fold(LOOKAHEAD_MAX, Duration::min),
-            links: links.iter().map(|link| Access { bytes_per_s: speeds(link), latency: latency(link) }).collect(),
+            links: links.iter().map(access).collect(),
         }
     }
 
@@ -56,6 +63,11 @@ impl Paths {
 
     pub fn latency(&self, from: usize, to: usize) -> Duration {
         self.links[from].latency + self.links[to].latency
+    }
+
+    /// The chance that a packet is not lost on the way.
+    pub fn survival(&self, from: usize, to: usize) -> f64 {
+        self.links[from].survival * self.links[to].survival
     }
 
     /// Whether bytes get from one machine to the other.

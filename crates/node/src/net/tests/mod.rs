@@ -6,6 +6,7 @@ mod copies;
 mod costs;
 mod crowding;
 mod moves;
+mod quic;
 mod rig;
 mod scouting;
 

@@ -67,6 +67,7 @@ pub fn settings_of(identity: Identity, run: &str, name: &str, version: u32) -> S
         public_address: None,
         former_port: None,
         upnp: false,
+        datagrams: Some(transport::udp()),
         routing_wait_seconds: 0,
         max_chunk_values: CHUNK_VALUES,
         max_queued_bytes: 1 << 32,

@@ -8,8 +8,12 @@ const ZERO: Duration = Duration::ZERO;
 
 /// Speeds in megabytes a second.
 fn wire(speeds: &[(f64, f64)]) -> Wire<&'static str> {
-    let link =
-        |&(up, down): &(f64, f64)| Link { up_mbit: Some(8.0 * up), down_mbit: Some(8.0 * down), latency_ms: 10.0 };
+    let link = |&(up, down): &(f64, f64)| Link {
+        up_mbit: Some(8.0 * up),
+        down_mbit: Some(8.0 * down),
+        latency_ms: 10.0,
+        loss_percent: 0.0,
+    };
     Wire::new(&speeds.iter().map(link).collect::<Vec<_>>())
 }
 
@@ -99,4 +103,12 @@ fn a_sender_gets_no_further_ahead_of_its_receiver_than_the_path_holds() {
     // Beyond the router's queue: 20 ms on the way, 20 ms until it hears of progress, and two or three segments of 10 ms.
     let ahead_s = wire.ports[0].sent_bytes as f64 / MB as f64 - QUEUE.as_secs_f64();
     assert!((0.059..0.071).contains(&ahead_s), "{ahead_s}");
+}
+
+#[test]
+fn what_is_lost_is_sent_again_and_nothing_overtakes_it() {
+    let mut wire = Wire::new(&[Link { up_mbit: Some(8.0), down_mbit: None, latency_ms: 10.0, loss_percent: 10.0 }; 2]);
+    let stream = send(&mut wire, 0, 1, 8 * MB, "first");
+    wire.write(ZERO, stream, 10, "second");
+    assert_arrivals(&mut wire, &[("first", 10.0), ("second", 10.0)]);
 }

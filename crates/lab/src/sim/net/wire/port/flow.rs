@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::loss::Loss;
 use super::{Arrival, Due, End, News, Port, Post, Slot, Stream, StreamId};
 use crate::home_router::{BUFFER, PACKET_BYTES, QUIET_BYTES, REFILL};
 use crate::sim::net::paths::{Paths, Way};
@@ -97,7 +98,8 @@ impl<F> Port<F> {
         let segment = (bytes_per_s * SEGMENT_S).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX);
         if let Way::Up = way {
             // The window keeps the path full and no more, so a slow receiver holds back only its own stream.
-            let path = QUEUE + paths.latency(from, to) + paths.lookahead;
+            let repairs = Loss::between(paths, from, to).map_or(Duration::ZERO, |loss| 2 * loss.repair);
+            let path = QUEUE + paths.latency(from, to) + paths.lookahead + repairs;
             if (stream.sent - stream.admitted) as f64 >= bytes_per_s * path.as_secs_f64() + 2.0 * segment {
                 return None;
             }
@@ -107,13 +109,20 @@ impl<F> Port<F> {
 
     fn pass(&mut self, paths: &Paths, now: Duration, slot: Slot, way: Way, bytes: u64) {
         let idle = self.routers[way as usize].free_at < now;
-        let through_at = self.queue(paths, now, way, bytes);
+        let loss = Loss::between(paths, self.index, self.ends[slot].other.machine()).filter(|_| matches!(way, Way::Up));
+        let seed = (self.index as u64) << 44 ^ self.sent_bytes;
+        let (sent_bytes, late) = loss.map_or((bytes, Duration::ZERO), |loss| loss.draw(bytes, seed));
+        let through_at = self.queue(paths, now, way, sent_bytes);
         let end = &mut self.ends[slot];
         let (to, stream) = (end.other, &mut end.streams[way as usize]);
         match way {
             Way::Up => {
                 stream.sent += bytes;
-                let (at, mut last) = (through_at + paths.latency(self.index, to.machine()), None);
+                let at = end.repaired_at.max(through_at + paths.latency(self.index, to.machine()) + late);
+                if !late.is_zero() {
+                    end.repaired_at = at;
+                }
+                let mut last = None;
                 while let Some(whole) = stream.frames.pop_front_if(|(end, _)| *end <= stream.sent) {
                     self.outbox.extend(last.replace(whole).map(|(end, frame)| Post {
                         to,

@@ -1,6 +1,7 @@
 //! One machine's link, and its ends of the streams that share it. It knows of other ports only by what they post.
 
 pub(super) mod flow;
+mod loss;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -66,6 +67,8 @@ struct End<F> {
     acknowledged: u64,
     /// Where the last frame that it read ended.
     read: u64,
+    /// When the last segment that had to be repaired will arrive. None arrives before it.
+    repaired_at: Duration,
     severed: bool,
 }
 
@@ -122,7 +125,14 @@ impl<F> Port<F> {
             stalled: false,
         };
         let streams = std::array::from_fn(stream);
-        let end = |slot| End { other: StreamId { port, slot }, streams, acknowledged: 0, read: 0, severed: false };
+        let end = |slot| End {
+            other: StreamId { port, slot },
+            streams,
+            acknowledged: 0,
+            read: 0,
+            repaired_at: Duration::ZERO,
+            severed: false,
+        };
         StreamId { port, slot: self.ends.insert_with_key(end) }
     }
 

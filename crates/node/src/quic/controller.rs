@@ -1,0 +1,218 @@
+//! One connection's congestion controller: the lesser of its share of the [`Budget`], and a window of its own.
+//!
+//! The budget looks after this peer's uplink. The window is for a narrow place further on, such as the receiver's
+//! downlink. It shrinks as TCP's does, but only for losses that come with a queue or in numbers.
+
+use std::any::Any;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use noq::congestion::{Controller, ControllerFactory, ControllerMetrics};
+use noq_proto::RttEstimator;
+
+use super::FIRST_ROUND_TRIP;
+use super::budget::{Ack, Budget, HEAVY_LOSS};
+
+/// The budget knows the uplink already, so a new connection need not begin with TCP's ten packets.
+const FIRST_WINDOW_BYTES: u64 = 128 << 10;
+/// Only every second packet is acknowledged at once.
+const LEAST_PACKETS: u64 = 2;
+/// A packet that is not soon followed by another waits 25 ms for its acknowledgement, which would look like a queue.
+/// An idle connection has twice this pace. It saves up 10 ms of that, so thirty that begin together send no great burst.
+const LEAST_PACKETS_PER_S: u64 = 100;
+/// Packets go one by one until the handshake is surely over. noq cuts a batch's packets to the size of its first, and
+/// panics if that is one of the handshake's and the next does not fit.
+const UNBATCHED_BYTES: u64 = 16 << 10;
+/// A loss is taken for congestion if the round trip is this much longer than with no queue.
+const LONG_QUEUE: Duration = Duration::from_millis(40);
+const CUT: f64 = 0.7;
+/// After its first cut, a window that meets no long queue grows by this much of itself in a round trip.
+const REGROWTH: f64 = 1.0 / 16.0;
+/// The share that is lost is averaged over about this many packets.
+const LOSS_MEMORY_PACKETS: f64 = 128.0;
+/// The least round trip is that of this period and the last, so that a longer route is not taken for a queue for ever.
+const BASE_PERIOD: Duration = Duration::from_secs(60);
+const WAKE_EVERY: Duration = Duration::from_millis(50);
+/// tokio rounds a deadline up twice.
+const TIMER_GRAIN: Duration = Duration::from_millis(2);
+
+/// Makes the controllers of one peer.
+pub(super) struct Controllers {
+    budget: Arc<Mutex<Budget>>,
+    made: AtomicU64,
+}
+
+impl Controllers {
+    /// Starts a task that tells their budget how busy the machine is.
+    pub(super) fn start() -> Arc<Self> {
+        let budget = Arc::<Mutex<Budget>>::default();
+        let watched = Arc::downgrade(&budget);
+        tokio::spawn(async move {
+            while let Some(budget) = watched.upgrade() {
+                let due = tokio::time::Instant::now() + WAKE_EVERY;
+                tokio::time::sleep_until(due).await;
+                lock(&budget).on_wake(due.elapsed().saturating_sub(TIMER_GRAIN));
+            }
+        });
+        Arc::new(Self { budget, made: AtomicU64::new(0) })
+    }
+}
+
+fn lock(budget: &Mutex<Budget>) -> MutexGuard<'_, Budget> {
+    budget.lock().expect("nothing panics while it holds this")
+}
+
+impl ControllerFactory for Controllers {
+    fn build(self: Arc<Self>, now: Instant, mtu: u16) -> Box<dyn Controller> {
+        Box::new(Sharer {
+            budget: self.budget.clone(),
+            id: self.made.fetch_add(1, Relaxed),
+            mtu: mtu.into(),
+            own_window: FIRST_WINDOW_BYTES as f64,
+            cut_at: None,
+            in_flight: 0,
+            acked_bytes: 0,
+            least: [None; 2],
+            period_began: now,
+            round_trip: FIRST_ROUND_TRIP,
+            loss: 0.0,
+        })
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Sharer {
+    budget: Arc<Mutex<Budget>>,
+    id: u64,
+    mtu: u64,
+    own_window: f64,
+    cut_at: Option<Instant>,
+    in_flight: u64,
+    acked_bytes: u64,
+    /// The least round trip in this period, and in the last.
+    least: [Option<Duration>; 2],
+    period_began: Instant,
+    /// The lesser of the latest and the smoothed one, so that neither one late packet nor an old queue counts.
+    round_trip: Duration,
+    loss: f64,
+}
+
+impl Sharer {
+    fn budget(&self) -> MutexGuard<'_, Budget> {
+        lock(&self.budget)
+    }
+
+    /// The round trip with no queue.
+    fn base(&self) -> Duration {
+        self.least.into_iter().flatten().min().unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    fn share(&self) -> u64 {
+        self.budget().window(self.base())
+    }
+
+    fn meets_long_queue(&self) -> bool {
+        self.round_trip > self.base() + LONG_QUEUE
+    }
+
+    fn least_window(&self) -> u64 {
+        LEAST_PACKETS * self.mtu
+    }
+
+    fn grow(&mut self, acked_bytes: u64) {
+        let a_packet = self.mtu as f64 / self.own_window;
+        let growth = match self.cut_at {
+            _ if self.meets_long_queue() => a_packet,
+            None => 1.0,
+            Some(_) => a_packet.max(REGROWTH),
+        };
+        self.own_window += growth * acked_bytes as f64;
+    }
+}
+
+impl Controller for Sharer {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        // Acknowledgements and heartbeats fill no packet.
+        if bytes >= self.mtu {
+            self.in_flight += bytes;
+            if self.in_flight >= self.least_window() {
+                self.budget().on_bulk(now, self.id, self.round_trip);
+            }
+        }
+    }
+
+    fn on_cwnd_limited(&mut self) {
+        let by_share = self.share() <= self.own_window as u64;
+        self.budget().on_limited(by_share);
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: u64, _: bool, rtt: &RttEstimator) {
+        if now >= self.period_began + BASE_PERIOD {
+            (self.least, self.period_began) = ([None, self.least[0]], now);
+        }
+        let took = now - sent;
+        self.acked_bytes += bytes;
+        self.least[0] = Some(self.least[0].map_or(took, |least| least.min(took)));
+        self.round_trip = took.min(rtt.get());
+        self.loss -= self.loss / LOSS_MEMORY_PACKETS;
+        if 2.0 * self.in_flight as f64 > self.own_window {
+            self.grow(bytes);
+        }
+        self.budget().on_ack(now, Ack { sent, bytes, base: self.base() });
+    }
+
+    fn on_end_acks(&mut self, _: Instant, in_flight: u64, has_nothing_to_send: bool, _: Option<u64>) {
+        self.in_flight = in_flight;
+        if has_nothing_to_send {
+            self.budget().on_idle(self.id);
+        }
+    }
+
+    fn on_packet_lost(&mut self, bytes: u16, _: u64, _: Instant) {
+        self.loss += (1.0 - self.loss) / LOSS_MEMORY_PACKETS;
+        self.budget().on_loss(bytes.into());
+    }
+
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, is_marked: bool, _: u64, _: u64) {
+        self.budget().on_gap(sent);
+        let is_news = self.cut_at.is_none_or(|cut_at| sent > cut_at);
+        if is_news && (is_marked || self.loss > HEAVY_LOSS || self.meets_long_queue()) {
+            self.own_window = (CUT * self.window() as f64).max(self.least_window() as f64);
+            self.cut_at = Some(now);
+        }
+    }
+
+    fn on_mtu_update(&mut self, mtu: u16) {
+        self.mtu = mtu.into();
+    }
+
+    fn window(&self) -> u64 {
+        // A connection that carries only messages is not held back by the others' bulk.
+        let least = self.least_window() * if self.budget().is_sender(self.id) { 1 } else { 2 };
+        self.share().min(self.own_window as u64).max(least)
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.window();
+        let least_pace = LEAST_PACKETS_PER_S * self.mtu;
+        let is_idle = self.in_flight < self.least_window() && !self.budget().is_sender(self.id);
+        let is_slow = (metrics.congestion_window as f64) < least_pace as f64 * self.round_trip.as_secs_f64();
+        metrics.pacing_rate = (is_idle || is_slow).then_some(if is_idle { 2 * least_pace } else { least_pace });
+        metrics.send_quantum = (self.acked_bytes < UNBATCHED_BYTES).then_some(self.mtu);
+        metrics
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,75 @@
+//! Answers calls by QUIC, and hands each to the TCP socket that names it.
+
+use std::collections::HashMap;
+use std::io;
+use std::time::Duration;
+
+use noq::{Connection, Endpoint};
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::admission::pool::{Pool, WhenFair, source_of};
+use crate::tuning::HANDSHAKE_TIMEOUT;
+
+/// How many calls may be waiting to be named.
+pub(super) const MAX_CALLS: usize = 512;
+/// With more than these, a caller must first show that its address is its own, which takes it a round trip.
+const MAX_UNPROVEN_CALLS: usize = 128;
+/// The last packet of the handshake is sent with the name, and again if it is lost.
+const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+
+/// What both ends of a connection call it, and nobody else can guess.
+pub(super) type Tag = [u8; 16];
+
+pub(super) fn tag_of(connection: &Connection) -> io::Result<Tag> {
+    let mut tag = Tag::default();
+    connection.export_keying_material(&mut tag, b"swarmstep pairing", b"").or(Err(io::ErrorKind::Unsupported))?;
+    Ok(tag)
+}
+
+/// The sockets that wait for their connections. Each is a handshake, and those are bounded.
+#[derive(Clone, Default)]
+pub(super) struct Pairing(watch::Sender<HashMap<Tag, oneshot::Sender<Connection>>>);
+
+impl Pairing {
+    /// The connection with this tag, once its handshake has ended.
+    pub(super) async fn claim(&self, tag: Tag) -> Option<Connection> {
+        let (give, given) = oneshot::channel();
+        self.0.send_modify(|claims| {
+            claims.retain(|_, claim| !claim.is_closed());
+            claims.insert(tag, give);
+        });
+        timeout(CLAIM_PATIENCE, given).await.ok()?.ok()
+    }
+
+    /// Starts a task that does so until the endpoint is closed.
+    pub(super) fn answer_calls(&self, endpoint: Endpoint) {
+        let (pairing, pool, mut calls) = (self.clone(), Pool::new(MAX_CALLS, WhenFair::Evict), JoinSet::new());
+        tokio::spawn(async move {
+            while let Some(call) = endpoint.accept().await {
+                while calls.try_join_next().is_some() {}
+                if calls.len() >= MAX_UNPROVEN_CALLS && !call.remote_address_validated() {
+                    let _ = call.retry();
+                    continue;
+                }
+                let source = source_of(call.remote_address().ip().to_canonical());
+                if let Some(call) = pool.admit(source, timeout(HANDSHAKE_TIMEOUT, pairing.clone().hand_over(call))) {
+                    calls.spawn(call);
+                }
+            }
+        });
+    }
+
+    async fn hand_over(self, call: noq::Incoming) -> io::Result<()> {
+        let connection = call.await?;
+        let tag = tag_of(&connection)?;
+        // The sender is in `self`, so the wait cannot fail.
+        let _ = self.0.subscribe().wait_for(|claims| claims.contains_key(&tag)).await;
+        self.0.send_if_modified(|claims| {
+            claims.remove(&tag).map(|claim| claim.send(connection));
+            false
+        });
+        Ok(())
+    }
+}
