@@ -52,6 +52,7 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
         target_samples: 1,
         padding_mb: if rng.random_bool(0.1) { 0.0 } else { spread(rng, 0.1..if size > 48 { 0.8 } else { 2.5 }) },
         padding_optimizer: weighted(rng, &[(3, PaddingOptimizer::Sgd), (1, PaddingOptimizer::AdamW)]),
+        padding_width: None,
         clip_norm: None,
         checkpoint_every: rng.random_range(1..=6),
         codec: Codec::F32,

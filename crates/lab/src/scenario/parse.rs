@@ -7,6 +7,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue, Deserializer};
 
+use super::auto::Auto;
 use super::{Flaw, Scenario};
 
 /// Why a scenario was refused. Each prints as one line.
@@ -83,9 +84,13 @@ impl Scenario {
         for (nth, set) in sets.iter().enumerate() {
             apply_override(&mut root, set, text.len() + 1 + nth)?;
         }
+        let auto = Auto::take(&mut root);
         let table = root.as_table().expect("overrides replace values below the root").clone();
-        let scenario = Self::deserialize(Deserializer::from(Spanned::new(0..0, table))).map_err(malformed)?;
-        scenario.validate().map_err(|flaw| ScenarioError::Impossible(place(offset_of(&root, &flaw.key)), flaw))?;
+        let mut scenario = Self::deserialize(Deserializer::from(Spanned::new(0..0, table))).map_err(malformed)?;
+        let impossible = |flaw: Flaw| ScenarioError::Impossible(place(offset_of(&root, &flaw.key)), flaw);
+        scenario.run.validate_padding().map_err(impossible)?;
+        auto.choose(&mut scenario.run);
+        scenario.validate().map_err(impossible)?;
         Ok(scenario)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Class, Deed, Event, Pick, Scenario};
+use super::{Class, Deed, Event, Pick, Run, Scenario};
 
 const ENROLLED_MAX: usize = 1_000_000;
 /// About thirty years, so that sums of times cannot overflow.
@@ -42,13 +42,23 @@ impl Table {
     }
 }
 
+impl Run {
+    pub(super) fn validate_padding(&self) -> Result<(), Flaw> {
+        let top = Table(String::new());
+        top.within("run.padding_mb", self.padding_mb, 0.0..=100_000.0)?;
+        // Narrower matrices would be over 5,000, which no real model has.
+        let least_width = (5.0 * self.padding_mb.sqrt()).ceil().max(16.0);
+        top.within("run.padding_width", self.padding_width.map(|width| width as f64), least_width..=65_536.0)
+    }
+}
+
 impl Scenario {
     /// The first impossible value, if there is one.
     pub fn validate(&self) -> Result<(), Flaw> {
         let top = Table(String::new());
         top.within("duration_s", self.duration_s, PERIOD_S)?;
         top.within("run.target_samples", self.run.target_samples as f64, COUNT)?;
-        top.within("run.padding_mb", self.run.padding_mb, 0.0..=100_000.0)?;
+        self.run.validate_padding()?;
         top.within("run.checkpoint_every", self.run.checkpoint_every as f64, COUNT)?;
         top.within("run.clip_norm", self.run.clip_norm, 1e-9..=1e9)?;
         top.require(self.run.staleness <= 1, "run.staleness", "must be 0 or 1")?;

@@ -119,7 +119,10 @@ fn losses_with_late_batches(stand_in: &StandIn, steps: u64, late: u64) -> Vec<f6
 #[test]
 fn at_staleness_1_the_held_out_loss_falls_by_half_though_most_gradients_are_late() {
     for seed in 0..3 {
-        let stand_in = StandIn::at(Staleness::One, seed, 0.0, PaddingOptimizer::Sgd);
+        let stand_in = StandIn::with_model(
+            seed,
+            model::model(Staleness::One, Padding { mb: 0.0, width: None, optimizer: PaddingOptimizer::Sgd }),
+        );
         let first = stand_in.held_out_loss(&stand_in.initial_state());
         let losses = losses_with_late_batches(&stand_in, 20, 4);
         assert!(losses.iter().all(|&loss| loss < first) && losses[19] < first / 2.0, "{first}, {losses:?}");
