@@ -3,8 +3,9 @@
 # First, so that a Rust which .ci/toolchain installs is chosen over an older one of the system's.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 
-# No test or demo may ask a real router for anything.
+# No test or demo may ask a real router for anything, or call the public DHT.
 export SWARMSTEP_UPNP := 0
+export SWARMSTEP_DHT := 0
 
 .PHONY: demo check test outside bugs planted audit lock
 .PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick

@@ -71,5 +71,6 @@ def smoke(folder: Path) -> None:
 
 if __name__ == "__main__":
     os.environ["SWARMSTEP_UPNP"] = "0"
+    os.environ["SWARMSTEP_DHT"] = "0"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch:
         smoke(Path(scratch))

@@ -9,7 +9,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
-ENVIRONMENT = os.environ | {"SWARMSTEP_UPNP": "0", "OMP_NUM_THREADS": "1"}
+ENVIRONMENT = os.environ | {"SWARMSTEP_UPNP": "0", "SWARMSTEP_DHT": "0", "OMP_NUM_THREADS": "1"}
 COMMAND = [sys.executable, "-m", "swarmstep"]
 
 

@@ -19,7 +19,7 @@ SCRIPTS = Path(__file__).resolve().with_name("bugs")
 LIMIT_S = 1200
 # A script gets a network and mounts of its own. A case makes its own.
 ISOLATED = ["unshare", "-rnm", "sh", "-c", 'ip link set lo up && exec "$@"', "sh", sys.executable]
-SETTINGS = {"SWARMSTEP_UPNP": "0", "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
+SETTINGS = {"SWARMSTEP_UPNP": "0", "SWARMSTEP_DHT": "0", "PYTHONDONTWRITEBYTECODE": "1", "OMP_NUM_THREADS": "1"}
 
 
 def reproductions() -> list[list[str]]:

@@ -17,6 +17,7 @@ concurrency:
 
 env:
   SWARMSTEP_UPNP: "0"
+  SWARMSTEP_DHT: "0"
 
 jobs:
   wheel:

@@ -1,6 +1,7 @@
 # LATE 1: once the peers that an invitation names are gone, nobody gets in
 
-**Narrowed.** An invitation names up to 16 members that answered when it was made. Once all of those are gone, it still leads nowhere.
+**Narrowed.** An invitation names up to 16 members that answered when it was made. Once all of those are gone, it still leads nowhere,
+unless the run has `rendezvous`. For such runs this is mended by [records in the public DHT](../finding-the-swarm.md), and the rest of this page is about the others.
 
 ## How it showed
 
@@ -16,7 +17,7 @@ waited 3 to 28 minutes. Members found each other, even after a blackout.
 
 `invite` asks the peers in `peers` for others, and asks those in turn (`crates/node/src/scout.rs`). It adds the ones that have answered, so each is known to be a
 dialable member. Those that have run longest come first, but no volunteer has a second place before each has one. It keeps them in `members-seen`, to begin with the next time,
-and to be named if nobody answers. A peer that finds nobody says whom to ask for a live address, and how to give it.
+and to be named if nobody answers. It also tries what the first peer's folder remembers, if that is still in the organiser's. A peer that finds nobody says whom to ask for a live address, and how to give it.
 
 ## Tests
 

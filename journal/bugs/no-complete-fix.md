@@ -31,8 +31,8 @@ Test: `a_newcomer_on_a_thin_link_is_in_step_within_a_minute`.
 
 ## LIMIT 5: a peer knows no live address
 
-If it knows no address or name at which a member is alive, and no member knows its own, no packet can pass between them. A public directory would only be one more name that
-must stay alive. [LATE 1](late-01-named-peers-are-a-server.md), [LATE 2](late-02-name-not-looked-up-again.md) and [HANG 6](hang-06-named-peer-emptied.md) were the parts that could be mended.
+If it knows no address or name at which a member is alive, and no member knows its own, no packet can pass between them. A run with `rendezvous` [meets in the public DHT](../finding-the-swarm.md),
+and has this limit only where that is out of reach. [LATE 1](late-01-named-peers-are-a-server.md), [LATE 2](late-02-name-not-looked-up-again.md) and [HANG 6](hang-06-named-peer-emptied.md) were the parts that could be mended.
 
 Test: `peers_find_each_other_after_all_their_addresses_have_changed_at_once`.
 

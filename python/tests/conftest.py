@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-os.environ |= {"SWARMSTEP_UPNP": "0", "OMP_NUM_THREADS": "1"}
+os.environ |= {"SWARMSTEP_UPNP": "0", "SWARMSTEP_DHT": "0", "OMP_NUM_THREADS": "1"}
 
 from runs import PATIENCE_S, Office
 

@@ -1,6 +1,7 @@
 //! `swarmstep init`: makes a run, and tells its organiser what it will cost and what to do next.
 
 mod costs;
+mod rendezvous;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -30,7 +31,7 @@ pub struct Command {
 
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
-        let founded = init(&self.file, &self.dir, &self.peers)?;
+        let founded = init(&self.file, &self.dir, &self.peers, || rendezvous::is_wanted(&self.peers))?;
         let mut out = io::stdout().lock();
         describe(&mut out, &founded)?;
         costs::describe(&mut out, &founded.charter, &founded.volunteers)?;
@@ -105,6 +106,9 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
             out,
             "            in a small group. After it restarts, `swarmstep recover --yes` from a timer does that"
         )?;
+    }
+    if charter.clauses.rendezvous {
+        writeln!(out, "  finding   a peer that knows no live address asks BitTorrent's public DHT")?;
     }
     if charter.go_on_alone {
         writeln!(

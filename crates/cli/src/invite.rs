@@ -67,7 +67,9 @@ impl Command {
             let is_renewal = office.has_invited(&self.name)?;
             let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
             let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
-            let found = match find_members(&invitation, &known, &office.revoked()?)? {
+            let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
+            leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
+            let found = match find_members(&invitation, &leads, &office.revoked()?)? {
                 Scouted::Members(found) => Some(found),
                 Scouted::Nobody => None,
                 Scouted::Revoked => {

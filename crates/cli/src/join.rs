@@ -86,6 +86,7 @@ impl Command {
             ..usual
         };
         say(format!("Joining from the folder {}, with {caps}.", folder.display()));
+        swarmstep_node::rendezvous::notice(&config).into_iter().for_each(say);
         // Until this returns, Ctrl-C simply ends the process.
         let node = Node::start(config, None::<NoTrainer>, ())?;
         let interrupted = signals::catch()?;

@@ -9,7 +9,7 @@ use clap::Args;
 use swarmstep_node::office::Office;
 use swarmstep_node::trust::{Name, Notice, Place};
 use swarmstep_node::visit::Visit;
-use swarmstep_node::{Unconfirmed, deliver, is_delivered, text_or_file};
+use swarmstep_node::{Scouted, Unconfirmed, deliver, find_members, is_delivered, text_or_file};
 use swarmstep_protocol::Handover;
 
 use crate::{Failure, warrants};
@@ -92,8 +92,14 @@ impl Command {
         }
         // If the swarm has what was signed just now, the folder is an old one, and the name may have been invited since.
         let mut is_old = is_delivered(&notice)?;
+        if is_old.is_none()
+            && let Some(members) = self.members_from_dht()?
+        {
+            notice.peers = members;
+            is_old = is_delivered(&notice)?;
+        }
         while let (Some(true), Some(name)) = (is_old, &self.name) {
-            notice = sign(name)?;
+            notice = Notice { peers: notice.peers, ..sign(name)? };
             is_old = is_delivered(&notice)?;
         }
         let outcomes = deliver(&notice)?;
@@ -116,6 +122,16 @@ impl Command {
             Some(Ok(None)) | None => eprintln!("{IF_IT_VOTED}"),
         }
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Who is online, in a run that uses the DHT. Its records are closed to a machine that only carries the notice.
+    fn members_from_dht(&self) -> Result<Option<Vec<Place>>, Failure> {
+        let office = self.name.as_ref().map(|_| Office::open(&self.dir)).transpose()?;
+        let Some(office) = office.filter(|it| it.charter().charter().clauses.rendezvous) else { return Ok(None) };
+        Ok(match find_members(&office.passing_invitation(&self.peers)?, &[], &office.revoked()?)? {
+            Scouted::Members(found) if !found.is_empty() => Some(found.iter().map(|it| it.address.into()).collect()),
+            _ => None,
+        })
     }
 
     /// A vote ends at once, but dropping the voter takes a quorum of the old list, or else a warrant. Gives the number of

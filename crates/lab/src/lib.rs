@@ -1,6 +1,7 @@
 //! Plays scenarios on real or simulated peers, and checks the record against the promises.
 
 pub mod check;
+pub mod dht;
 pub mod director;
 pub mod folder;
 pub mod fuzz;

@@ -20,6 +20,7 @@ mod old_disks;
 mod one_history;
 mod only_way_in;
 mod patches;
+mod rendezvous;
 mod resignations;
 mod round_endings;
 mod shared_invitations;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use swarmstep_tensor::Chunk;
 use swarmstep_trust::{Invitation, SignedCharter};
 
+use crate::rendezvous::Dht;
 use crate::transport::{self, Datagrams, RawTransport};
 
 /// A node's settings. Begin with [`Config::new`], and change the fields that matter.
@@ -32,6 +33,8 @@ pub struct Config {
     pub upnp: bool,
     /// Where to look for the swarm, besides the invitation's peers and the remembered ones.
     pub bootstrap: Vec<SocketAddr>,
+    /// Where it looks if none of those answers. Unused unless the run's charter has `rendezvous`.
+    pub dht: Dht,
     /// The most that it sends in a second, over all connections.
     pub max_upload_bytes_per_s: Option<NonZeroU64>,
     /// The most that it sends and receives, together, in a calendar month (UTC). It then leaves, with
@@ -71,6 +74,7 @@ impl Config {
             public_address: None,
             upnp: false,
             bootstrap: Vec::new(),
+            dht: Dht::Usual,
             max_upload_bytes_per_s: None,
             max_monthly_bytes: None,
             history_bytes: 16_000_000_000,

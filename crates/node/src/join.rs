@@ -7,6 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
+use swarmstep_protocol::rendezvous::{ASK_AFTER, ASK_EVERY};
 use swarmstep_trust::door::Rebuff;
 use swarmstep_trust::{Invitation, Place, SignedCharter, TextError};
 use tokio::task::JoinSet;
@@ -17,6 +18,7 @@ use crate::admission::callers;
 use crate::admission::errand::{self, ErrandError};
 use crate::net::VERSION;
 use crate::office::KEY_FILE;
+use crate::rendezvous::Rendezvous;
 use crate::transport::RawTransport;
 use crate::{Config, JoinError, StartError, disk, places};
 
@@ -63,8 +65,9 @@ pub(crate) async fn papers(config: &mut Config) -> Result<(Invitation, SignedCha
         (None, Some(given)) => given.clone(),
         (None, None) => {
             let places = places_of(&invitation, &config.bootstrap);
+            let rendezvous = Rendezvous::start(&invitation, &config.dht).map_err(StartError::Threads)?;
             tokio::select! {
-                fetched = fetch((config.transport)(), &invitation, &places, config.search_patience) => fetched?,
+                fetched = fetch((config.transport)(), &invitation, &places, rendezvous, config.search_patience) => fetched?,
                 (charter, addresses) = callers::await_charter((config.transport)(), config.listen, VERSION, &invitation) => {
                     config.bootstrap.extend(addresses);
                     charter
@@ -93,15 +96,22 @@ pub(crate) async fn fetch(
     mut transport: RawTransport,
     invitation: &Invitation,
     places: &[Place],
+    mut rendezvous: Rendezvous,
     patience: Duration,
 ) -> Result<SignedCharter, JoinError> {
     let (began, mut has_warned) = (Instant::now(), false);
     let (mut errands, mut busy, mut other_version) = (JoinSet::new(), HashSet::new(), None);
+    let mut ask_at = began + ASK_AFTER;
     loop {
+        if Instant::now() >= ask_at {
+            ask_at = Instant::now() + ASK_EVERY;
+            rendezvous.ask();
+        }
         let lookups = join_all(places.chunks(1).map(places::resolve)).await;
-        // A name that cannot be looked up just now may yet lead to a member.
-        let mut silent = lookups.iter().any(Vec::is_empty);
-        for address in lookups.into_iter().flatten().filter(|address| busy.insert(*address)) {
+        // A name that cannot be looked up just now may yet lead to a member, and so may the DHT.
+        let mut silent = lookups.iter().any(Vec::is_empty) || rendezvous.is_on();
+        let addresses = lookups.into_iter().flatten().chain(rendezvous.take_listed());
+        for address in addresses.filter(|address| busy.insert(*address)) {
             let (dialling, invitation) = (errand::dial(&mut transport, address), invitation.clone());
             errands.spawn(async move { (address, errand::fetch_charter(dialling, VERSION, &invitation).await) });
         }
@@ -123,7 +133,7 @@ pub(crate) async fn fetch(
                 Err(ErrandError::Silence(_)) => silent = true,
             }
         }
-        let enough = places.is_empty() || began.elapsed() >= patience;
+        let enough = places.is_empty() && !rendezvous.is_on() || began.elapsed() >= patience;
         let is_settled = errands.is_empty() && (enough || !silent);
         match other_version {
             Some(theirs) if is_settled => return Err(JoinError::Version { ours: VERSION, theirs }),

@@ -16,6 +16,7 @@ mod orders;
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -246,6 +247,11 @@ impl Office {
             .filter(|it| !revoked.contains(&it.volunteer))
             .take(MAX_PLACES)
             .collect())
+    }
+
+    /// Where the first peer last saw others, if its folder is still in this one.
+    pub fn seen_by_first_peer(&self) -> Vec<SocketAddr> {
+        disk::Addresses::of(&self.folder.join(FIRST_PEER_FOLDER)).read()
     }
 
     /// The invitations that have been revoked here.

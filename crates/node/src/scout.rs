@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use crate::admission::errand::{self, ErrandError};
 use crate::admission::invitation_id;
 use crate::net::VERSION;
+use crate::rendezvous::{self, Dht};
 use crate::{places, transport};
 
 /// Somebody is waiting, on a machine that may be offline.
@@ -56,12 +57,20 @@ pub(crate) struct Found {
 }
 
 /// Asks the peers that `invitation` names and those `known` before for others, and these in turn. The `revoked` count
-/// as nobody. Blocks for two seconds at most.
-pub fn find_members(invitation: &Invitation, known: &[Member], revoked: &[InvitationId]) -> io::Result<Scouted> {
-    let (known, mut found) = (known.iter().map(|it| it.address).collect::<Vec<_>>(), Vec::new());
+/// as nobody. Blocks for two seconds at most, unless nobody answers and the run has records in the DHT to go on with.
+pub fn find_members(invitation: &Invitation, known: &[SocketAddr], revoked: &[InvitationId]) -> io::Result<Scouted> {
+    match ask(invitation, known, revoked)? {
+        Scouted::Nobody if invitation.record_keys().is_some() => {
+            ask(invitation, &rendezvous::look_up(invitation, &Dht::Usual)?, revoked)
+        }
+        scouted => Ok(scouted),
+    }
+}
+
+fn ask(invitation: &Invitation, known: &[SocketAddr], revoked: &[InvitationId]) -> io::Result<Scouted> {
+    let mut found = Vec::new();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome =
-        runtime.block_on(async { timeout(TIME_LIMIT, search(invitation, &known, revoked, &mut found)).await });
+    let outcome = runtime.block_on(async { timeout(TIME_LIMIT, search(invitation, known, revoked, &mut found)).await });
     Ok(match outcome {
         Ok(Some(_)) => Scouted::Revoked,
         _ if found.is_empty() => Scouted::Nobody,

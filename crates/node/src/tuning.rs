@@ -22,6 +22,9 @@ pub const MAX_STREAMS: usize = 66;
 /// How many old acquaintances a peer that has moved dials, to be called back by one.
 pub const WITNESSES: usize = 3;
 
+/// How many of a run's records in the public DHT are read at once. With 16, most of the answers were lost.
+pub const RECORDS_AT_ONCE: usize = 4;
+
 /// How many peers a lookup ends with. It dials each of them, so this is well below Kademlia's usual 20.
 pub const CLOSEST: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 /// A lookup ends after this long, with whoever it has found.

@@ -23,12 +23,15 @@ use crate::clock::Clock;
 use crate::disk::{self, Addresses, Dossier, FolderError};
 use crate::keys::Identity;
 use crate::net::{self, NetEvent, Network};
+use crate::rendezvous::Rendezvous;
 use crate::tuning::OPENING_SECONDS;
 use crate::{Config, Ed25519Verifier, JoinError, StartError, join, places, transport};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Somebody is waiting at the command line, and can try again.
 const SEARCH_PATIENCE: Duration = Duration::from_secs(10);
+/// The public DHT needs longer.
+const RENDEZVOUS_PATIENCE: Duration = Duration::from_secs(40);
 /// A visitor sends nothing but requests and anchors.
 const MAX_QUEUED_BYTES: u64 = 1 << 20;
 
@@ -39,6 +42,7 @@ pub struct Visit {
     admission: Arc<Admission>,
     clock: Clock,
     visitor: Visitor,
+    rendezvous: Rendezvous,
     /// The size of what it has been sent for, until that is here.
     total_bytes: Option<u64>,
     tell: Box<dyn FnMut(Tidings)>,
@@ -114,7 +118,9 @@ impl Visit {
     ) -> Result<Self, FetchError> {
         let runtime =
             tokio::runtime::Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
-        let mut config = Config { search_patience: SEARCH_PATIENCE, ..Config::new(folder, invitation) };
+        let has_records = invitation.as_ref().is_some_and(|it| it.record_keys().is_some());
+        let search_patience = if has_records { RENDEZVOUS_PATIENCE } else { SEARCH_PATIENCE };
+        let mut config = Config { search_patience, ..Config::new(folder, invitation) };
         let remembered = Addresses::of(folder);
         // The folder's own peer may be running, and may be the only one that this machine can reach.
         let own = remembered.port().map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
@@ -145,6 +151,7 @@ impl Visit {
             admission,
             clock,
             visitor: Visitor::new(arrival, clock.now()),
+            rendezvous: Rendezvous::start(&invitation, &config.dht).map_err(StartError::Threads)?,
             total_bytes: None,
             tell: Box::new(tell),
             network: Some(network),
@@ -296,7 +303,7 @@ impl Visit {
 
     /// Drives the visitor until it has the answer to a question.
     fn until<T>(&mut self, mut answer: impl FnMut(&mut Visitor) -> Option<T>) -> Result<T, FetchError> {
-        let Self { admission, clock, visitor, total_bytes, tell, network, runtime, .. } = self;
+        let Self { admission, clock, visitor, rendezvous, total_bytes, tell, network, runtime, .. } = self;
         let network = network.as_mut().expect("it is closed only when the visit is dropped");
         let name = |peer: &PeerKey| admission.volunteer_of(peer).map(|volunteer| volunteer.name);
         runtime.block_on(async {
@@ -305,6 +312,7 @@ impl Visit {
             loop {
                 tokio::select! {
                     event = network.next() => translate(event)?.into_iter().for_each(|event| visitor.handle(clock.now(), event)),
+                    Some(event) = rendezvous.next() => visitor.handle(clock.now(), event),
                     _ = ticks.tick() => {
                         visitor.tick(clock.now());
                         if let Some(((epoch, bytes), total_bytes)) = visitor.progress().zip(*total_bytes) {
@@ -319,6 +327,7 @@ impl Visit {
                     match action {
                         Action::Send { to, message, .. } => network.send(to, message.encode(), None, message.traffic()),
                         Action::Greet(address) => network.greet(address),
+                        Action::AskRendezvous => rendezvous.ask(),
                         Action::Hangup(peer) => network.hang_up(peer),
                         Action::Note(Note::Refused { from: Some(liar), reason }) => tell(Tidings::Liar(name(&liar.key), reason)),
                         Action::Note(Note::Conflict(peer)) => tell(Tidings::Conflict(name(&peer.key))),

@@ -48,17 +48,24 @@ pub enum InitError {
 }
 
 /// Makes in `folder` the run that the TOML file `recipe` describes. Its invitations will name `peers`, unless told
-/// otherwise. If the file or its weights are refused, nothing is written.
-pub fn init(recipe: &Path, folder: &Path, peers: &[Place]) -> Result<Founded, InitError> {
+/// otherwise. If the file or its weights are refused, nothing is written. `wants_dht` is asked if the file has no
+/// `rendezvous`.
+pub fn init(
+    recipe: &Path,
+    folder: &Path,
+    peers: &[Place],
+    wants_dht: impl FnOnce() -> bool,
+) -> Result<Founded, InitError> {
     let (key_file, first_peer) = (folder.join(KEY_FILE), folder.join(FIRST_PEER_FOLDER));
     if let Some(taken) = [&key_file, &first_peer].into_iter().find(|path| path.exists()) {
         return Err(InitError::Taken(taken.clone()));
     }
-    let Recipe { mut charter, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers } =
+    let Recipe { mut charter, rendezvous, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers } =
         Recipe::load(recipe)?;
     let secret = rand::random();
     charter.founder = public_key(secret);
     charter.clauses.steward = charter.clauses.steward.and(Some(charter.founder));
+    charter.clauses.rendezvous = rendezvous.unwrap_or_else(wants_dht);
     let charter = Arc::new(charter);
     let office = Office::found(folder, charter.clone(), peers)?;
     identity_from(&first_peer, secret).map_err(OfficeError::from)?;

@@ -49,6 +49,7 @@ pub use crate::types::ids::{
 pub use crate::types::keys::{FakePasses, FakeSigner, Passes, Signature, Signer, Verifier};
 pub use crate::types::payload::{Contents, Manifest, Payload};
 pub use crate::types::receipt::{ReceiptError, Voucher};
+pub use crate::types::rendezvous;
 pub use crate::types::roster::{Member, PeerInfo, Roster, Started};
 pub use crate::types::seal::{
     Ancestry, Ballot, Body, Eras, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal,

@@ -30,6 +30,9 @@ impl Life {
         let (calls, folder) = (Calls::default(), config.folder.clone());
         let noted = calls.clone();
         config.transport = Box::new(move || noted.transport());
+        if let Some(notice) = swarmstep_node::rendezvous::notice(&config) {
+            let _ = std::io::Write::write_all(&mut swarmstep_watch::AboveBar, format!("{notice}\n").as_bytes());
+        }
         let desk = Arc::new(Desk::new(Node::charter(&mut config)?, keeps_parameters));
         let node = Node::start(config, Some(Clerk(desk.clone())), Clerk(desk.clone()))?;
         // A peer that cannot be watched can still train.

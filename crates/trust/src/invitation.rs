@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use swarmstep_protocol::{PeerKey, Signature, Signer};
 
 use crate::charter::Run;
@@ -11,6 +11,7 @@ use crate::key::{Secret, VolunteerKey, signed};
 use crate::name::Name;
 use crate::pass::{Pass, Volunteer};
 use crate::place::{MAX_PLACES, Place};
+use crate::rendezvous::RecordKeys;
 use crate::text::{self, TextError};
 
 const KIND: &str = "invitation";
@@ -30,13 +31,29 @@ struct Contents {
     signature: Signature,
     /// Not signed: a wrong place can only waste a dial.
     peers: Vec<Place>,
+    /// Only in a run that uses the public DHT, so that other invitations read as they always have. Not signed either.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "if_present")]
+    record_keys: Option<Box<RecordKeys>>,
+}
+
+fn if_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<RecordKeys>>, D::Error> {
+    Ok(Option::deserialize(deserializer).unwrap_or_default())
 }
 
 impl Invitation {
     pub(crate) fn issue(run: Run, organiser: &Secret, secret: Secret, name: Name, may_vote: bool) -> Self {
         let volunteer = Volunteer { key: VolunteerKey(secret.public()), name, may_vote };
         let signature = organiser.sign(&volunteer.digest(&run));
-        Self(Contents { run, secret, name: volunteer.name, may_vote, signature, peers: Vec::new() })
+        Self(Contents { run, secret, name: volunteer.name, may_vote, signature, peers: Vec::new(), record_keys: None })
+    }
+
+    pub(crate) fn with_record_keys(self, keys: Option<RecordKeys>) -> Self {
+        Self(Contents { record_keys: keys.map(Box::new), ..self.0 })
+    }
+
+    /// The keys of the run's records in the public DHT, if it has any.
+    pub fn record_keys(&self) -> Option<&RecordKeys> {
+        self.0.record_keys.as_deref()
     }
 
     /// The same invitation, naming the first [`MAX_PLACES`] of these peers instead.

@@ -14,6 +14,7 @@ mod order;
 mod organiser;
 mod pass;
 mod place;
+mod rendezvous;
 mod revocation;
 #[cfg(test)]
 mod tests;
@@ -28,5 +29,6 @@ pub use order::{Approval, Request, Subject};
 pub use organiser::Organiser;
 pub use pass::{Pass, Volunteer};
 pub use place::{MAX_PLACES, Place, PlaceError};
+pub use rendezvous::RecordKeys;
 pub use revocation::{Notice, Revocation};
 pub use text::TextError;

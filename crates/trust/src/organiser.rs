@@ -12,6 +12,7 @@ use crate::invitation::Invitation;
 use crate::key::{Secret, VolunteerKey};
 use crate::name::Name;
 use crate::order::{Approval, Request};
+use crate::rendezvous::RecordKeys;
 use crate::revocation::Revocation;
 
 /// The organiser of one run.
@@ -58,7 +59,8 @@ impl Organiser {
     fn issue(&self, name: &Name, serial: u32, may_vote: bool) -> Invitation {
         let run = self.charter.run();
         let secret = Secret(Hash::of_value("volunteer's secret", &(&self.secret, run, name, serial)).0);
-        Invitation::issue(run, &self.secret, secret, name.clone(), may_vote)
+        let keys = self.charter.charter().clauses.rendezvous.then(|| RecordKeys::issue(&run, &self.secret, name));
+        Invitation::issue(run, &self.secret, secret, name.clone(), may_vote).with_record_keys(keys)
     }
 
     /// Expels a volunteer.

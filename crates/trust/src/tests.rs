@@ -229,3 +229,18 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_invitation_reads_every_record_and_writes_the_same_one_however_often_it_is_renewed() {
+    let mut charter = (**ours().charter().charter()).clone();
+    charter.clauses.rendezvous = true;
+    let organiser = Organiser::with_secret([1; 32], charter);
+    let keys = |name: u32, serial| {
+        let text = organiser.invite(&format!("v{name}").parse().unwrap(), serial).to_string();
+        text.parse::<Invitation>().unwrap().record_keys().unwrap().clone()
+    };
+    assert!((0..64).all(|name| keys(name, 0) == keys(name, 1) && keys(name, 0).public == keys(0, 0).public));
+    let written = std::collections::BTreeSet::from_iter((0..64).map(|name| Secret(keys(name, 0).secret).public()));
+    assert_eq!((written.len(), written), (8, keys(0, 0).public.into()));
+    assert!(invite(&ours(), "ada").record_keys().is_none());
+}

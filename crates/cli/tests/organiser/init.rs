@@ -49,6 +49,16 @@ fn the_first_peer_is_the_steward_unless_the_file_wants_none() {
 }
 
 #[test]
+fn the_public_dht_is_off_unless_the_file_asks_for_it_or_somebody_says_yes() {
+    for (line, is_on) in [("", false), ("rendezvous = false", false), ("rendezvous = true", true)] {
+        let run = Run::describe(&format!("{RECIPE}{line}"));
+        // `init` calls nobody.
+        assert_eq!(run.succeed("init run.toml --dir office --peer 192.0.2.1:4001").contains("asks BitTorrent"), is_on);
+        assert_eq!(read_charter(&run.path("office")).unwrap().unwrap().clauses.rendezvous, is_on);
+    }
+}
+
+#[test]
 fn going_on_alone_is_off_unless_the_file_asks_for_it() {
     for (line, goes_on) in [("", false), ("go_on_alone = true", true)] {
         let run = Run::describe(&format!("{RECIPE}{line}"));

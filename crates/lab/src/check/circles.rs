@@ -5,7 +5,7 @@
 //! makes them forget. That takes no time, except that a newcomer, whose address nobody knows, must first be heard and answered, word
 //! of a move must first arrive, a peer that cannot be dialled must first notice that another has moved, and nothing crosses
 //! a healed cut sooner than the run's shortest path allows. So peers are in different circles only if nobody could have told
-//! them the way to one another.
+//! them the way to one another. With a rendezvous, all who are in no partition can find any of them who can be dialled.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::rc::Rc;
@@ -78,6 +78,7 @@ pub(super) struct Circles<'a> {
     arrivals_s: Vec<f64>,
     /// Of any link in the whole run.
     least_latency_s: f64,
+    has_rendezvous: bool,
 }
 
 impl<'a> Circles<'a> {
@@ -86,7 +87,12 @@ impl<'a> Circles<'a> {
             Entry::Link { latency_ms, .. } => Some(latency_ms / 1e3),
             _ => None,
         };
-        Self { least_latency_s: lines.iter().filter_map(latency_s).reduce(f64::min).unwrap_or(0.0), ..Self::default() }
+        let has_rendezvous = lines.iter().any(|line| matches!(&line.entry, Entry::Sealed(it) if it.has_rendezvous));
+        Self {
+            has_rendezvous,
+            least_latency_s: lines.iter().filter_map(latency_s).reduce(f64::min).unwrap_or(0.0),
+            ..Self::default()
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Circle<'a>> {
@@ -238,7 +244,8 @@ impl<'a> Circles<'a> {
     /// The circles on one side of all partitions.
     fn split(&self, side: Vec<&'a Name>) -> Vec<Circle<'a>> {
         let live: BTreeSet<_> = side.iter().filter_map(|name| self.address(name)).collect();
-        if live.iter().any(|(name, _)| !self.peers[name].is_unlisted) {
+        let is_listed = |peer: &Peer| !peer.is_unlisted || self.has_rendezvous && peer.side.is_empty();
+        if live.iter().any(|(name, _)| is_listed(&self.peers[name])) {
             return vec![Circle { members: side, is_listed: true }];
         }
         // Each with the live addresses at which its members can meet.

@@ -33,6 +33,9 @@ pub enum LaunchError {
     /// The kernel's links stay as they were built.
     #[error("`{0}` can only be played on emulated links")]
     NeedsEmulation(Deed),
+    /// The lab's DHT is on one machine's loopback.
+    #[error("`rendezvous` can only be played on one host's emulated links, or in the simulator")]
+    NoRendezvous,
     /// The lab cannot do this to a real process.
     #[error("`{0}` can only be played in the simulator: use `swarmstep lab sim`")]
     NeedsSimulator(Deed),

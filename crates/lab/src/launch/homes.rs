@@ -25,6 +25,9 @@ pub(super) struct Homes {
 impl Homes {
     /// Refuses a scenario that changes the network as it goes.
     pub(super) fn build(scenario: &Scenario, port: u16, links: KernelLinks) -> Result<Self, LaunchError> {
+        if scenario.rendezvous {
+            return Err(LaunchError::NoRendezvous);
+        }
         let mut deeds = scenario.events.iter().map(|event| event.deed);
         if let Some(deed) = deeds.find(|deed| matches!(deed, Deed::Partition | Deed::Readdress | Deed::Throttle)) {
             return Err(LaunchError::NeedsEmulation(deed));

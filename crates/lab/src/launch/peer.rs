@@ -14,6 +14,7 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use serde::de::DeserializeOwned;
+use swarmstep_node::rendezvous::{Access, Dht};
 use swarmstep_node::trust::SignedCharter;
 use swarmstep_node::{Config, Handle, Invitation, Node, Observer, StartError, StopError, transport};
 use swarmstep_protocol::{Assurance, Note, PeerKey, Seal, Traffic};
@@ -125,6 +126,14 @@ fn fill_disk(full: bool) -> nix::Result<()> {
     setrlimit(Resource::RLIMIT_FSIZE, if full { 0 } else { most_bytes }, most_bytes)
 }
 
+/// The lab's DHT, called from wherever the peer is just then. No peer of the lab is ever given the public one.
+fn own_dht(assignment: &Assignment) -> io::Result<Dht> {
+    let (links, index, nodes) = (Table::open(&assignment.links)?, assignment.index, assignment.dht.clone());
+    Ok(Dht::Private(Arc::new(move || {
+        (!links.rows()[index].is_cut_off()).then(|| Access { nodes: nodes.clone(), from: links.ip(index) })
+    })))
+}
+
 /// The lab's handles on a running node.
 struct Peer {
     node: Handle,
@@ -158,6 +167,7 @@ impl Peer {
             listen: (Ipv4Addr::UNSPECIFIED, port).into(),
             public_address: assignment.bootstrap.contains(&own_address).then_some(own_address),
             bootstrap: assignment.bootstrap.clone(),
+            dht: own_dht(assignment)?,
             charter: Some(SignedCharter::decode(&std::fs::read(&assignment.charter)?).map_err(io::Error::other)?),
             // Nobody looks at a lab peer's status, and its link is the scenario's affair.
             keeps_status: false,

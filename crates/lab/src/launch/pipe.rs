@@ -1,6 +1,6 @@
 //! What the launcher and a peer's process tell each other, as lines of JSON on its standard input and output.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub(super) struct Assignment {
     pub invitation: String,
     /// An invitation has room for only a few peers, and a scenario may name any number.
     pub bootstrap: Vec<SocketAddr>,
+    /// The nodes of the lab's own DHT, if the scenario has one.
+    pub dht: Vec<SocketAddrV4>,
     pub port: u16,
     /// On the kernel's links, its router's public address.
     pub home_ip: Option<Ipv4Addr>,

@@ -15,6 +15,7 @@ use super::error::LaunchError;
 use super::homes::Homes;
 use super::pipe::{Assignment, Briefing};
 use super::process::{Keeper, News, Phase};
+use crate::dht::PrivateDht;
 use crate::director::{Backups, Conditions, Order, Partitions};
 use crate::folder::Folder;
 use crate::link::{Cut, Table, TooManyCuts};
@@ -29,6 +30,7 @@ pub(super) struct Troupe {
     homes: Option<Rc<Homes>>,
     members: Vec<Member>,
     phase: watch::Sender<Phase>,
+    _dht: Option<PrivateDht>,
 }
 
 struct Member {
@@ -61,6 +63,7 @@ impl Troupe {
     ) -> std::io::Result<(Self, mpsc::Receiver<(usize, News)>)> {
         let enrolled = scenario.enrol();
         let links = Table::create(enrolled.len())?;
+        let dht = scenario.rendezvous.then(PrivateDht::start).transpose()?;
         let bootstrap = enrolled.iter().filter(|peer| peer.bootstrap);
         let ip_of = |peer| homes.map_or_else(|| links.ip(peer), |homes| homes.public_ip(peer));
         let bootstrap: Vec<_> = bootstrap.map(|peer| (ip_of(peer.index), port).into()).collect();
@@ -81,6 +84,7 @@ impl Troupe {
                 charter: folder.charter(),
                 invitation: organiser.invite(&volunteer, 0).to_string(),
                 bootstrap: bootstrap.clone(),
+                dht: dht.iter().flat_map(PrivateDht::nodes).copied().collect(),
                 port,
                 home_ip: homes.map(|homes| homes.public_ip(peer.index)),
                 index: peer.index,
@@ -104,7 +108,7 @@ impl Troupe {
             Member { orders, briefing, keeper, sent_bytes_at_first_close: 0, sent_bytes_told: 0 }
         };
         let members = enrolled.iter().map(member).collect();
-        Ok((Self { links, homes: homes.cloned(), members, phase }, heard))
+        Ok((Self { links, homes: homes.cloned(), members, phase, _dht: dht }, heard))
     }
 
     /// Does what an order does to a peer's link, which is all that hosts other than its own see of it.

@@ -174,6 +174,11 @@ impl Row {
         self.cuts().all(|cut| other.has(cut)) && other.cuts().all(|cut| cut & ONE_WAY != 0 || self.has(cut))
     }
 
+    /// Whether the peer is on an island of any partition.
+    pub fn is_cut_off(&self) -> bool {
+        self.cuts().next().is_some()
+    }
+
     pub(super) fn berth(&self) -> Option<Berth> {
         Berth::unpack(self.berth.load(SeqCst))
     }

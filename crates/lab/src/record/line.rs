@@ -364,6 +364,9 @@ pub struct Sealed {
     /// At epoch 0, whether the first peer is the run's steward.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_steward: bool,
+    /// At epoch 0, whether the run's peers can find each other through a DHT.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_rendezvous: bool,
 }
 
 impl Sealed {

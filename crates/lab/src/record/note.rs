@@ -16,6 +16,7 @@ impl Entry {
             payload_bytes: Some(charter.gradient_bytes()),
             state_bytes: Some(charter.model.state_values() * size_of::<f32>() as u64),
             has_steward: charter.clauses.steward == Some(charter.founder),
+            has_rendezvous: charter.clauses.rendezvous,
             ..Sealed::start(genesis.hash().into(), genesis.state_root().into(), charter.target.0, staleness)
         }))
     }

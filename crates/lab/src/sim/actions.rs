@@ -39,7 +39,13 @@ impl Shift<'_> {
             Action::DeleteUpdate(seal) => process.delete(now, Write::DeleteUpdate(seal)),
             Action::Remember(_) if machine.disk.full || machine.disk.faults.ordered.over_quota => {}
             Action::Remember(addresses) => machine.disk.remembered = addresses,
-            Action::Greet(_) | Action::Hangup(_) | Action::Lookup(_) | Action::Note(Note::Sealed(_)) | Action::Stop => {
+            Action::Greet(_)
+            | Action::Hangup(_)
+            | Action::Lookup(_)
+            | Action::AskRendezvous
+            | Action::Announce(_)
+            | Action::Note(Note::Sealed(_))
+            | Action::Stop => {
                 return Err(Errand::Act(Box::new(action)));
             }
             Action::Note(note) => {
@@ -100,6 +106,8 @@ impl World<'_> {
                 Action::Greet(address) => self.net.greet(now, index, address),
                 Action::Hangup(id) => self.net.hang_up(now, index, id),
                 Action::Lookup(key) => self.net.look_up(now, index, key),
+                Action::AskRendezvous => self.net.ask_rendezvous(now, index),
+                Action::Announce(what) => self.net.announce_at_rendezvous(now, index, &what),
                 Action::Note(note) => self.note(index, &note)?,
                 Action::Stop => self.stop(index, true)?,
                 action => unreachable!("a machine does this by itself: {action:?}"),

@@ -40,6 +40,8 @@ impl Driver {
             Action::Greet(address) => self.network.greet(address),
             Action::Hangup(peer) => self.network.hang_up(peer),
             Action::Lookup(key) => self.network.look_up(key),
+            Action::AskRendezvous => self.rendezvous.ask(),
+            Action::Announce(what) => self.rendezvous.announce(what, self.network.listen_address().port()),
             Action::Compute { epoch, first_sample, state } => {
                 let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
                 self.train(training::Task::Compute(batch, weak_pages(&state)));

@@ -30,6 +30,7 @@ use crate::admission::Admission;
 use crate::clock::{Clock, Moment};
 use crate::disk::{self, Dossier, Shelf, Survey};
 use crate::net::{self, NetEvent, Network};
+use crate::rendezvous::Rendezvous;
 use crate::status::{self, Board, Watcher};
 use crate::tuning::{MAX_QUEUED_CHUNK_BYTES, OPENING_SECONDS, QUEUE_SLACK_BYTES};
 use crate::{Config, Counters, JoinError, Observer, StartError, StopError, Trainer, allocator, join, places};
@@ -56,6 +57,7 @@ pub(crate) struct Driver {
     pub network: Network,
     pub admission: Arc<Admission>,
     peer: Peer,
+    rendezvous: Rendezvous,
     clock: Clock,
     ticked_at: Moment,
     observer: Box<dyn Observer>,
@@ -87,6 +89,7 @@ impl Driver {
     ) -> Result<Self, StartError> {
         let watching = status::Settings::of(&config, trainer.is_some());
         let (invitation, signed) = join::papers(&mut config).await?;
+        let rendezvous = Rendezvous::start(&invitation, &config.dht).map_err(StartError::Threads)?;
         let (history_bytes, datagrams) = (config.history_bytes, config.datagrams.take());
         let Config { folder, initial_state, listen, public_address, upnp, bootstrap, one_state, transport, .. } =
             config;
@@ -162,6 +165,7 @@ impl Driver {
             network,
             admission,
             peer: Peer::new(start, clock.now()),
+            rendezvous,
             clock,
             ticked_at: Moment::now(),
             observer,
@@ -238,6 +242,7 @@ impl Driver {
         tokio::select! {
             event = self.network.next() => Input::Net(event),
             Some(report) = self.reports.recv() => Input::Worker(report),
+            Some(event) = self.rendezvous.next() => Input::Worker(Ok(event)),
             Ok(()) = self.leave.changed() => Input::Leave,
         }
     }

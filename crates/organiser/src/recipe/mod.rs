@@ -31,6 +31,8 @@ const DEFAULT_GRADIENT_LIMIT: f64 = 1e4;
 pub struct Recipe {
     /// Its rules.
     pub charter: Charter,
+    /// Whether it is to use the public DHT, if the file says.
+    pub rendezvous: Option<bool>,
     /// Its state at epoch 0.
     pub initial_state: Vec<Chunk>,
     /// If that has an optimizer's state from the file of weights, the steps that led to it.
@@ -71,6 +73,10 @@ struct File {
     #[serde(default)]
     go_on_alone: bool,
     steward: Option<bool>,
+    // Gains: newcomers get in after the peers that their invitations name have gone, and islands that know no address of
+    // each other merge. Off unless the organiser agrees, because strangers then see volunteers' addresses. Turn it on
+    // for any run across the internet. See journal/finding-the-swarm.md.
+    rendezvous: Option<bool>,
     frozen: Option<Spanned<Vec<Spanned<String>>>>,
     #[serde(default)]
     averaged: Vec<Spanned<String>>,
@@ -189,6 +195,7 @@ impl Recipe {
             clauses: Clauses {
                 fingerprint,
                 steward,
+                rendezvous: file.rendezvous.unwrap_or(false),
                 clip_norm,
                 outlier_factor,
                 published_weights: weights.is_published,
@@ -204,7 +211,7 @@ impl Recipe {
             let largest = charter.model.averaged().max_by_key(|buffer| buffer.parameters()).filter(|_| !has_lamb);
             return Err(in_weights(largest.map_or(Flaw::TooLargeForLamb, |it| Flaw::TooManyBuffers(it.name.clone()))));
         }
-        let schedule_reached = weights.schedule_steps;
-        Ok(Self { charter, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers })
+        let (schedule_reached, rendezvous) = (weights.schedule_steps, file.rendezvous);
+        Ok(Self { charter, rendezvous, initial_state, resumed, schedule_reached, fixed_by_weights, volunteers })
     }
 }

@@ -13,6 +13,7 @@ use crate::types::anchor::{
 use crate::types::branch::Rank;
 use crate::types::ids::{Contact, Epoch, PeerId, PeerKey};
 use crate::types::keys::{Passes, Verifier};
+use crate::types::rendezvous::{ASK_AFTER, ASK_EVERY};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
 use crate::wire::message::{AnchorMessage, Catalogue, Holdings, Message, News, Visit};
@@ -87,6 +88,9 @@ pub(super) struct Survey {
     answered_at: Option<Time>,
     /// Since when it has asked for every address that the peers know.
     wide_since: Option<Time>,
+    /// Whether the run has records in the public DHT, and when they were first and last asked for.
+    has_rendezvous: bool,
+    asked_rendezvous: Option<(Time, Time)>,
 }
 
 impl Survey {
@@ -111,6 +115,8 @@ impl Survey {
             inquire_at: now,
             answered_at: None,
             wide_since: None,
+            has_rendezvous: arrival.charter.clauses.rendezvous,
+            asked_rendezvous: None,
         }
     }
 
@@ -246,7 +252,10 @@ impl Survey {
 
     /// Whether that has gone on for long enough to have found whoever is there.
     pub fn has_searched_widely(&self) -> bool {
-        self.is_complete() && self.wide_since.is_some_and(|since| self.now - since >= 2 * SURVEY)
+        let has_read_records = self.asked_rendezvous.is_some_and(|(first, _)| self.now - first >= ASK_EVERY + SURVEY);
+        self.is_complete()
+            && (has_read_records || !self.needs_rendezvous())
+            && self.wide_since.is_some_and(|since| self.now - since >= 2 * SURVEY)
     }
 
     /// Whether a quorum is at work. One peer's word will do, so that no liar can hide it.
@@ -260,6 +269,24 @@ impl Survey {
         let epochs = held.filter(|(tier, _)| *tier >= Tier::HasHead).map(|(_, rank)| rank.epoch);
         let anchor = self.anchors.newest();
         epochs.filter(|&epoch| epoch <= anchor.epoch_limit()).fold(anchor.head.epoch, Epoch::max)
+    }
+
+    pub fn add_addresses(&mut self, addresses: Vec<SocketAddr>) {
+        for address in addresses.into_iter().take(MAX_ADDRESSES.min(MAX_ADDRESSES_KEPT - self.addresses.len())) {
+            self.addresses.entry(address).or_insert(self.now);
+        }
+    }
+
+    /// Whether there may be peers that only the public DHT leads to. Those in reach may be an island.
+    fn needs_rendezvous(&self) -> bool {
+        self.has_rendezvous && !self.is_fresh()
+    }
+
+    fn ask_rendezvous(&mut self) {
+        if self.needs_rendezvous() && self.asked_rendezvous.is_none_or(|(_, last)| self.now - last >= ASK_EVERY) {
+            self.asked_rendezvous = Some((self.asked_rendezvous.map_or(self.now, |(first, _)| first), self.now));
+            self.actions.push_back(Action::AskRendezvous);
+        }
     }
 
     pub fn on_met(&mut self, contact: Contact) {
@@ -292,9 +319,7 @@ impl Survey {
         if holdings.stored.len() > MAX_STORED {
             return Err(Refusal::Malformed);
         }
-        for address in addresses.into_iter().take(MAX_ADDRESSES.min(MAX_ADDRESSES_KEPT - self.addresses.len())) {
-            self.addresses.entry(address).or_insert(self.now);
-        }
+        self.add_addresses(addresses);
         let (before, is_full) = (self.anchors.id(), anchors.len() == MAX_ANCHORS_SENT);
         let last = anchors.last().map(|anchor| anchor.body.id);
         let outcome = anchors.into_iter().try_for_each(|it| self.anchors.accept(it, &*self.verifier).map(drop));
@@ -392,7 +417,9 @@ impl Survey {
     }
 
     pub fn advance(&mut self) {
-        self.began.get_or_insert(self.now);
+        if self.now - *self.began.get_or_insert(self.now) >= ASK_AFTER || self.has_answer() {
+            self.ask_rendezvous();
+        }
         let silent = self.sources.iter().filter(|(_, source)| self.now - source.heard > SILENCE);
         Vec::from_iter(silent.map(|(&peer, _)| peer)).into_iter().for_each(|peer| self.hang_up(peer));
 

@@ -3,4 +3,5 @@
 pub(crate) mod address_book;
 pub(crate) mod gossip;
 pub(crate) mod lobby;
+pub(crate) mod rendezvous;
 pub(crate) mod turns;

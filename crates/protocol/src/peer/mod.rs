@@ -26,6 +26,7 @@ use self::sync::Desk;
 use crate::allreduce::keeper::Keeper;
 use crate::finality::Anchoring;
 use crate::membership::lobby::Lobby;
+use crate::membership::rendezvous::Rendezvous;
 use crate::replica::Replica;
 use crate::replica::high_water_mark::Mark;
 use crate::round::{Outcome, Round, Status};
@@ -77,6 +78,7 @@ pub struct Peer {
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
+    rendezvous: Rendezvous,
     desk: Desk,
     uplink: Uplink,
     exchange: Exchange,
@@ -138,6 +140,7 @@ impl Peer {
             filling: Filling::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
+            rendezvous: Rendezvous::default(),
             desk: Desk::default(),
             uplink: Uplink::default(),
             exchange: Exchange::default(),
@@ -181,6 +184,12 @@ impl Peer {
             Event::Found(addresses) => {
                 self.lobby.on_found(&mut self.cx, &addresses, self.round.as_ref().map(|round| &*round.plan));
             }
+            Event::Listed(addresses) => {
+                let works = self.turnout().is_some_and(|turnout| turnout.lively);
+                let working = self.round.as_ref().filter(|_| works).map(|round| &*round.plan);
+                Rendezvous::on_listed(&mut self.cx, addresses, working);
+            }
+            Event::Unannounced => self.rendezvous.on_unannounced(),
             Event::Measured { job, length } => {
                 self.training.on_measured(job, length);
                 self.keeper.on_measured(job, length);

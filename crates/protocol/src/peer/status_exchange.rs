@@ -113,6 +113,8 @@ impl Peer {
     pub(super) fn look_around(&mut self) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
         self.lobby.share(&mut self.cx, &plan);
+        let works = self.turnout().is_some_and(|turnout| turnout.lively);
+        self.rendezvous.advance(&mut self.cx, &plan, works);
         if let Some(turnout) = self.turnout() {
             // Its round may have died, perhaps while it slept. Members that have restarted are at the roster's addresses
             // under new ids, so they hear nothing that it sends, and may be waiting for its state.

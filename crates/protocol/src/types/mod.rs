@@ -16,6 +16,7 @@ pub(crate) mod payload;
 pub(crate) mod plan;
 pub(crate) mod progress;
 pub(crate) mod receipt;
+pub mod rendezvous;
 pub(crate) mod roster;
 pub(crate) mod seal;
 pub(crate) mod time;

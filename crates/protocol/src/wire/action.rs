@@ -12,6 +12,7 @@ use crate::types::anchor::Anchor;
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Contact, Epoch, PeerId};
 use crate::types::payload::Payload;
+use crate::types::rendezvous::Announcement;
 use crate::types::seal::Seal;
 use crate::types::weight::Weight;
 use crate::wire::assurance::Assurance;
@@ -44,6 +45,10 @@ pub enum Action {
     Hangup(PeerId),
     /// Ask Kademlia for the peers closest to this key, and raise [`Found`](crate::Event::Found).
     Lookup(Hash),
+    /// Read the run's [records](crate::rendezvous) in the public DHT, and raise [`Listed`](crate::Event::Listed) for each.
+    AskRendezvous,
+    /// Add this to the record that the peer's invitation may write, or raise [`Unannounced`](crate::Event::Unannounced).
+    Announce(Announcement),
     /// Have the trainer compute one batch, and raise [`Computed`](crate::Event::Computed). One at a time. The last
     /// batch's gradient is dropped if it has not been accumulated.
     Compute {

@@ -35,6 +35,10 @@ pub enum Event {
     Untested(PeerId, SocketAddr),
     /// Where the peers closest to a [`Lookup`](crate::Action::Lookup)'s key listen. May come in several parts.
     Found(Vec<SocketAddr>),
+    /// What one of the run's records in the public DHT names. Nothing, if it could not be read.
+    Listed(Vec<SocketAddr>),
+    /// An [`Announce`](crate::Action::Announce) has failed.
+    Unannounced,
     /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
     Computed(Computed),
     /// Comes before the end of a [`Gather`](crate::Work::Gather). A contribution without it is never an outlier.

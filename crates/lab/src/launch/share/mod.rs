@@ -50,6 +50,9 @@ pub fn run_share(plan: &Plan, share: Share) -> Result<usize, LaunchError> {
     let (scenario, place) = (&plan.terms.scenario, share.place);
     let berths = berths(plan, share)?;
     super::check_deeds(scenario)?;
+    if scenario.rendezvous {
+        return Err(LaunchError::NoRendezvous);
+    }
     capacity::check(scenario, share.disks, plan.terms.hosts.len())?;
     let _lock = Folder::lock(share.out)?;
     let mut heading = Heading { terms: plan.terms.clone(), fingerprint: plan.fingerprint(), place, life: 0 };

@@ -71,6 +71,7 @@ pub enum Due {
     DialledBack(PeerId),
     Refresh(PeerId),
     Found(PeerId, Vec<SocketAddr>),
+    Rendezvous(PeerId, Box<super::rendezvous::Lookup>),
 }
 
 /// One machine.

@@ -6,6 +6,7 @@ mod connection;
 mod host;
 mod kademlia;
 mod paths;
+mod rendezvous;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -19,6 +20,7 @@ pub use host::Letter;
 use host::{Due, Host, Sockets};
 use kademlia::Kademlia;
 use swarmstep_node::tuning::{HANDSHAKE_TIMEOUT, OPENING_SECONDS, QUEUE_SLACK_BYTES, REFRESH_EVERY, WITNESSES};
+use swarmstep_protocol::rendezvous::{RECORDS, Record};
 use swarmstep_protocol::{Contact, Event, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
 use wire::Wire;
@@ -43,6 +45,8 @@ pub struct Network {
     hosts: Vec<Host>,
     ends: Ends,
     kademlia: Kademlia,
+    /// What the public DHT holds.
+    records: [Record; RECORDS],
     /// A peer that falls this far behind on what is sent to it is lost.
     unsent_bytes_max: u64,
     /// For each Kademlia query, the machines that sent and served it, since the caller last looked.
@@ -56,6 +60,7 @@ impl Network {
             hosts: machines.iter().zip(keys).map(|(machine, key)| Host::new(machine, *key)).collect(),
             ends: Ends(machines.iter().map(|_| OwnEnds::new()).collect()),
             kademlia: Kademlia::new(machines.len()),
+            records: Default::default(),
             unsent_bytes_max: 2 * state_bytes + QUEUE_SLACK_BYTES,
             queried: Vec::new(),
         }
@@ -232,6 +237,7 @@ impl Network {
                     self.walk(now, machine, self.hosts[machine].place);
                 }
             }
+            Due::Rendezvous(id, lookup) if self.hosts[machine].is(id) => self.end_lookup(machine, *lookup),
             Due::Found(id, found) if self.hosts[machine].is(id) => {
                 self.hosts[machine].events.push_back(Event::Found(found));
             }

@@ -97,7 +97,9 @@ async fn way_to(target: SocketAddr, missed: usize, closes: bool) -> SocketAddr {
 async fn search_beside(hostile: SocketAddr) -> Result<(), JoinError> {
     let honest = Host::with(public()).await;
     let places = [hostile.into(), way_to(honest.address, 1, true).await.into()];
-    join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, Duration::from_secs(60)).await.map(drop)
+    join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, Default::default(), Duration::from_secs(60))
+        .await
+        .map(drop)
 }
 
 #[tokio::test]
@@ -166,7 +168,7 @@ async fn a_named_member_does_not_end_the_search_while_a_host_name_cannot_be_look
     // No label may be this long, so no server is asked.
     let places = [mal.address.into(), format!("{}.invalid:1", "a".repeat(64)).parse().unwrap()];
     let (began, patience) = (tokio::time::Instant::now(), Duration::from_secs(2));
-    join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, patience).await.unwrap_err();
+    join::fetch(transport::tcp(), &invitation("ours", "eve"), &places, Default::default(), patience).await.unwrap_err();
     assert!(began.elapsed() >= patience, "the name was not given its time");
 }
 

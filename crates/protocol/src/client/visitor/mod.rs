@@ -18,6 +18,7 @@ use crate::types::anchor::{Anchor, AnchorId, Warrant};
 use crate::types::charter::Charter;
 use crate::types::ids::{BytesPerSecond, Epoch, PeerId};
 use crate::types::payload::Payload;
+use crate::types::rendezvous::ASK_EVERY;
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
 use crate::wire::action::Action;
@@ -36,7 +37,7 @@ const MAX_LENDERS: usize = 5;
 const MAX_DOWNLOADS: u32 = 5;
 
 /// One visit. A driver gives it the network's events, calls [`tick`](Self::tick) a few times a second, and drains
-/// [`poll`](Self::poll). It only ever asks to send, greet, hang up and take note.
+/// [`poll`](Self::poll). It only ever asks to send, greet, hang up, take note and read the public DHT.
 pub struct Visitor {
     charter: Arc<Charter>,
     survey: Survey,
@@ -95,6 +96,12 @@ impl Visitor {
         self.disk.states.clear();
     }
 
+    /// Whether it is time to do without the swarm. The public DHT is given two more tries.
+    fn is_deserted(&self) -> bool {
+        let patience = DIAL_PATIENCE + if self.charter.clauses.rendezvous { 2 * ASK_EVERY } else { Duration::ZERO };
+        !self.survey.has_answer() && self.survey.now - self.progress_at > patience
+    }
+
     fn is_for_order(&self) -> bool {
         !self.wanted.1
     }
@@ -114,6 +121,7 @@ impl Visitor {
         self.survey.now = now;
         match event {
             Event::Met(contact) => self.survey.on_met(contact),
+            Event::Listed(addresses) => self.survey.add_addresses(addresses),
             Event::Lost(peer) => self.survey.on_lost(peer),
             Event::Heard(peer) => self.survey.on_heard(peer),
             Event::Received { from, message, payload } if self.survey.is_in_touch(from) => {
@@ -160,7 +168,7 @@ impl Visitor {
     /// The state that it was sent for, or why that is not to be had, once it knows.
     pub fn outcome(&mut self) -> Option<Result<StateCopy, VisitError>> {
         let waited = self.survey.now - self.progress_at;
-        let is_deserted = !self.survey.has_answer() && waited > DIAL_PATIENCE;
+        let is_deserted = self.is_deserted();
         let on_disk = self.disk.states.iter().position(|seal| Some(seal.rank()) == self.target());
         if let Some(at) = on_disk.filter(|_| self.survey.has_settled() || is_deserted) {
             let seal = self.disk.states.remove(at);

@@ -107,8 +107,7 @@ impl Visitor {
     pub fn quorum(&self) -> Option<Quorum> {
         let (survey, log) = (&self.survey, &self.survey.anchors);
         let Some((first, since)) = self.surveyed else {
-            let is_deserted = !survey.has_answer() && survey.now - self.progress_at > super::DIAL_PATIENCE;
-            return is_deserted.then_some(Quorum::Unknown);
+            return self.is_deserted().then_some(Quorum::Unknown);
         };
         if survey.is_fresh() && log.id() > first {
             return survey.has_searched_widely().then_some(Quorum::Working);

@@ -29,6 +29,8 @@ const QUIET: Duration = ms(1500);
 /// A peer searches for this long before it goes on alone, and for three times as long if it has never met anyone
 /// or is in a crowd.
 const ALONE_AFTER: Duration = ms(6000);
+/// Where there is a public DHT, it first has three tries there. Peers that each go on alone are slow to merge.
+const ALONE_AFTER_RENDEZVOUS: Duration = ms(25_000);
 /// Anybody can say that there is a round to join. That puts off a view change for this long in one search, and in a large
 /// swarm for two rounds of turns more.
 const LONGEST_HOPE: Duration = ms(20_000);
@@ -150,6 +152,7 @@ impl Lobby {
         let patience = match enlisted.clone().next() {
             Some(_) => QUIET,
             None if !self.book.has_other_than(cx.me.address) => QUIET,
+            None if cx.charter.clauses.rendezvous => ALONE_AFTER_RENDEZVOUS,
             None => ALONE_AFTER * if self.has_met && !search.in_crowd { 1 } else { 3 },
         };
         let longest = 5 * QUIET + Turns::time_for(self.callers.len());

@@ -21,6 +21,8 @@ pub struct Clauses {
     pub first_epoch: Epoch,
     /// How many times the trainers' median norm a contribution may be, if not ten. It may be infinite.
     pub outlier_factor: Option<f64>,
+    /// Whether its peers keep [records](crate::rendezvous) in the public DHT, and look for each other there.
+    pub rendezvous: bool,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -32,6 +34,7 @@ enum Clause {
     ClipNorm(f64),
     FirstEpoch(Epoch),
     OutlierFactor(f64),
+    Rendezvous,
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -61,7 +64,8 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch, outlier_factor } = clauses;
+        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch, outlier_factor, rendezvous } =
+            clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
@@ -69,6 +73,7 @@ impl From<Clauses> for Stored {
         list.extend(clip_norm.map(Clause::ClipNorm));
         list.extend((first_epoch > Epoch(0)).then_some(Clause::FirstEpoch(first_epoch)));
         list.extend(outlier_factor.map(Clause::OutlierFactor));
+        list.extend(rendezvous.then_some(Clause::Rendezvous));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -93,6 +98,7 @@ impl From<Stored> for Clauses {
                 Clause::ClipNorm(norm) => clauses.clip_norm = Some(norm),
                 Clause::FirstEpoch(epoch) => clauses.first_epoch = epoch,
                 Clause::OutlierFactor(factor) => clauses.outlier_factor = Some(factor),
+                Clause::Rendezvous => clauses.rendezvous = true,
             }
         }
         clauses

@@ -1,0 +1,41 @@
+# Finding the swarm when no known address is alive
+
+## The problem
+
+The few peers that an invitation names were a central server ([LATE 1](bugs/late-01-named-peers-are-a-server.md)). In `scenarios/founders-gone.toml` they leave, and none of 30 newcomers got in.
+When everybody then moved at once, the swarm never met again. The target was a minute for both, with no server of ours, and no member able to hide the others.
+
+The least that is possible is one lookup, a dial and the state's download: a few seconds. When everybody has moved, a write must come first.
+
+## Where to meet
+
+BitTorrent's DHT is the one large directory that needs no account, and the `mainline` crate speaks it. The first three rows are from a trial on 200 private nodes.
+
+| option | result |
+| --- | --- |
+| announcements under one topic | A writer with 600 node ids left 4 of 30 honest addresses to the median reader, and none to the worst |
+| a record under one shared key | One write with the highest version number blocks it |
+| a record under each peer's own key | Cannot be spoiled, but a newcomer knows only the keys of those who have gone |
+| **eight keys from the organiser's, of which each invitation holds one** | Chosen. A member spoils one record, and a newcomer knows all eight public keys |
+
+The keys add 289 bytes to an invitation. That they are there also tells a newcomer, which has no charter yet, that the run uses the DHT.
+A name's record follows from a hash, so that a backup of the organiser's folder gives the same. The price is that two volunteers share one with a chance of one in eight.
+
+A write reads the record and puts its addresses first. Of two at once one is lost, which is harmless while the winner is alive. So a writer names three others too, and writes again when one of them goes.
+
+A peer learns its address by being called back, so after everybody has moved nobody has one to write. It then writes the IP address that the DHT sees.
+Most such guesses are behind NATs, so they have a list of their own, and a peer that knows itself undialable makes none.
+
+The client lasts for one visit. The library turns one that has run for 15 minutes into a server, which no volunteer agreed to.
+
+## A wrong guess: that finding is the slow part
+
+At first a peer asked only once its round was given up, 16 s after the move, and went on alone 3 s later as it always had. With 2 dialable peers and 12 behind NATs, all moving at once,
+5 of 30 simulated seeds broke promise 4. In the one that was traced in full, the peers had met after 33 s. But each had sealed an epoch alone by then, and merging fourteen branches took 29 s more.
+
+Now a peer asks as soon as its round has been quiet for 6.5 s, and searches for 25 s before it goes on alone. Then none of those 30 seeds failed. The two changes were not measured apart.
+The cost is that a peer that really is the last one trains up to 19 s later.
+
+## What is untried
+
+The public DHT: its delays, how long it keeps a record, and the traffic. IPv6. A router whose outside port is not the peer's own, for which the guess is wrong. The simulator charges no bytes for lookups.
