@@ -51,16 +51,19 @@ class Gradients:
 
     def clear(self) -> None:
         """Makes every gradient zero."""
-        for parameter in self._parameters:
-            if (tensor := parameter.grad) is None:
-                continue
-            if hasattr(tensor, _WRITTEN_AT) and not tensor.requires_grad:
-                tensor.zero_()
+        held = [(parameter, tensor) for parameter in self._parameters if (tensor := parameter.grad) is not None]
+        if ours := [tensor for _, tensor in held if _may_be_zeroed(tensor)]:
+            torch._foreach_zero_(ours)
+        for parameter, tensor in held:
             # An unused part of a flat buffer must stay, for autograd to write to later.
-            elif tensor.requires_grad or tensor._base is None or _has_values(tensor):
+            if not _may_be_zeroed(tensor) and (tensor.requires_grad or tensor._base is None or _has_values(tensor)):
                 parameter.grad = torch.zeros_like(tensor)
                 setattr(parameter.grad, _SET_ASIDE, (tensor.detach(), tensor._version))
             setattr(parameter.grad, _WRITTEN_AT, None)
+
+
+def _may_be_zeroed(tensor: torch.Tensor) -> bool:
+    return hasattr(tensor, _WRITTEN_AT) and not tensor.requires_grad
 
 
 def _mark_written(parameter: torch.Tensor) -> None:

@@ -1,15 +1,17 @@
 """The user's module as this peer's copy of a run's model: loading states into it, and reading its gradients."""
 
 import warnings
+from itertools import chain
 
 import torch
 from torch import nn
 
-from . import _core, matching, memory
+from . import _core, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
+from .edits import Edits
 from .errors import ModelMismatchError
 from .inventory import Inventory, Slot, real_view
-from .records import Run, Values
+from .records import Run
 from .unshared import UnsharedBuffers, unsaved_places
 
 
@@ -26,6 +28,7 @@ class LocalModel:
             for tensors in (run.tensors, run.averaged, run.fixed)
         )
         self._parameters = self._current_parameters()
+        self._note_members()
         self._trained = [(tensor, slots[0].tensor) for tensor, slots in trained]
         self._frozen = [(tensor, slots[0].tensor) for tensor, slots in fixed if slots[0].kind == "parameter"]
         self._loaded_once = [(tensor, slot) for tensor, slots in fixed for slot in slots if slot.kind != "parameter"]
@@ -36,7 +39,8 @@ class LocalModel:
         self._averaged_places = [(slot.owner, slot.key) for _, slots in averaged for slot in slots]
         self._unshared = self._unsaved = UnsharedBuffers({})
         self._places = self._current_places()
-        self._hashes: list[int] | None = None
+        self._is_loaded = False
+        self.edits = Edits([ours for _, ours in self._trained], [ours for _, ours in self._frozen])
         idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
         if idle := [name for name in idle if found.slots[name][0].tensor.requires_grad]:
             advice = "it will never change, so save the work with requires_grad_(False)"
@@ -54,7 +58,7 @@ class LocalModel:
 
     def load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         """Writes a state into the module, over any edits."""
-        if self._hashes is None:
+        if not self._is_loaded:
             self._load_parameters(parameters, fixed)
             for tensor, slot in self._loaded_once:
                 # The module may resize a buffer, which it cannot once NumPy has seen its memory.
@@ -64,8 +68,9 @@ class LocalModel:
             saved = {tensor.name: (slot.owner, slot.key) for tensor, slot in self._loaded_once if slot.kind == "buffer"}
             self._unshared = UnsharedBuffers(saved)
             self._unsaved = UnsharedBuffers(unsaved_places(self._inventory, self._averaged_places))
-        self._load_parameters(parameters, fixed if self.is_edited() else None)
-        self._hashes = self._current_hashes()
+        self._load_parameters(parameters, fixed if self.edits.has_stale_frozen else None)
+        self.edits.note_load()
+        self._is_loaded = True
 
     def _load_parameters(self, parameters: _core.Plane, fixed: _core.Plane | None) -> None:
         if fixed is not None:
@@ -81,7 +86,7 @@ class LocalModel:
 
     def check(self) -> None:
         """Raises if a parameter has been replaced or resized. It would never be loaded, nor its gradient be read."""
-        if list(map(id, self._current_parameters())) != list(map(id, self._parameters)):
+        if not self._has_its_parameters():
             raise ModelMismatchError(
                 "a parameter has been replaced, added or removed since the Optimizer was made, so the model is no "
                 "longer the run's: finish building it first, and load no weights into it afterwards"
@@ -93,6 +98,7 @@ class LocalModel:
             moved = zip(pairs, places, self._places, strict=True)
             memory.make_writable(ours for (_, ours), place, before in moved if place != before)
             self._places = self._current_places()
+            self.edits.note_move()
         self._averaged.check()
         if changed := self._unshared.newly_changed():
             cause = "but the run does not average it: each peer has its own, and an export has the first values"
@@ -104,15 +110,11 @@ class LocalModel:
                 stacklevel=5,
             )
 
-    def is_edited(self) -> bool:
-        """Whether the loop has changed a parameter's values since the last `load`."""
-        return self._current_hashes() != self._hashes
-
-    def gradient(self) -> list[tuple[int, Values]]:
-        """The batch's gradient as flat parts, each with its offset. Empty if no parameter has a gradient."""
+    def gradient(self) -> list[devices.Part]:
+        """The batch's gradient where it was computed. Empty if no parameter has a gradient."""
         return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
 
-    def changed_buffers(self, scale: float, samples: int, steps: int) -> Changes:
+    def changed_buffers(self, scale: float | None, samples: int, steps: int) -> Changes:
         """More parts, for the averaged buffers, which undo the `scale` that all parts will be multiplied by.
 
         The batch has so many `samples`, and counts toward the state that is `steps` after the one that is loaded.
@@ -131,6 +133,24 @@ class LocalModel:
         for _, ours in self._frozen:
             ours.grad = None
 
+    def _has_its_parameters(self) -> bool:
+        """A walk through the modules takes milliseconds, so it is made only if one of them has other members."""
+        if list(map(id, self._current_members())) != self._member_ids:
+            if list(map(id, self._current_parameters())) != list(map(id, self._parameters)):
+                return False
+            self._note_members()
+        return True
+
+    def _note_members(self) -> None:
+        self._modules = list(self.model.modules())
+        # They are kept, so that no other object gets one's id.
+        self._members = self._current_members()
+        self._member_ids = list(map(id, self._members))
+
+    def _current_members(self) -> list[object]:
+        tables = [table.values() for it in self._modules for table in (it._parameters, it._modules) if table]
+        return list(chain.from_iterable(tables))
+
     def _current_parameters(self) -> list[torch.Tensor]:
         return sorted((ours for _, ours in self.model.named_parameters(remove_duplicate=False)), key=id)
 
@@ -139,10 +159,6 @@ class LocalModel:
             (ours.shape, ours.stride(), ours.data_ptr()) if ours.layout == torch.strided else (ours.shape,)
             for _, ours in self._trained + self._frozen
         ]
-
-    def _current_hashes(self) -> list[int]:
-        """PyTorch's own count of writes misses those through `.data` or NumPy, and has those that change nothing."""
-        return [_core.fingerprint(_flat(ours)) for _, ours in self._trained + self._frozen]
 
 
 def _first_of(names: list[str]) -> str:
@@ -161,19 +177,18 @@ def _make_loadable(slots: list[Slot]) -> None:
                 slot.table[slot.key] = copy
 
 
-def _flat(tensor: torch.Tensor) -> Values:
-    """The same memory if it is dense f32 on the CPU, and otherwise a copy that is."""
-    dense = tensor.detach() if tensor.layout == torch.strided else tensor.detach().to_dense()
-    return dense.to("cpu", torch.float32).contiguous().view(-1).numpy()
+def _flat(tensor: torch.Tensor) -> torch.Tensor:
+    """The tensor itself if its memory is a flat array of `float32`, and otherwise such a copy on the same device."""
+    is_flat = tensor.dtype == torch.float32 and tensor.layout == torch.strided and tensor.is_contiguous()
+    return tensor if is_flat and not tensor.requires_grad else tensor.detach().to_dense().float().contiguous()
 
 
 def _copy(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:
-    if tensor.device.type == "cpu" and tensor.dtype == torch.float32 and tensor.is_contiguous():
-        plane.read(offset, tensor.detach().view(-1).numpy())
-        # So that autograd refuses a graph that was built on the old values.
-        torch.autograd.graph.increment_version(tensor)
-    else:
-        _copy_staged(plane, offset, tensor)
+    ours = tensor.detach()
+    flat = ours if ours.is_contiguous() else ours.new_empty(ours.shape)
+    devices.at(ours.device).upload(plane, offset, flat.view(-1))
+    if flat is not ours:
+        ours.copy_(flat)
 
 
 def _copy_staged(plane: _core.Plane, offset: int, tensor: torch.Tensor) -> None:

@@ -29,6 +29,14 @@ if TYPE_CHECKING:
 Invitation = str | os.PathLike[str] | None
 """Its text, or a file that holds it. `None` takes $SWARMSTEP_INVITATION, or the one that the folder keeps."""
 
+Ids = int | list[tuple[int, int]]
+"""A count of the loop's own samples, or the ends of each run of drawn ids."""
+
+_UNSOUND = {
+    "not_finite": "its gradient or its loss is NaN or infinite",
+    "too_large": "its gradient is over the run's gradient_limit",
+}
+
 MOST_TARGETS_IN_A_BATCH = 4
 SAMPLES_ALWAYS_ALLOWED = 1024
 """A batch that is larger than both of these is taken to be miscounted."""
@@ -82,8 +90,8 @@ class Member:
     """How many frames a call of `step` takes, so that a warning names the user's line."""
     _weight_per_sample: float | None = None
     """The mean in the last epoch in which another peer's weights were not its samples."""
-    _counted = (0.0, 0)
-    """The tokens that this peer has counted by itself, and the samples that they were in."""
+    _counted: tuple[Any, int] = (0.0, 0)
+    """The tokens that this peer has counted by itself, maybe on its device, and the samples that they were in."""
     _has_estimated = False
     _unanchored_since: float | None = None
     """Since when each read of `backed` has come before its epoch's anchor."""
@@ -121,6 +129,9 @@ class Member:
     def _check(self, run: Run) -> None:
         """Raises if the user's model cannot take part. Called before anything is waited for."""
 
+    def _prepare_load(self) -> None:
+        """Called on the loop's own thread before each `_load`."""
+
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         """Makes a state's values the user's."""
         raise NotImplementedError
@@ -131,6 +142,7 @@ class Member:
         turn = self._node.wait()
         planes = turn.take_planes()
         if reload or self._loaded_state != turn.state:
+            self._prepare_load()
             adopt = functools.partial(self._adopt, turn, planes, MOST_LOAD_TRIES)
             # A signal's handler may save the model, or raise so that the loop does. It must find a whole state.
             if threading.current_thread() is threading.main_thread():
@@ -152,35 +164,25 @@ class Member:
                 self._adopt(turn, planes, tries - 1)
             raise
 
-    def _hand_in(
-        self,
-        parts: Sequence[tuple[int, Values]],
-        scale: float,
-        batches: Sequence[Batch] | int,
-        loss: float | None,
-        weight: float | None,
-        buffer_growth: float = 1.0,
-    ) -> None:
-        """Ends the turn with a mean gradient, given as parts at their offsets, which `scale` multiplies."""
+    def _end_turn(self, batches: Sequence[Batch] | int) -> Ids | None:
+        """The ids with which the caller must answer the turn, unless there is none."""
         self._check_count(samples := count_samples(batches))
+        turn, self._turn = self._turn, None
         # With no turn, the last wait was interrupted, and this gradient was computed without a tag.
-        if self._turn is None:
-            return self._drop("interrupted") if samples else None
-        if weight is None and samples:
-            weight = self._estimate_weight(samples)
-        self._turn = None
-        ids = batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
-        if reason := self._node.hand_in(parts, scale, ids, loss, weight, buffer_growth):
-            self._tell_of_drop(reason)
+        if turn is None:
+            if samples:
+                self._node.count_dropped("interrupted")
+            return None
+        return batches if isinstance(batches, int) else [(run.start, run.stop) for one in batches for run in one.ids]
 
-    def _note_weight(self, weight: float, samples: int) -> None:
+    def _note_weight(self, weight: SupportsFloat, samples: int) -> None:
         """This peer has counted a batch's tokens by itself."""
         if samples:
             self._counted = (self._counted[0] + weight, self._counted[1] + samples)
 
     def _estimate_weight(self, samples: int) -> float | None:
         """The weight of a batch that has none. Weighed by its rows beside others' tokens, it would hardly count."""
-        own_mean = self._counted[0] / self._counted[1] if self._counted[0] else None
+        own_mean = float(self._counted[0]) / self._counted[1] if self._counted[0] else None
         mean = own_mean or self._weight_per_sample
         if mean is None or mean == 1:
             return None
@@ -200,28 +202,12 @@ class Member:
                 f"the number of its rows, which may be at most {most}"
             )
 
-    def _drop_not_finite(self) -> None:
-        """Ends the turn with a batch whose loss is not finite."""
-        turn, self._turn = self._turn, None
-        if turn is None:
-            return self._drop("not_finite")
-        self._tell_of_drop(self._node.drop_not_finite())
-
     def _tell_of_drop(self, reason: str) -> None:
         """Warns of the first unsound batch, and then of the 10th, the 100th and so on."""
         self._unsound_batches += 1
         if str(self._unsound_batches).rstrip("0") == "1":
-            message = f"a batch was dropped, as {reason} ({self._unsound_batches} so far): the others still count"
-            warnings.warn(message, stacklevel=self._STEP_DEPTH + 3)
-
-    def _pass(self) -> None:
-        """Ends the turn with nothing."""
-        self._hand_in([], 1.0, [], None, None)
-
-    def _drop(self, reason: str) -> None:
-        """Ends the turn with nothing, and counts a dropped batch."""
-        self._pass()
-        self._node.count_dropped(reason)
+            message = f"a batch was dropped, as {_UNSOUND[reason]} ({self._unsound_batches} so far)"
+            warnings.warn(f"{message}: the others still count", stacklevel=self._STEP_DEPTH + 3)
 
     @property
     def epoch(self) -> int:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 import torch
 from torch import nn
 
-from . import _core, clipping
+from . import _core, clipping, devices
 from .data import checks
 from .errors import DataSetError
 from .gradients import Gradients
@@ -22,7 +22,9 @@ from .member import Invitation, Member, Settings, checked_weight, count_samples
 from .ranks import Ranks
 from .records import Batch, Run
 from .sampler import Sampler
+from .sums import Sums
 from .tokens import Tokens
+from .verdict import Number, Verdict, known, number
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -126,7 +128,8 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
         self._tokens = Tokens(self._model, self._gradients.were_discarded)
         exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
-        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption)
+        self._sums = Sums(self._node, self._local.edits)
+        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption, self._sums)
 
     def close(self) -> None:
         """Leaves as `Peer.close` does, and takes its hooks off the model."""
@@ -137,8 +140,14 @@ class Optimizer(Member, torch.optim.Optimizer):
             if hasattr(self, "_unhook"):
                 self._unhook()
 
+    def _prepare_load(self) -> None:
+        # A sum may outlast its state, and the load would hide that its batches were computed on edited parameters.
+        if self._loaded_state is not None:
+            self._sums.finds_edits(insists=True)
+
     def _load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
-        self._local.load(parameters, fixed)
+        with self._sums.lock:
+            self._local.load(parameters, fixed)
         self.zero_grad(set_to_none=False)
 
     def _take_turn(self, reload: bool = False) -> None:
@@ -214,25 +223,27 @@ class Optimizer(Member, torch.optim.Optimizer):
                 loss = closure()
         self._ranks.check()
         self._local.check()
-        batch_weight = checked_weight(weight)
-        mean_loss = loss.item() if isinstance(loss, torch.Tensor) else loss
+        card = self._card_to_run_ahead_of(samples)
+        batch_weight, mean_loss = number(weight, card), number(loss, card)
+        if not isinstance(batch_weight, torch.Tensor):
+            batch_weight = checked_weight(batch_weight)
         used = self._used(batches, samples)
-        overflowed, loss_scale = self._scaling()
-        scale = 1.0 if loss_scale is None else 1.0 / float(loss_scale)
+        overflowed, loss_scale = (number(it, card) for it in self._scaling())
+        scale: Number = 1.0 if loss_scale is None else 1.0 / loss_scale
         if weighing := self._tokens.weigh(batches, count_samples(used)):
             scale *= weighing.scale
             mean_loss = mean_loss if mean_loss is None or weighing.loss is None else weighing.loss
             if batch_weight is None:
-                batch_weight = weighing.tokens
-                self._note_weight(batch_weight, count_samples(used))
+                batch_weight = number(weighing.tokens, card)
+                self._note_weight(cast(Number, batch_weight), count_samples(used))
         parts = self._local.gradient() if self._gradients.collect() else []
-        edited = self._local.is_edited()
+        edited = self._sums.finds_edits()
         if edited:
-            advice = "if a layer sets itself from its first batch, the organiser must run one before save_weights"
-            message = f"the loop changed the run's parameters: they are restored, and the batch dropped ({advice})"
-            warnings.warn(message, stacklevel=4)
+            _tell_of_edit("the batch", 4)
+        flaw = _flaw(bool(parts), known(mean_loss), bool(known(overflowed)))
         # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
-        flaw = None if batch_weight == 0 else _flaw(bool(parts), mean_loss, bool(overflowed))
+        if flaw and (batch_weight := number(batch_weight, None)) == 0:
+            flaw = None
         flaw = self._doubt_the_scaler() or flaw
         if weighing and weighing.is_spoiled:
             flaw = flaw or _Flaw("mixed_losses", "steps that accumulate batches alternate with steps that do not")
@@ -243,13 +254,14 @@ class Optimizer(Member, torch.optim.Optimizer):
             message = f"the last {self._dropped} batches, up to epoch {self.tag}, were dropped, as {flaw.advice}"
             warnings.warn(message, stacklevel=4)
         try:
-            if batch_weight != 0 and not math.isfinite(mean_loss or 0.0):
+            if known(batch_weight) != 0 and not math.isfinite(known(mean_loss) or 0.0):
                 self._drop_not_finite()
             elif edited or flaw or not used:
                 self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                buffers = self._local.changed_buffers(scale, count_samples(used), self.tag - self.epoch)
-                self._hand_in(parts + buffers.parts, scale, used, mean_loss, batch_weight, buffers.growth)
+                buffers = self._local.changed_buffers(known(scale), count_samples(used), self.tag - self.epoch)
+                parts += [(offset, torch.from_numpy(values)) for offset, values in buffers.parts]
+                self._hand_in(parts, scale, used, mean_loss, batch_weight, buffers.growth, overflowed, card is None)
         finally:
             del parts
             self.zero_grad(set_to_none=False)
@@ -263,8 +275,60 @@ class Optimizer(Member, torch.optim.Optimizer):
         if self._sampler is not None:
             self._sampler.take(batches)
         self.zero_grad(set_to_none=False)
-        self._pass()
-        self._take_turn(reload=self._local.is_edited())
+        self._hand_in([], 1.0, [])
+        self._take_turn(reload=self._sums.finds_edits())
+
+    def _card_to_run_ahead_of(self, samples: int | None) -> torch.device | None:
+        """The model's device, if this step can do without its results.
+
+        A stream's sample ids follow from its gradient, and the host works out what averaged buffers hand in.
+        """
+        device, *others = self._local.edits.devices
+        may_run_ahead = self._sums.may_run_ahead()
+        while self._sums.late_drops:
+            if (reason := self._sums.late_drops.popleft()) == "parameters_changed":
+                _tell_of_edit("the batches that had not been sent yet", 5)
+            elif reason != "scaler":
+                self._tell_of_drop(reason)
+        needs_results = samples is not None or self.run.averaged or others
+        return device.place if device.is_asynchronous and may_run_ahead and not needs_results else None
+
+    def _hand_in(
+        self,
+        parts: Sequence[devices.Part],
+        scale: Number,
+        batches: Sequence[Batch] | int,
+        loss: Number | None = None,
+        weight: Number | None = None,
+        buffer_growth: float = 1.0,
+        overflowed: Number | None = None,
+        waits: bool = True,
+    ) -> None:
+        """Ends the turn with a mean gradient: `scale` times the parts."""
+        if (ids := self._end_turn(batches)) is None:
+            return
+        if (samples := count_samples(batches)) and weight is None:
+            weight = self._estimate_weight(samples)
+        limit, is_stream = self.run.gradient_limit, isinstance(batches, int)
+        verdict = Verdict(parts, scale, samples, loss, weight, overflowed, limit, is_hashed=is_stream)
+        if waits and (reason := verdict.wait().drop_reason):
+            self._node.drop_unsound(reason == "too_large")
+            self._tell_of_drop(reason)
+        else:
+            self._sums.add(ids, verdict, buffer_growth)
+
+    def _drop(self, reason: str) -> None:
+        """Ends the turn with nothing, and counts a dropped batch."""
+        self._hand_in([], 1.0, [])
+        self._node.count_dropped(reason)
+
+    def _drop_not_finite(self) -> None:
+        """Ends the turn with a batch whose loss is not finite."""
+        turn, self._turn = self._turn, None
+        if turn is None:
+            return self._drop("not_finite")
+        self._node.drop_unsound(False)
+        self._tell_of_drop("not_finite")
 
     def zero_grad(self, set_to_none: bool = True) -> None:
         self = self._unwrapped()
@@ -310,7 +374,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             return overflowed, self._grad_scale
         # The scale on a wrapper cannot be believed, as an interrupt may have left one there.
         is_scaled = call["optimizer_state"]["stage"].name == "READY"
-        return getattr(call["optimizer"], "found_inf", overflowed), call["self"].get_scale() if is_scaled else None
+        return getattr(call["optimizer"], "found_inf", overflowed), call["self"]._scale if is_scaled else None
 
     def _doubt_the_scaler(self) -> _Flaw | None:
         """Why the gradients may still be scaled, though a GradScaler believes that it has unscaled them.
@@ -352,9 +416,15 @@ class Optimizer(Member, torch.optim.Optimizer):
             group.update(shown)
 
 
-def _close_all(*hooks: Gradients | Tokens | clipping.Exemption) -> None:
+def _close_all(*hooks: Gradients | Tokens | clipping.Exemption | Sums) -> None:
     for one in hooks:
         one.close()
+
+
+def _tell_of_edit(lost: str, stacklevel: int) -> None:
+    advice = "if a layer sets itself from its first batch, the organiser must run one before save_weights"
+    message = f"the loop changed the run's parameters: they are restored, and {lost} dropped ({advice})"
+    warnings.warn(message, stacklevel=stacklevel + 1)
 
 
 def _scalers_call() -> dict[str, Any] | None:

@@ -9,7 +9,7 @@ from numpy.typing import ArrayLike
 from . import _core
 from .data import checks
 from .errors import DataSetError, ModelMismatchError
-from .member import Invitation, Member, Settings, checked_weight, read
+from .member import Invitation, Member, Settings, checked_weight, count_samples, read
 from .records import Batch, Values
 
 if TYPE_CHECKING:
@@ -86,9 +86,19 @@ class Peer(Member):
         if values.shape != (self.run.size,):
             raise ModelMismatchError(f"the gradient's shape is {values.shape}, and must be ({self.run.size},)")
         weight = checked_weight(weight)
-        self._hand_in([(0, values)], 1.0, self._used(batch), loss, weight)
+        self._hand_in([(0, values)], self._used(batch), loss, weight)
         self._take_turn()
         return self.parameters
+
+    def _hand_in(
+        self, parts: list[tuple[int, Values]], batches: list[Batch] | int, loss: float | None, weight: float | None
+    ) -> None:
+        if (ids := self._end_turn(batches)) is None:
+            return
+        if weight is None and ids:
+            weight = self._estimate_weight(count_samples(batches))
+        if reason := self._node.hand_in(parts, ids, loss, weight):
+            self._tell_of_drop(reason)
 
     def _used(self, batch: Batch | Iterable[Batch] | int) -> list[Batch] | int:
         if isinstance(batch, int | np.integer):
@@ -108,6 +118,6 @@ class Peer(Member):
     def skip(self) -> Values:
         """As `step`, but hands in nothing."""
         self._has_drawn = False
-        self._pass()
+        self._hand_in([], [], None, None)
         self._take_turn()
         return self.parameters

@@ -14,9 +14,8 @@ import torch
 import torch.distributed as dist
 from torch import nn
 
-from . import _core
+from . import devices
 from .errors import ModelMismatchError
-from .records import Values
 
 PATIENCE_S = 5.0
 """How long a rank waits to hear from others that have just taken part in a collective call with it."""
@@ -64,7 +63,7 @@ class Ranks:
             self._refuse_wrappers()
         self._has_stepped = True
 
-    def may_be_mixed(self, gradient: Sequence[tuple[int, Values]]) -> bool:
+    def may_be_mixed(self, gradient: Sequence[devices.Part]) -> bool:
         """Whether a loop's own `all_reduce` may have mixed this gradient. Raises once that is sure.
 
         It has if ranks have the same gradient after a collective call, twice running. One that never changes is exempt.
@@ -72,9 +71,10 @@ class Ranks:
         if not self._enrol():
             return False
         groups = [(group, partners) for group in self._used_groups() if (partners := self._partners(group))]
-        if not groups or not any(values.any() for _, values in gradient):
+        if not groups:
             return False
-        ours = hash(tuple(_core.fingerprint(values) for _, values in gradient))
+        if not (ours := sum(it.survey(parts, True)[1] or 0 for it, parts in devices.grouped(gradient).items())):
+            return False
         for group, _ in groups:
             self._store.set(f"{group.group_name}/{dist.get_rank()}", f"{self._calls[group.group_name]} {ours}")
         is_shared = any(self._gradient_of(rank, group) == ours for group, partners in groups for rank in partners)

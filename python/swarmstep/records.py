@@ -58,6 +58,8 @@ class Run:
     """Whether the first weights were a published file, and not one from `save_weights`."""
     clip_norm: float | None = None
     """The global norm to which each epoch's mean gradient is clipped, if it is."""
+    gradient_limit: float = math.inf
+    """A batch whose mean gradient has a value of a larger magnitude is dropped."""
 
     @property
     def size(self) -> int:

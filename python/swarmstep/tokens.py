@@ -2,7 +2,7 @@
 
 A loss is usually a mean over tokens, so a batch of short rows must weigh less than one of long rows. Hooks count the
 labels of each forward pass, and the count is noted when a backward pass reaches that loss. So evaluation never counts,
-and a pass that is recomputed counts once. The counts stay on the device until the step.
+and a pass that is recomputed counts once. The counts stay on the device.
 """
 
 import functools
@@ -53,7 +53,7 @@ class _Share(NamedTuple):
 class Weighing(NamedTuple):
     """What the passes since the last step add up to."""
 
-    tokens: float
+    tokens: Tensor | float
     scale: float = 1.0
     """What turns the gradient into the mean over those tokens."""
     loss: float | None = None
@@ -122,7 +122,7 @@ class Tokens:
         return torch.where(one.divisor > 0, self._per_token * one.divisor, coefficient).to(coefficient.dtype)
 
     def weigh(self, batches: int, samples: int) -> Weighing | None:
-        """`None` if no pass with labels went into the gradient. Waits for the device."""
+        """`None` if no pass with labels went into the gradient. Waits for the device if several did."""
         if not (passes := self._passes or self._looks):
             return None
         if not self._has_warned and any(len({it.item() for it in one.counts}) > 1 for one in passes):
@@ -133,7 +133,7 @@ class Tokens:
                 stacklevel=5,
             )
         if len(passes) == 1:
-            return Weighing(passes[0].tokens.item())
+            return Weighing(passes[0].tokens)
         shares = [_share(one) for one in passes]
         tokens = sum(share.tokens for share in shares)
         # Without labels, each pass knows only the total of them all.

@@ -1,6 +1,6 @@
 //! What a node asks of whatever computes gradients.
 
-use swarmstep_protocol::{Computed, Epoch, Seating};
+use swarmstep_protocol::{Computed, Contribution, Epoch, Seating};
 use swarmstep_tensor::Chunk;
 
 /// One batch for a [`Trainer`] to compute.
@@ -34,6 +34,18 @@ pub trait Gradient: Send + 'static {
 
     /// Adds a later batch's gradient to this one.
     fn absorb(&mut self, other: Self);
+
+    /// Called when the sum is cut into a contribution, before any later batch is kept or absorbed. It must be quick. The
+    /// methods below are then called on a third thread, while later batches are added up.
+    fn cut(&mut self) {}
+
+    /// What the sum is made of, if that is not `contribution`. With no spans, nothing is offered.
+    ///
+    /// A trainer may report a batch before its device has finished it, and learn only later what its loss and weight
+    /// are, or that it was unsound and has been left out of the sum.
+    fn revise(&mut self, _contribution: &Contribution) -> Option<Contribution> {
+        None
+    }
 
     /// How many times larger than the state's its batches made the averaged buffers. It multiplies the norm by which
     /// outliers are found, since garbage in BatchNorm's statistics need not show in a gradient.

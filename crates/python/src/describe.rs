@@ -17,6 +17,7 @@ pub fn run(charter: &Charter) -> String {
         "tensors": layout(model.trained().iter().map(|tensor| (&tensor.name, &tensor.shape, Some(tensor.group)))),
         "averaged": averaged(model),
         "fixed": layout(model.fixed().iter().map(|fixed| (&fixed.name, &fixed.shape, None))),
+        "gradient_limit": charter.gradient_limit,
         "clip_norm": charter.clauses.clip_norm,
         "tied": model.aliases(),
         "groups": model.groups().iter().filter_map(group).collect::<Value>(),

@@ -7,11 +7,12 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 use swarmstep_node::{Batch, Computed, Observer, StopError, Trainer};
 use swarmstep_protocol::{Assurance, Charter, Epoch, Note, Rows, RowsError, Seal, Seating};
-use swarmstep_tensor::Chunk;
+use swarmstep_tensor::{Chunk, Hash};
 
 use crate::describe;
 use crate::loan::Share;
 use crate::patience::SLICE;
+use crate::sums::Sums;
 use crate::turn::{Plane, Turn};
 
 /// The bound on seals that nobody has read, and a wider one if the user has asked for their parameters.
@@ -20,6 +21,7 @@ const UNREAD_PARAMETER_BYTES: usize = 4 << 30;
 
 pub struct Desk {
     pub charter: Arc<Charter>,
+    pub sums: Arc<Sums>,
     keeps_parameters: bool,
     papers: Mutex<Papers>,
     changed: Condvar,
@@ -46,10 +48,16 @@ enum Stage {
         turn: Turn,
         first_sample: u64,
     },
-    Taken {
-        first_sample: u64,
-    },
+    Taken(Taken),
     Answered(Computed, Share),
+}
+
+/// A turn that the loop has taken.
+#[derive(Clone, Copy)]
+pub struct Taken {
+    /// The first free sample id.
+    pub first_sample: u64,
+    pub state: Hash,
 }
 
 /// Which samples a batch had.
@@ -63,7 +71,8 @@ pub enum Ids {
 
 impl Desk {
     pub fn new(charter: Arc<Charter>, keeps_parameters: bool) -> Self {
-        Self { charter, keeps_parameters, papers: Mutex::default(), changed: Condvar::new() }
+        let sums = Arc::new(Sums::new(charter.clone()));
+        Self { charter, sums, keeps_parameters, papers: Mutex::default(), changed: Condvar::new() }
     }
 
     pub fn papers(&self) -> MutexGuard<'_, Papers> {
@@ -83,7 +92,7 @@ impl Desk {
         let mut papers = self.papers_when(|papers| matches!(papers.stage, Stage::Offered { .. }));
         match std::mem::take(&mut papers.stage) {
             Stage::Offered { turn, first_sample } => {
-                papers.stage = Stage::Taken { first_sample };
+                papers.stage = Stage::Taken(Taken { first_sample, state: turn.seal.state_root() });
                 Some(turn)
             }
             other => {
@@ -93,11 +102,11 @@ impl Desk {
         }
     }
 
-    /// Ends the turn that was taken, if there is one. `batch` is given the first free sample id.
-    pub fn answer(&self, batch: impl FnOnce(&mut Papers, u64) -> (Computed, Share)) {
+    /// Ends the turn that was taken, if there is one.
+    pub fn answer(&self, batch: impl FnOnce(&mut Papers, Taken) -> (Computed, Share)) {
         let mut papers = self.papers();
-        if let Stage::Taken { first_sample } = papers.stage {
-            let (computed, share) = batch(&mut papers, first_sample);
+        if let Stage::Taken(taken) = papers.stage {
+            let (computed, share) = batch(&mut papers, taken);
             papers.stage = Stage::Answered(computed, share);
             self.changed.notify_all();
         }
@@ -130,6 +139,7 @@ impl Desk {
     pub fn end(&self, ending: Result<(), StopError>) {
         let mut papers = self.papers();
         (papers.ending, papers.stage) = (Some(ending), Stage::Idle);
+        self.sums.end();
         self.changed.notify_all();
     }
 }
@@ -169,7 +179,7 @@ impl Trainer for Clerk {
         papers.rows.iter_mut().for_each(|rows| rows.begin(tag, &seating));
         papers.place = Some((tag, seating));
         desk.changed.notify_all();
-        let open = |papers: &mut Papers| matches!(papers.stage, Stage::Offered { .. } | Stage::Taken { .. });
+        let open = |papers: &mut Papers| matches!(papers.stage, Stage::Offered { .. } | Stage::Taken(_));
         let mut papers = desk.changed.wait_while(papers, open).unwrap_or_else(PoisonError::into_inner);
         match std::mem::take(&mut papers.stage) {
             Stage::Answered(computed, share) => (computed, share),

@@ -14,7 +14,9 @@ mod node;
 mod patience;
 mod row_hashes;
 mod signals;
+mod sums;
 mod survey;
+mod threads;
 mod turn;
 
 use std::ffi::OsString;
@@ -23,6 +25,7 @@ use std::{panic, thread};
 
 use numpy::PyReadonlyArray1;
 use pyo3::prelude::*;
+use swarmstep_protocol::Weight;
 use twox_hash::XxHash3_64;
 
 /// What a main thread has on Linux. Rust's default is less than Python counts on.
@@ -71,5 +74,11 @@ mod _core {
     #[pymodule_export]
     use crate::signals::SignalWatch;
     #[pymodule_export]
+    use crate::survey::{checksums, survey};
+    #[pymodule_export]
     use crate::turn::{Plane, Turn};
+
+    /// The least weight of a batch that counts as more than zero, and the most that it may have.
+    #[pymodule_export]
+    const WEIGHT_RANGE: (f64, f64) = (super::Weight::LEAST, super::Weight::MAX_IN_BATCH.get());
 }

@@ -8,10 +8,11 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 
 use swarmstep_node::Gradient;
-use swarmstep_protocol::Charter;
+use swarmstep_protocol::{Charter, Contribution};
 use swarmstep_tensor::Chunk;
 
 use crate::patience::SLICE;
+use crate::sums::HeldSum;
 
 /// Summed gradients, cut as the model cuts them.
 type Sum = Vec<Vec<f32>>;
@@ -26,13 +27,10 @@ pub enum Share {
         charter: Arc<Charter>,
         ask: Sender<Sum>,
         answer: Receiver<Sum>,
-        buffer_growth: f32,
     },
-    Own {
-        sum: Sum,
-        /// One for each batch.
-        buffer_growths: Vec<f32>,
-    },
+    Own(Sum),
+    /// An `Optimizer` lends nothing, and keeps its sums itself.
+    Held(HeldSum),
 }
 
 /// The caller's side.
@@ -44,10 +42,10 @@ pub struct Lender {
 }
 
 /// A loan of values that are to be multiplied by `scale`.
-pub fn open(charter: &Arc<Charter>, scale: f32, buffer_growth: f32) -> (Lender, Share) {
+pub fn open(charter: &Arc<Charter>, scale: f32) -> (Lender, Share) {
     let ((ask, asked), (answer, answered)) = (mpsc::channel(), mpsc::channel());
     let lender = Lender { chunk_len: charter.model.chunk_len(), scale, asked, answer };
-    (lender, Share::Lent { charter: charter.clone(), ask, answer: answered, buffer_growth })
+    (lender, Share::Lent { charter: charter.clone(), ask, answer: answered })
 }
 
 impl Lender {
@@ -80,39 +78,51 @@ impl Lender {
 }
 
 impl Share {
-    fn added_to(&self, sum: Sum, mut buffer_growths: Vec<f32>) -> Self {
-        let Self::Lent { ask, answer, buffer_growth, .. } = self else { return Self::Nothing };
-        buffer_growths.push(*buffer_growth);
-        let sum = ask.send(sum).ok().and_then(|()| answer.recv().ok());
-        sum.map_or(Self::Nothing, |sum| Self::Own { sum, buffer_growths })
+    fn added_to(&self, sum: Sum) -> Self {
+        let Self::Lent { ask, answer, .. } = self else { return Self::Nothing };
+        ask.send(sum).ok().and_then(|()| answer.recv().ok()).map_or(Self::Nothing, Self::Own)
     }
 }
 
 impl Gradient for Share {
     fn keep(&mut self) {
-        if let Self::Lent { charter, .. } = self {
-            let zeros = |index| vec![0.0; charter.model.gradient_chunk_len(index)];
-            let sum = (0..charter.model.gradient_chunks()).map(zeros).collect();
-            *self = self.added_to(sum, Vec::new());
+        match self {
+            Self::Lent { charter, .. } => {
+                let zeros = |index| vec![0.0; charter.model.gradient_chunk_len(index)];
+                let sum = (0..charter.model.gradient_chunks()).map(zeros).collect();
+                *self = self.added_to(sum);
+            }
+            Self::Held(held) => held.keep(),
+            Self::Nothing | Self::Own(_) => {}
         }
     }
 
     fn absorb(&mut self, other: Self) {
-        if let Self::Own { sum, buffer_growths } = std::mem::take(self) {
-            *self = other.added_to(sum, buffer_growths);
+        match (&mut *self, other) {
+            (Self::Held(held), Self::Held(other)) => held.absorb(other),
+            (Self::Own(sum), other) => *self = other.added_to(std::mem::take(sum)),
+            _ => *self = Self::Nothing,
         }
     }
 
-    fn buffer_growth(&self) -> f32 {
-        match self {
-            Self::Own { buffer_growths, .. } => buffer_growths.iter().sum::<f32>() / buffer_growths.len() as f32,
-            Self::Nothing | Self::Lent { .. } => 1.0,
+    fn cut(&mut self) {
+        if let Self::Held(held) = self {
+            held.cut();
         }
+    }
+
+    fn revise(&mut self, contribution: &Contribution) -> Option<Contribution> {
+        if let Self::Held(held) = self { held.revise(contribution) } else { None }
+    }
+
+    fn buffer_growth(&self) -> f32 {
+        if let Self::Held(held) = self { held.buffer_growth() } else { 1.0 }
     }
 
     fn into_chunks(self) -> Vec<Chunk> {
         match self {
-            Self::Own { sum, .. } => sum.into_iter().map(Chunk::from_values).collect(),
+            Self::Own(sum) => sum.into_iter().map(Chunk::from_values).collect(),
+            Self::Held(held) => held.into_chunks(),
             Self::Nothing | Self::Lent { .. } => Vec::new(),
         }
     }

@@ -1,5 +1,6 @@
 //! The node as Python calls it. python/swarmstep/_core.pyi has the same methods.
 
+use std::collections::HashSet;
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU64;
@@ -15,12 +16,15 @@ use swarmstep::{LEAVING_LIMIT, Limits};
 use swarmstep_node::status::{DropReason, Phase};
 use swarmstep_node::{Config, JoinError, Loss, MAX_ROW_DIGEST_BYTES, disk, find_invitation, look_up};
 use swarmstep_protocol::{Computed, Rows, Unsound, Update, Weight};
+use swarmstep_tensor::Hash;
 use swarmstep_watch::AboveBar;
 
 use crate::desk::Ids;
 use crate::errors::{self, DataSetError, StoppedError};
 use crate::life::Life;
-use crate::survey::Survey;
+use crate::loan::Share;
+use crate::sums::{Outcome, Serial};
+use crate::survey::{self, Parts, Survey};
 use crate::turn::{Plane, Turn};
 use crate::{describe, loan, patience};
 
@@ -160,65 +164,98 @@ impl PyNode {
         waited?
     }
 
-    /// Answers the turn with a mean gradient: `scale` times the parts, each at its offset, and zero elsewhere.
+    /// Answers the turn with a mean gradient: the parts, each at its offset, and zero elsewhere.
     /// It weighs `weight`, or else as much as it has samples. If it is unsound the batch is dropped, and it says why.
-    /// For `buffer_growth`, see [`Gradient::buffer_growth`](swarmstep_node::Gradient::buffer_growth).
-    #[pyo3(signature = (parts, scale, ids, loss, weight=None, buffer_growth=1.0))]
-    #[expect(clippy::too_many_arguments, reason = "they are Python's")]
     fn hand_in(
         &self,
         py: Python<'_>,
-        parts: Vec<(usize, PyReadonlyArray1<'_, f32>)>,
-        scale: f32,
+        parts: Parts<'_>,
         ids: Ids,
         loss: Option<f32>,
         weight: Option<f64>,
-        buffer_growth: f32,
     ) -> PyResult<Option<&'static str>> {
-        let desk = &self.running()?.desk;
-        let weight = weight.map(Weight::of_batch).transpose().map_err(bad_value)?;
-        // A mean over no tokens is NaN. Such a batch adds its samples and nothing else.
-        let is_weightless = weight == Some(Weight::default());
-        let (parts, scale, loss) = if is_weightless { (Vec::new(), 0.0, None) } else { (parts, scale, loss) };
-        let mut slices = Vec::new();
-        for (offset, values) in &parts {
-            let values = values.as_slice()?;
-            if offset.saturating_add(values.len()) as u64 > desk.charter.model.parameters() {
-                return Err(PyValueError::new_err("the gradient is larger than the model"));
-            }
-            slices.push((*offset, values));
+        let charter = &self.running()?.desk.charter;
+        let outcome = outcome(loss, weight)?;
+        let parts = if outcome.1 == Some(Weight::default()) { Vec::new() } else { parts };
+        let slices = survey::slices(&parts)?;
+        let ends = slices.iter().map(|(offset, values)| offset.saturating_add(values.len()) as u64);
+        if ends.max() > Some(charter.model.parameters()) {
+            return Err(PyValueError::new_err("the gradient is larger than the model"));
         }
-        let Survey { peak, fingerprint } = py.detach(|| Survey::of(&slices));
-        if !(peak * scale).is_finite() {
-            return self.drop_as(Unsound::NotFinite).map(Some);
+        let is_hashed = matches!(ids, Ids::Count(_));
+        let Survey { peak, fingerprint } = py.detach(|| Survey::of(&slices, is_hashed));
+        if !peak.is_finite() {
+            return self.drop_unsound(false).map(|()| Some("not_finite"));
         }
-        if (peak * scale).abs() > desk.charter.gradient_limit {
-            return self.drop_as(Unsound::TooLarge).map(Some);
+        if peak > charter.gradient_limit {
+            return self.drop_unsound(true).map(|()| Some("too_large"));
         }
-        let (mut lender, has_rows) = (None, matches!(&ids, Ids::Drawn(ends) if !ends.is_empty()));
-        desk.answer(|papers, first_sample| {
-            let mut computed = papers.number(ids, first_sample, fingerprint);
-            if computed.samples().0 == 0 {
-                if has_rows {
-                    self.life.handle.count_dropped(DropReason::Repeated);
-                }
-                return Default::default();
-            }
-            (computed.loss, computed.weight) = (loss.map(Loss::new), weight);
-            let weight = computed.amount().weight().get() as f32;
-            let (ours, share) =
-                loan::open(&desk.charter, scale * weight, if is_weightless { 1.0 } else { buffer_growth });
-            lender = Some(ours);
-            (computed, share)
-        });
-        let Some(mut lender) = lender else { return Ok(None) };
+        let lend = |computed: &Computed, _| loan::open(charter, computed.amount().weight().get() as f32);
+        let Some(mut lender) = self.answer(ids, fingerprint, outcome, lend) else { return Ok(None) };
         let settled = patience::until(py, || (lender.settle(&slices) || self.running().is_err()).then_some(()));
         settled.inspect_err(|_| lender.settle_later(&slices)).map(|()| None)
     }
 
-    /// Answers the turn with a batch that the loop knows not to be finite, and says why that is dropped.
-    fn drop_not_finite(&self) -> PyResult<&'static str> {
-        self.drop_as(Unsound::NotFinite)
+    /// Answers the turn with a batch whose gradient the caller adds up itself. Gives its number, if it has samples.
+    /// For `buffer_growth`, see [`Gradient::buffer_growth`](swarmstep_node::Gradient::buffer_growth).
+    fn announce(
+        &self,
+        ids: Ids,
+        fingerprint: Option<u64>,
+        loss: Option<f32>,
+        weight: Option<f64>,
+        buffer_growth: f32,
+    ) -> PyResult<Option<Serial>> {
+        let sums = &self.running()?.desk.sums;
+        let hold = |computed: &Computed, state| {
+            let (serial, held) = sums.announce(computed.clone(), state, buffer_growth);
+            (serial, Share::Held(held))
+        };
+        Ok(self.answer(ids, fingerprint, outcome(loss, weight)?, hold))
+    }
+
+    /// Waits a moment for the number of the sum that a batch belongs to, which is 0 if the node does not want it.
+    fn sum_of(&self, py: Python<'_>, batch: Serial) -> PyResult<Option<Serial>> {
+        let sums = &self.life()?.desk.sums;
+        Ok(py.detach(|| sums.place_of(batch)).map(Option::unwrap_or_default))
+    }
+
+    /// The caller's sums that the node has not given up.
+    fn wanted_sums(&self) -> PyResult<HashSet<Serial>> {
+        Ok(self.life()?.desk.sums.wanted())
+    }
+
+    /// The one that it waits for.
+    fn cut_sum(&self) -> PyResult<Option<Serial>> {
+        Ok(self.life()?.desk.sums.cut())
+    }
+
+    /// Waits a moment for there to be one.
+    fn wait_for_cut(&self, py: Python<'_>) -> PyResult<bool> {
+        let sums = &self.running()?.desk.sums;
+        Ok(py.detach(|| sums.wait_for_cut()))
+    }
+
+    /// Takes a part of that sum. What is never written is zero.
+    fn write_sum(&self, py: Python<'_>, offset: usize, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {
+        let (sums, values) = (&self.life()?.desk.sums, values.as_slice()?);
+        let fits = py.detach(|| sums.write(offset, values));
+        fits.then_some(()).ok_or_else(|| PyValueError::new_err("the gradient is larger than the model"))
+    }
+
+    /// Says which batches that sum has, each with its loss and weight. No others count.
+    fn deliver_sum(&self, batches: Vec<(Serial, Option<f32>, Option<f64>)>) -> PyResult<()> {
+        let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
+        self.life()?.desk.sums.deliver(outcomes.collect::<PyResult<_>>()?);
+        Ok(())
+    }
+
+    /// Answers the turn with a batch that is not finite, or else too large.
+    fn drop_unsound(&self, is_finite: bool) -> PyResult<()> {
+        let unsound = if is_finite { Unsound::TooLarge } else { Unsound::NotFinite };
+        let dropped = Computed { unsound: Some(unsound), ..Computed::default() };
+        self.running()?.desk.answer(|_, _| (dropped, Default::default()));
+        Ok(())
     }
 
     /// Counts a batch that the loop has dropped. `reason` is as a status spells it.
@@ -336,19 +373,40 @@ impl PyNode {
         }
     }
 
-    fn drop_as(&self, unsound: Unsound) -> PyResult<&'static str> {
-        let dropped = Computed { unsound: Some(unsound), ..Computed::default() };
-        self.running()?.desk.answer(|_, _| (dropped, Default::default()));
-        Ok(match unsound {
-            Unsound::NotFinite => "its gradient or its loss is NaN or infinite",
-            Unsound::TooLarge => "its gradient is over the run's gradient_limit",
-        })
+    /// Answers the turn with a batch. If it has samples, `share` gives the caller's side of its gradient and the node's.
+    fn answer<T>(
+        &self,
+        ids: Ids,
+        fingerprint: Option<u64>,
+        (loss, weight): Outcome,
+        share: impl FnOnce(&Computed, Hash) -> (T, Share),
+    ) -> Option<T> {
+        let (mut kept, has_rows) = (None, matches!(&ids, Ids::Drawn(ends) if !ends.is_empty()));
+        self.life.desk.answer(|papers, taken| {
+            let computed = Computed { loss, weight, ..papers.number(ids, taken.first_sample, fingerprint) };
+            if computed.samples().0 == 0 {
+                if has_rows {
+                    self.life.handle.count_dropped(DropReason::Repeated);
+                }
+                return Default::default();
+            }
+            let (ours, theirs) = share(&computed, taken.state);
+            kept = Some(ours);
+            (computed, theirs)
+        });
+        kept
     }
 
     fn with_rows<T>(&self, work: impl FnOnce(&mut Rows) -> T) -> PyResult<T> {
         self.use_rows(None)?;
         Ok(work(self.life.desk.papers().rows.as_mut().expect("they have just been set")))
     }
+}
+
+/// A mean over no tokens is NaN. Such a batch adds its samples and nothing else.
+fn outcome(loss: Option<f32>, weight: Option<f64>) -> PyResult<Outcome> {
+    let weight = weight.map(Weight::of_batch).transpose().map_err(bad_value)?;
+    Ok((loss.filter(|_| weight != Some(Weight::default())).map(Loss::new), weight))
 }
 
 fn bad_value(error: impl std::error::Error) -> PyErr {

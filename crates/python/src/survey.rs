@@ -1,50 +1,70 @@
 //! One reading of a batch's gradient before it is added to a sum, from which nothing can be taken out again.
 
-use std::thread;
-
+use numpy::{PyArray1, PyReadonlyArray1};
+use pyo3::prelude::*;
 use swarmstep_tensor::peak;
 use twox_hash::XxHash3_64;
 
+use crate::threads;
+
 /// Values that are read at a time, so that the second reading of them is from the cache.
 const BLOCK_LEN: usize = 1 << 14;
-/// A thread is not worth starting for fewer blocks than this.
-const BLOCKS_PER_THREAD: usize = 256;
-/// The memory's speed is the limit, and a few threads reach it.
-const MAX_THREADS: usize = 4;
+
+/// Values with their offsets in the model.
+pub type Parts<'py> = Vec<(usize, PyReadonlyArray1<'py, f32>)>;
 
 /// What a gradient is like.
 pub struct Survey {
     /// The largest magnitude, or infinity if any value is NaN.
     pub peak: f32,
-    /// A hash of all its values. Zeros have none, since any samples may give them.
+    /// A hash of all its values, if that was asked for. Zeros have none, since any samples may give them.
     pub fingerprint: Option<u64>,
 }
 
 impl Survey {
     /// Reads the `parts`, each given with its offset. The result does not depend on how many threads do.
-    pub fn of(parts: &[(usize, &[f32])]) -> Self {
-        let blocks: Vec<(usize, &[f32])> = parts
-            .iter()
-            .flat_map(|&(offset, part)| (offset..).step_by(BLOCK_LEN).zip(part.chunks(BLOCK_LEN)))
-            .collect();
-        let mut shares = blocks.chunks(blocks.len().div_ceil(MAX_THREADS).max(BLOCKS_PER_THREAD));
-        let own = shares.next().unwrap_or_default();
-        let (peak, hash) = thread::scope(|scope| {
-            let others: Vec<_> = shares.map(|share| scope.spawn(|| read(share))).collect();
-            let own = read(own);
-            others.into_iter().map(|other| other.join().expect("reading cannot panic")).fold(own, combine)
+    pub fn of(parts: &[(usize, &[f32])], is_hashed: bool) -> Self {
+        let blocks = parts.iter().flat_map(|&(offset, part)| (offset..).step_by(BLOCK_LEN).zip(part.chunks(BLOCK_LEN)));
+        let mut blocks: Vec<_> = blocks.map(|block| (block, (0.0, 0))).collect();
+        let values = parts.iter().map(|(_, part)| part.len()).sum();
+        threads::for_each(&mut blocks, values, |((offset, values), found)| {
+            let hash = || XxHash3_64::oneshot_with_seed(*offset as u64, bytemuck::cast_slice(values));
+            *found = (peak(values), if is_hashed { hash() } else { 0 });
         });
-        Self { peak, fingerprint: (peak > 0.0).then_some(hash) }
+        let (peak, hash) = blocks.into_iter().map(|(_, found)| found).fold((0.0, 0), combine);
+        Self { peak, fingerprint: (is_hashed && peak > 0.0).then_some(hash) }
     }
-}
-
-fn read(blocks: &[(usize, &[f32])]) -> (f32, u64) {
-    let read = |&(offset, values): &(usize, &[f32])| {
-        (peak(values), XxHash3_64::oneshot_with_seed(offset as u64, bytemuck::cast_slice(values)))
-    };
-    blocks.iter().map(read).fold((0.0, 0), combine)
 }
 
 fn combine(one: (f32, u64), other: (f32, u64)) -> (f32, u64) {
     (one.0.max(other.0), one.1.wrapping_add(other.1))
+}
+
+pub fn slices<'a>(parts: &'a Parts<'_>) -> PyResult<Vec<(usize, &'a [f32])>> {
+    parts.iter().map(|(offset, values)| Ok((*offset, values.as_slice()?))).collect()
+}
+
+/// A gradient's [`Survey`].
+#[pyfunction]
+pub fn survey(py: Python<'_>, parts: Parts<'_>, is_hashed: bool) -> PyResult<(f32, Option<u64>)> {
+    let slices = slices(&parts)?;
+    let Survey { peak, fingerprint } = py.detach(|| Survey::of(&slices, is_hashed));
+    Ok((peak, fingerprint))
+}
+
+/// The wrapping dot product of `factors` with each run of as many of the `bits`. A graphics card can do the same.
+#[pyfunction]
+pub fn checksums<'py>(
+    py: Python<'py>,
+    bits: PyReadonlyArray1<'_, i32>,
+    factors: PyReadonlyArray1<'_, i64>,
+) -> PyResult<Bound<'py, PyArray1<i64>>> {
+    let (bits, factors) = (bits.as_slice()?, factors.as_slice()?);
+    let mut rows: Vec<_> = bits.chunks(factors.len().max(1)).map(|row| (row, 0)).collect();
+    let dot = |(row, sum): &mut (&[i32], i64)| {
+        let products = row.iter().zip(factors).map(|(&bits, &factor)| i64::from(bits).wrapping_mul(factor));
+        *sum = products.fold(0, i64::wrapping_add);
+    };
+    py.detach(|| threads::for_each(&mut rows, bits.len(), dot));
+    Ok(PyArray1::from_iter(py, rows.into_iter().map(|(_, sum)| sum)))
 }

@@ -6,6 +6,8 @@ use pyo3::prelude::*;
 use swarmstep_protocol::{Epoch, Seal};
 use swarmstep_tensor::{Chunk, Model};
 
+use crate::threads;
+
 /// A request for one batch.
 #[pyclass(module = "swarmstep._core")]
 pub struct Turn {
@@ -59,13 +61,15 @@ impl Plane {
     }
 
     fn copy(&self, mut offset: usize, mut into: &mut [f32]) -> Option<()> {
+        let mut copies = Vec::new();
         while !into.is_empty() {
             let chunk_len = self.0.first()?.len();
             let values = self.0.get(offset / chunk_len)?.values().get(offset % chunk_len..)?;
             let len = Some(values.len().min(into.len())).filter(|&len| len > 0)?;
-            into.split_off_mut(..len)?.copy_from_slice(&values[..len]);
+            copies.push((into.split_off_mut(..len)?, &values[..len]));
             offset += len;
         }
+        threads::copy(copies);
         Some(())
     }
 }

@@ -1,7 +1,7 @@
-//! The trainer's thread, and the thread that keeps the piles of its gradients.
+//! The trainer's thread, the thread that keeps the piles of its gradients, and the thread that encodes them.
 //!
-//! They are two so that a pile can be gathered in mid-batch. Batches go to the trainer by way of the piles' thread, so
-//! that a fast trainer cannot make gradients faster than they are absorbed.
+//! They are apart so that a pile can be gathered in mid-batch, and no batch waits for that. Batches go to the trainer
+//! by way of the piles' thread, so that a fast trainer cannot make gradients faster than they are absorbed.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -16,6 +16,8 @@ use super::worker::{Reports, Worker, measured};
 use crate::counters::Labour;
 use crate::disk::WeakPage;
 use crate::{Batch, Computed, Counters, Gradient, StopError, Trainer};
+
+const GATHERING: &str = "gather a contribution";
 
 pub(super) enum Task {
     /// The batch is given its state only when it is begun, lest it keep one from being stepped in place while it waits.
@@ -53,6 +55,7 @@ pub(super) fn spawn<T: Trainer>(
         let _ = computed.send(gradient);
         reports.send(Ok(Event::Computed(batch)));
     })?;
+    let gatherer = Worker::spawn("gatherer", reports, move |cut, reports| gather(&charter, &counters, cut, reports))?;
     let mut piles = HashMap::<AccumulatorId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
         Task::Compute(batch, state) => {
@@ -67,19 +70,36 @@ pub(super) fn spawn<T: Trainer>(
             }
         }
         Task::Discard(pile) => _ = piles.remove(&pile),
-        Task::Gather(job, pile, contribution) => {
-            let chunks = match piles.remove(&pile).map(|sum| (sum.buffer_growth(), sum.into_chunks())) {
-                Some((buffer_growth, chunks)) if charter.model.fits_gradient(&chunks) => {
-                    let (chunks, length) = encode(&charter, &counters, &contribution, chunks);
-                    reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
-                    Ok(chunks)
-                }
-                Some(_) => Err(GatherError::Shape),
-                None => Err(GatherError::Empty),
-            };
-            reports.finish_with(job, "gather a contribution", chunks);
-        }
+        Task::Gather(job, pile, contribution) => match piles.remove(&pile) {
+            Some(mut sum) => {
+                sum.cut();
+                gatherer.submit((job, sum, contribution));
+            }
+            None => reports.finish_with(job, GATHERING, Err(GatherError::Empty)),
+        },
     })
+}
+
+fn gather(
+    charter: &Charter,
+    counters: &Counters,
+    (job, mut sum, mut contribution): (JobId, impl Gradient, Contribution),
+    reports: &Reports,
+) {
+    if let Some(revised) = sum.revise(&contribution) {
+        contribution = revised;
+        reports.send(Ok(Event::Revised { job, contribution: contribution.clone() }));
+    }
+    if contribution.spans.is_empty() {
+        return reports.send(Ok(Event::Finished { job, output: None }));
+    }
+    let (buffer_growth, chunks) = (sum.buffer_growth(), sum.into_chunks());
+    if !charter.model.fits_gradient(&chunks) {
+        return reports.finish_with(job, GATHERING, Err(GatherError::Shape));
+    }
+    let (chunks, length) = encode(charter, counters, &contribution, chunks);
+    reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
+    reports.send(Ok(Event::Finished { job, output: Some(chunks) }));
 }
 
 /// Gives the chunks and the gradient's Euclidean length, and frees each chunk as it goes. One that is unsound stays as it

@@ -194,6 +194,7 @@ impl Peer {
                 self.training.on_measured(job, length);
                 self.keeper.on_measured(job, length);
             }
+            Event::Revised { job, contribution } => self.training.on_revised(job, contribution),
             Event::Computed(computed) => {
                 self.training.on_computed(&mut self.cx, &computed);
                 self.train();

@@ -100,6 +100,11 @@ impl Unsealed {
         self.0.push((tag, sample));
     }
 
+    /// Forgets the batches that the trainer has taken out of a contribution, and so has counted itself.
+    pub fn forget_left_out(&mut self, cut: &Contribution, revised: &Contribution) {
+        self.0.retain(|&(tag, sample)| tag != cut.epoch || !has_sample(cut, sample) || has_sample(revised, sample));
+    }
+
     /// Forgets the batches that can no longer count once peer `me` is at `tip`, and counts those that did not.
     ///
     /// Of an epoch that it has jumped over it cannot know that, so it takes its `offers` to have counted.

@@ -435,6 +435,16 @@ impl Training {
         }
     }
 
+    pub fn on_revised(&mut self, job: JobId, mut revised: Contribution) {
+        let Some((_, cut)) = self.gathering.as_mut().filter(|(ours, _)| *ours == job) else { return };
+        self.unsealed.forget_left_out(cut, &revised);
+        // Nothing could make up for a last contribution that fell short, so it is computed again.
+        if self.offers.len() + 1 == MAX_CONTRIBUTIONS && revised.samples() < cut.samples() {
+            revised.spans.clear();
+        }
+        *cut = revised;
+    }
+
     pub fn on_measured(&mut self, job: JobId, length: f32) {
         if let Some((_, contribution)) = self.gathering.as_ref().filter(|(ours, _)| *ours == job) {
             self.measured = Norm::of(length, contribution.weight().get() as f32);

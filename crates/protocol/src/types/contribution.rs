@@ -213,7 +213,7 @@ impl Contribution {
     }
 
     /// This with a batch that was computed on `state`, unless a sample would be in it twice or it would be malformed.
-    pub(crate) fn with(&self, batch: &Computed, state: Hash) -> Option<Self> {
+    pub fn with(&self, batch: &Computed, state: Hash) -> Option<Self> {
         let mut spans = self.spans.clone();
         spans.extend(batch.ids.iter().map(|ids| Span { samples: ids.clone(), state }));
         if batch.ids.is_empty() || batch.ids.iter().any(Range::is_empty) {

@@ -22,11 +22,11 @@ pub struct BadWeight(f64);
 
 impl Weight {
     /// The most for one batch. A gradient that is multiplied by it is still far from overflowing.
-    const MAX_IN_BATCH: Self = Self(1e12);
+    pub const MAX_IN_BATCH: Self = Self(1e12);
     /// The most for one contribution.
     pub(crate) const MAX_IN_CONTRIBUTION: Self = Self(1e20);
     /// A gradient that is multiplied by less would lose its digits in `f32`.
-    const LEAST: f64 = 1e-25;
+    pub const LEAST: f64 = 1e-25;
 
     /// The weight that a trainer gives one batch. One that is too small for `f32` counts as zero.
     pub fn of_batch(weight: f64) -> Result<Self, BadWeight> {

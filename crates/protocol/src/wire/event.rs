@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::action::JobId;
 use super::message::Message;
 use super::start::StoredState;
-use crate::types::contribution::Computed;
+use crate::types::contribution::{Computed, Contribution};
 use crate::types::ids::{Contact, Epoch, PeerId};
 use crate::types::payload::Payload;
 use crate::types::seal::UncheckedSeal;
@@ -41,6 +41,13 @@ pub enum Event {
     Unannounced,
     /// The trainer has finished the batch of the last [`Compute`](crate::Action::Compute).
     Computed(Computed),
+    /// Comes first in a [`Gather`](crate::Work::Gather), if the trainer had reported batches before it had checked them.
+    Revised {
+        /// Which.
+        job: JobId,
+        /// Those of the job's samples that the sum has, which may be none, with their true loss and weight.
+        contribution: Contribution,
+    },
     /// Comes before the end of a [`Gather`](crate::Work::Gather). A contribution without it is never an outlier.
     /// It also comes before the end of a [`Measure`](crate::Work::Measure).
     Measured {

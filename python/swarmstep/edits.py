@@ -1,0 +1,88 @@
+"""Notices that the loop has changed parameters, without reading all at each step. See journal/graphics-cards.md."""
+
+import math
+from collections.abc import Sequence
+
+import torch
+from torch import Tensor
+
+from . import devices
+
+ALWAYS_READ_VALUES = 1 << 20
+"""A CPU reads so many in less time than the rest of a step takes."""
+FIRST_STEPS = 3
+"""Most loops that edit parameters do so at every step, or at the first."""
+STEPS_AFTER_AN_EDIT = 64
+
+
+class Edits:
+    """Compares the parameters with what was loaded into them.
+
+    PyTorch's own count of writes misses those through `.data` or NumPy, and has those that change nothing. So it only
+    says when to compare sooner than is done anyway: before a sum of gradients leaves, and before a state is loaded.
+    """
+
+    def __init__(self, trained: Sequence[Tensor], frozen: Sequence[Tensor]) -> None:
+        self._trained, self._frozen, self._all = trained, frozen, [*trained, *frozen]
+        self._counted = [it for it in self._all if _counts_writes(it)]
+        self._is_small = sum(it.numel() for it in self._all) <= ALWAYS_READ_VALUES
+        self._wary_steps: float = FIRST_STEPS
+        self._trained_hash = self._frozen_hash = b""
+        self._versions: list[int] | None = None
+        self.has_stale_frozen = True
+        """Whether the frozen parameters must be loaded."""
+        self.note_move()
+
+    def note_move(self) -> None:
+        """A parameter has been given other memory."""
+        self._versions = None
+        self.devices = [devices.at(place) for place in {it.device for it in self._all}]
+
+    def note_load(self) -> None:
+        self._trained_hash = _hash(self._trained)
+        if self.has_stale_frozen:
+            self._frozen_hash, self.has_stale_frozen = _hash(self._frozen), False
+        self._versions = self._current_versions()
+
+    def is_due(self) -> bool:
+        """Whether this step should compare them."""
+        self._wary_steps -= 1
+        is_free = self._is_small and all(isinstance(it, devices.Processor) for it in self.devices)
+        return is_free or self._wary_steps >= 0 or self._current_versions() != self._versions
+
+    def are_found(self) -> bool:
+        """Compares them, which waits for their devices."""
+        versions = self._current_versions()
+        self.has_stale_frozen = _hash(self._frozen) != self._frozen_hash
+        if is_edited := self.has_stale_frozen or _hash(self._trained) != self._trained_hash:
+            self._wary_steps = max(self._wary_steps, STEPS_AFTER_AN_EDIT)
+        self._versions = versions
+        return is_edited
+
+    def stay_wary(self) -> None:
+        """From now on every step compares them, so that an edit costs only its own batch."""
+        self._wary_steps = math.inf
+
+    def _current_versions(self) -> list[int]:
+        return [it._version for it in self._counted]
+
+
+def _counts_writes(tensor: Tensor) -> bool:
+    """One that was made under `inference_mode` does not."""
+    try:
+        return tensor._version >= 0
+    except RuntimeError:
+        return False
+
+
+def _hash(tensors: Sequence[Tensor]) -> bytes:
+    """It does not depend on where the tensors lie, nor on their type unless that has rounded them."""
+    hashes: dict[int, list[bytes]] = {index: [] for index in range(len(tensors))}
+    for device, numbered in devices.grouped(enumerate(it.detach() for it in tensors)).items():
+        sums = [(index, it) for index, ours in numbered for it in device.checksums(ours.to_dense().contiguous())]
+        if sums:
+            rest = device.read(torch.cat([it for _, it in sums])).wait().numpy()
+            for index, it in sums:
+                hashes[index].append(rest[: len(it)].tobytes())
+                rest = rest[len(it) :]
+    return b"".join(piece for pieces in hashes.values() for piece in pieces)

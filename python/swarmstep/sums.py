@@ -1,0 +1,184 @@
+"""Adds up an epoch's gradients where they were computed. crates/python/src/sums.rs has the node's side."""
+
+import threading
+from collections import deque
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+
+import torch
+
+from . import _core, devices
+from .edits import Edits
+from .errors import SwarmstepError
+from .verdict import Outcome, Verdict
+
+BATCHES_AFTER_A_DROP = 16
+"""So many are judged before the node is told of them, so that the swarm does not count on a device that has failed."""
+_LEAVING_S = 5.0
+
+
+class _Sum:
+    """The gradients of one contribution to be, and the batches that the node has assigned to it."""
+
+    def __init__(self) -> None:
+        self.tensors: dict[int, torch.Tensor] = {}
+        self.outcomes: dict[int, Outcome] = {}
+        self.awaited: deque[tuple[int, Verdict]] = deque()
+        self.is_compared = True
+        """Whether the parameters have been found unedited since its last batch."""
+        self.is_torn = False
+        """Whether an exception may have left it with a part of a batch."""
+
+    @contextmanager
+    def adding(self, batch: int, verdict: Verdict) -> Iterator[None]:
+        if self.is_torn:
+            self.drop("interrupted")
+        self.is_torn = True
+        for parts in verdict.parts.values():
+            if new := [(offset, values) for offset, values in parts if offset not in self.tensors]:
+                with torch.inference_mode(False):
+                    self.tensors |= {offset: torch.zeros_like(values) for offset, values in new}
+            gradients = [values for _, values in parts]
+            # The loop may have moved the model.
+            sums = {offset: self.tensors[offset].to(values.device) for offset, values in parts}
+            self.tensors |= sums
+            verdict.add(list(sums.values()), gradients)
+        yield
+        verdict.parts = {}
+        self.awaited.append((batch, verdict))
+        self.is_torn = False
+
+    def drop(self, reason: str) -> None:
+        """Begins again from zero. No batch so far will count."""
+        batches = [*self.outcomes, *(batch for batch, _ in self.awaited)]
+        self.is_torn = True
+        self.outcomes = dict.fromkeys(batches, Outcome(drop_reason=reason))
+        self.awaited.clear()
+        self.tensors.clear()
+        self.is_torn = False
+
+    def take_parts(self, device: devices.Device) -> Iterator[devices.Part]:
+        """Each is freed as soon as it has been copied."""
+        offsets = [offset for offset, values in self.tensors.items() if values.device == device.place]
+        return ((offset, self.tensors.pop(offset)) for offset in offsets)
+
+
+class Sums:
+    """Keeps each sum until the node cuts it. That may be in mid-batch, so a thread of its own then hands it over."""
+
+    def __init__(self, node: _core.Node, edits: Edits) -> None:
+        self._node, self._edits = node, edits
+        self._sums: dict[int, _Sum] = {}
+        self._marks: dict[devices.Device, object] = {}
+        """Where each device will have added the last batch."""
+        self._wary_batches = 0
+        self._is_compared = False
+        self._failure: Exception | None = None
+        self.late_drops: deque[str] = deque()
+        """The reasons of batches that were found unsound after their steps had returned."""
+        self.lock = threading.RLock()
+        """Held by whoever uses a sum, or loads the parameters."""
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._serve, name="swarmstep-sums", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        self._is_closed = True
+        # A thread that is inside PyTorch when the interpreter ends would abort the process.
+        if self._thread is not threading.current_thread():
+            self._thread.join(_LEAVING_S)
+
+    def may_run_ahead(self) -> bool:
+        """Whether the node may be told of the next batch before it is judged. Raises what the thread has met."""
+        if (failure := self._failure) is not None:
+            self._failure = None
+            raise failure
+        with self.lock:
+            for total in self._sums.values():
+                self._collect(total, waits=False)
+            self._wary_batches -= 1
+            return self._wary_batches < 0
+
+    def finds_edits(self, insists: bool = False) -> bool:
+        """Whether the loop has changed parameters. Unless the caller `insists`, that may come out only later."""
+        with self.lock:
+            self._is_compared = insists or self._edits.is_due()
+            return self._is_compared and self._compare()
+
+    def add(self, ids: int | list[tuple[int, int]], verdict: Verdict, buffer_growth: float) -> None:
+        """Answers the turn with a batch, and adds its gradient to the sum that the node names."""
+        with self.lock:
+            loss, weight, _ = verdict.so_far
+            batch = self._node.announce(ids, verdict.fingerprint, loss, weight, buffer_growth)
+            if batch is None or not (key := self._sum_of(batch)):
+                return
+            # A card may have room for only one.
+            wanted = self._node.wanted_sums()
+            self._sums = {number: it for number, it in self._sums.items() if number in wanted}
+            if self._node.cut_sum() != key:
+                self._deliver()
+            total = self._sums.setdefault(key, _Sum())
+            total.is_compared = self._is_compared
+            with total.adding(batch, verdict):
+                self._marks |= {device: device.mark() for device in self._edits.devices}
+
+    def _sum_of(self, batch: int) -> int:
+        while True:
+            has_earlier_cut = self._node.cut_sum() is not None
+            if (key := self._node.sum_of(batch)) is not None:
+                return key
+            # A node that does not want the batch says so only with its next turn, for which it may need that sum.
+            if has_earlier_cut:
+                self._deliver()
+
+    def _compare(self) -> bool:
+        is_edited = self._edits.are_found()
+        for total in self._sums.values():
+            if is_edited and not total.is_compared:
+                total.drop("parameters_changed")
+                self.late_drops.append("parameters_changed")
+                self._edits.stay_wary()
+            total.is_compared = True
+        return is_edited
+
+    def _collect(self, total: _Sum, waits: bool) -> None:
+        while total.awaited and (waits or total.awaited[0][1].is_known()):
+            batch, verdict = total.awaited[0]
+            total.outcomes[batch] = outcome = verdict.wait()
+            total.awaited.popleft()
+            if outcome.drop_reason:
+                self._wary_batches = BATCHES_AFTER_A_DROP
+                self.late_drops.append(outcome.drop_reason)
+
+    def _serve(self) -> None:
+        with suppress(SwarmstepError):
+            while not self._is_closed:
+                if self._node.wait_for_cut():
+                    try:
+                        with self.lock:
+                            self._deliver()
+                    except Exception as failure:
+                        self._failure = failure
+        with self.lock:
+            self._sums.clear()
+
+    def _deliver(self) -> None:
+        """Gives the node the sum that it has cut, if any. If that fails, the next call gives it an empty one."""
+        if (key := self._node.cut_sum()) is None:
+            return
+        total = self._sums.setdefault(key, _Sum())
+        with ExitStack() as stack:
+            stack.callback(self._sums.pop, key)
+            if total.is_torn:
+                total.drop("interrupted")
+            for device, mark in self._marks.items():
+                stack.enter_context(device.aside(mark))
+            self._collect(total, waits=True)
+            if not total.is_compared:
+                self._compare()
+            for device in list(devices.grouped(total.tensors.items())):
+                device.download(total.take_parts(device), self._node.write_sum)
+        for outcome in total.outcomes.values():
+            if outcome.drop_reason:
+                self._node.count_dropped(outcome.drop_reason)
+        self._node.deliver_sum([(at, it.loss, it.weight) for at, it in total.outcomes.items() if not it.drop_reason])

@@ -1,0 +1,118 @@
+"""Judges a batch on the device that computed it, so that the host need not wait to know whether to add it."""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from . import _core, devices
+
+Number = Tensor | float
+"""A tensor here is a single value on the gradient's device, which may not have computed it yet."""
+
+LEAST_WEIGHT, MOST_WEIGHT = _core.WEIGHT_RANGE
+
+
+def number(value: Number | None, card: torch.device | None) -> Number | None:
+    """A plain number, unless it lies on a `card` that the step does not wait for."""
+    if not isinstance(value, Tensor):
+        return value
+    return value.detach().reshape(()).float() if value.device == card else float(value.item())
+
+
+def known(value: Number | None) -> float | None:
+    return None if isinstance(value, Tensor) else value
+
+
+class Outcome(NamedTuple):
+    loss: float | None = None
+    weight: float | None = None
+    drop_reason: str | None = None
+    """Why the batch is not in its sum, if it is not."""
+
+
+class Verdict:
+    """Whether `scale` times the `parts` is a sound mean gradient."""
+
+    def __init__(
+        self,
+        parts: Sequence[devices.Part],
+        scale: Number,
+        samples: int,
+        loss: Number | None,
+        weight: Number | None,
+        overflowed: Number | None,
+        limit: float,
+        is_hashed: bool,
+    ) -> None:
+        self.fingerprint: int | None = None
+        self.so_far = Outcome(known(loss), known(weight))
+        """What the host knows without the device."""
+        # A mean over no tokens is NaN. Such a batch adds its rows and nothing else.
+        is_weightless = self.so_far.weight is not None and self.so_far.weight < LEAST_WEIGHT
+        self.parts = devices.grouped(part for part in parts if part[1].numel() and not is_weightless)
+        self._reading: devices.Reading | None = None
+        if not self.parts:
+            return
+        surveys = [device.survey(group, is_hashed) for device, group in self.parts.items()]
+        if hashes := [it for _, it in surveys if it is not None]:
+            self.fingerprint = sum(hashes) % 2**64
+        device, peak = next(iter(self.parts)), surveys[0][0]
+        for other, _ in surveys[1:]:
+            peak = peak.maximum(other.to(device.place))
+        peak = (peak * scale).abs()
+        is_sound = peak <= limit
+        if isinstance(loss, Tensor):
+            is_sound &= loss.isfinite()
+        if isinstance(weight, Tensor):
+            is_sound &= weight == weight.clamp(LEAST_WEIGHT, MOST_WEIGHT)
+        if isinstance(overflowed, Tensor):
+            is_sound &= overflowed == 0
+        self._is_left_out = (~is_sound).float()
+        self._factor = scale * (samples if weight is None else weight)
+        facts = {"is_left_out": self._is_left_out, "peak": peak, "loss": loss, "weight": weight, "scaler": overflowed}
+        unknown = {name: it for name, it in facts.items() if isinstance(it, Tensor)}
+        self._names, self._reading = list(unknown), device.read(torch.stack(list(unknown.values())))
+
+    def is_known(self) -> bool:
+        return self._reading is None or self._reading.has_arrived()
+
+    def wait(self) -> Outcome:
+        if self._reading is not None:
+            self.so_far = self._outcome(dict(zip(self._names, self._reading.wait().numpy().tolist(), strict=True)))
+            self._reading = None
+        return self.so_far
+
+    def _outcome(self, facts: dict[str, float]) -> Outcome:
+        loss, weight = facts.get("loss", self.so_far.loss), facts.get("weight", self.so_far.weight)
+        if not facts["is_left_out"]:
+            return Outcome(loss, weight)
+        if weight is not None and 0 <= weight < LEAST_WEIGHT:
+            return Outcome(weight=0.0)
+        if facts.get("scaler"):
+            return Outcome(drop_reason="scaler")
+        is_finite = math.isfinite(facts["peak"] + (loss or 0.0)) and 0 <= (weight or 0.0) < math.inf
+        return Outcome(drop_reason="too_large" if is_finite else "not_finite")
+
+    def add(self, sums: list[Tensor], gradients: list[Tensor]) -> None:
+        """Adds the gradients, times the batch's weight, unless it turns out to be unsound."""
+        if self._reading is None and not isinstance(self._factor, Tensor):
+            if self.so_far.drop_reason is None:
+                torch._foreach_add_(sums, gradients, alpha=self._factor)
+            return
+        # A factor of zero would not keep a NaN out. Plain SGD is an add, and its fused kernel can be told to skip.
+        torch._fused_sgd_(
+            sums,
+            gradients,
+            [],
+            weight_decay=0.0,
+            momentum=0.0,
+            lr=-self._factor,
+            dampening=0.0,
+            nesterov=False,
+            maximize=False,
+            is_first_step=False,
+            found_inf=self._is_left_out,
+        )

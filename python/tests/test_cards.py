@@ -1,0 +1,253 @@
+"""On a graphics card, `step()` waits for nothing, and a seal still names exactly the batches that its update has."""
+
+import copy
+import warnings
+from contextlib import nullcontext
+
+import pytest
+import torch
+from runs import wait_until
+from standin_card import RealCard, StandInCard
+from swarmstep import devices, edits, verdict
+from torch import nn
+
+WIDTH = 100
+SGD = '[optimizer]\nkind = "sgd"\nlr = 0.5\n'
+_random = torch.Generator().manual_seed(0)
+TEXT = torch.randint(WIDTH, (4096, 6), generator=_random)
+LABELS = TEXT.roll(1, 1).masked_fill(torch.rand(TEXT.shape, generator=_random) < torch.arange(6) / 6, -100)
+
+
+class Net(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.embedding = nn.Embedding(WIDTH, WIDTH)
+        self.frozen = nn.Linear(WIDTH, WIDTH).requires_grad_(False)
+        self.head = nn.Linear(WIDTH, WIDTH)
+
+    def forward(self, text, labels):
+        logits = self.head(self.frozen(self.embedding(text)).tanh())
+        return nn.functional.cross_entropy(logits.flatten(0, 1).float(), labels.flatten())
+
+
+@pytest.fixture(params=[StandInCard, *[RealCard][: torch.cuda.is_available()]])
+def card(request, monkeypatch):
+    card, at = request.param(), devices.at
+    monkeypatch.setattr(devices, "at", lambda place: card if place == card.place else at(place))
+    monkeypatch.setattr(devices, "PIECE_VALUES", 4096)
+    return card
+
+
+class Loop:
+    """A peer by itself, past the first steps, which do wait. An epoch is 12 batches."""
+
+    def __init__(self, office, card, dtype=torch.float32, **keys):
+        torch.manual_seed(0)
+        self.card, self.original = card, Net()
+        office.init(self.original, SGD, **{"rows": len(TEXT), "target_samples": 24, "codec": "f32"} | keys)
+        self.model = Net().to(card.place, dtype)
+        self.optimizer = office.first(self.model)
+        self.batches = iter(self.optimizer.sampler(TEXT, 2))
+        for _ in range(edits.FIRST_STEPS):
+            self.step()
+
+    def loss(self, labels=LABELS):
+        self.rows = next(self.batches)
+        return self.model(TEXT[self.rows].to(self.card.place), labels[self.rows].to(self.card.place))
+
+    def step(self, context=None):
+        (loss := self.loss()).backward()
+        with context or nullcontext():
+            self.optimizer.step(loss=loss)
+
+    def go_to(self, epoch):
+        while self.optimizer.epoch < epoch:
+            self.step()
+
+    def assert_is_sgd(self, atol=1e-5):
+        """The model is what one process makes of the rows that the seals name. Gives each epoch's."""
+        reference, epochs = copy.deepcopy(self.original), []
+        for seal in self.optimizer.seals()[1 : self.optimizer.epoch + 1]:
+            epochs.append(rows := self.optimizer.rows_of(at for one in seal.contributions for at in one.ids))
+            reference.zero_grad()
+            (loss := reference(TEXT[rows], LABELS[rows])).backward()
+            torch.optim.SGD(reference.parameters(), lr=0.5).step()
+            assert len(rows) >= 24 and seal.loss == pytest.approx(loss.item(), abs=10 * atol)
+            assert sum(one.weight for one in seal.contributions) == (LABELS[rows] != -100).sum()
+        for ours, theirs in zip(self.model.parameters(), reference.parameters(), strict=True):
+            torch.testing.assert_close(ours.cpu().float(), theirs, atol=atol, rtol=0)
+        assert epochs
+        return epochs
+
+    def assert_drops(self, **reasons):
+        wait_until(lambda: self.optimizer.status()["batches_dropped"] >= sum(reasons.values()))
+        assert self.optimizer.status()["drop_reasons"] == reasons
+
+
+@pytest.mark.parametrize(("dtype", "atol"), [(torch.float32, 1e-5), (torch.bfloat16, 2e-2)])
+def test_no_step_within_an_epoch_waits_and_the_trained_values_cross_once_each_way(office, card, dtype, atol):
+    loop = Loop(office, card, dtype)
+    loop.go_to(1)
+    card.transfers.clear()
+    for _ in range(11):
+        loop.step(card.forbidding_waits())
+    assert len(card.transfers) == 11 and max(card.transfers) <= 20
+    loop.step()
+    trained_bytes = 4 * sum(it.numel() for it in loop.model.parameters() if it.requires_grad)
+    assert loop.optimizer.epoch == 2 and 2 * trained_bytes < sum(card.transfers) < 2.01 * trained_bytes
+    loop.assert_is_sgd(atol)
+
+
+@pytest.mark.parametrize("position", [0, 8], ids=["early", "last"])
+@pytest.mark.parametrize(
+    ("value", "loss", "reason"),
+    [(torch.nan, 0, "not_finite"), (-torch.inf, 0, "not_finite"), (0, torch.nan, "not_finite"), (-1e9, 0, "too_large")],
+)
+def test_a_batch_that_turns_out_unsound_after_its_step_costs_only_itself(office, card, position, value, loss, reason):
+    loop = Loop(office, card)
+    for _ in range(position):
+        loop.step()
+    (mean := loop.loss() + loss).backward()
+    loop.model.head.weight.grad[77, 7] = value
+    unsound = loop.rows
+    with pytest.warns(UserWarning, match="a batch was dropped"):
+        with nullcontext() if position else card.forbidding_waits():
+            loop.optimizer.step(loss=mean)
+        loop.go_to(2)
+    assert not set(unsound) & set(loop.assert_is_sgd()[0])
+    loop.assert_drops(**{reason: 1})
+
+
+def test_so_does_one_that_overflows_a_scaler(office, card):
+    loop, scaler = Loop(office, card), torch.amp.GradScaler(card.place.type, init_scale=2.0**10)
+    for count in range(30):
+        scaler.scale(loss := loop.loss()).backward()
+        if count == 3:
+            loop.model.head.bias.grad[0] = torch.inf
+        with card.forbidding_waits() if count == 3 else nullcontext():
+            scaler.step(loop.optimizer, loss=loss)
+        scaler.update()
+    loop.assert_is_sgd()
+    loop.assert_drops(scaler=1)
+
+
+def test_a_batch_that_turns_out_to_have_no_tokens_adds_only_its_rows(office, card):
+    loop = Loop(office, card)
+    (loss := loop.loss(torch.full_like(LABELS, -100))).backward()
+    unlabelled = loop.rows
+    with card.forbidding_waits():
+        loop.optimizer.step(loss=loss)
+    loop.go_to(1)
+    [one] = loop.optimizer.seals()[1].contributions
+    rows = loop.optimizer.rows_of(one.ids)
+    assert len(rows) == 24 and one.weight == (LABELS[list(set(rows) - set(unlabelled))] != -100).sum()
+    assert set(unlabelled) < set(rows) and all(it.isfinite().all() for it in loop.model.parameters())
+
+
+@pytest.mark.filterwarnings("ignore:a batch was dropped")
+def test_a_card_that_gives_only_garbage_for_a_while_closes_no_epoch_and_then_goes_on(office, card):
+    loop = Loop(office, card)
+    loop.go_to(1)
+    for _ in range(100):
+        (torch.nan * loop.loss()).backward()
+        loop.optimizer.step()
+    assert loop.optimizer.epoch == 1
+    loop.go_to(3)
+    loop.assert_is_sgd()
+    loop.assert_drops(not_finite=100)
+
+
+@pytest.mark.parametrize("name", ["head", "frozen"])
+@pytest.mark.parametrize("edit", [torch.Tensor.neg_, lambda it: it.copy_(it.flip(1)), lambda it: it[99, 99].add_(1e-6)])
+def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(office, card, name, edit):
+    loop = Loop(office, card)
+    edit(getattr(loop.model, name).weight.data)
+    with pytest.warns(UserWarning, match="they are restored"):
+        loop.go_to(1)
+    loop.assert_drops(parameters_changed=13)
+    # The next costs one batch.
+    loop.step()
+    edit(getattr(loop.model, name).weight.data)
+    with pytest.warns(UserWarning, match="they are restored"):
+        loop.go_to(2)
+    loop.assert_drops(parameters_changed=14)
+    loop.assert_is_sgd()
+
+
+def test_so_is_one_that_a_new_state_would_overwrite_while_its_sum_stays_open(office, card):
+    """An edit makes the gradient of `marker` other than zero."""
+    model = nn.ParameterDict({"edited": torch.zeros(1), "marker": torch.zeros(1)})
+    office.init(model, rows=4096, staleness=1, target_samples=64, codec="f32")
+    optimizer = office.first(model.to(card.place))
+    batches, has_edited = iter(optimizer.sampler(range(4096), 1)), False
+    with pytest.warns(UserWarning, match="they are restored"):
+        while not has_edited or optimizer.epoch < has_edited + 2:
+            next(batches)
+            if not has_edited and optimizer.tag == optimizer.epoch + 2:
+                model["edited"].data.fill_(1)
+                has_edited = optimizer.tag
+                wait_until(lambda: optimizer.status()["epoch"] > optimizer.epoch)
+            (model["edited"] * model["marker"]).sum().backward()
+            optimizer.step()
+    assert model["marker"].item() == 0
+
+
+def test_a_model_may_be_moved_to_the_card_after_it_has_joined(office, card, monkeypatch):
+    office.init(Net(), rows=len(TEXT))
+    with monkeypatch.context() as patch:
+        patch.setattr(devices, "at", devices.Processor)
+        optimizer = office.first(model := Net())
+    model.to(card.place).double()
+    with warnings.catch_warnings():
+        warnings.simplefilter("error")
+        model(TEXT[:16].to(card.place), LABELS[:16].to(card.place)).backward()
+        optimizer.step(samples=16)
+    assert optimizer.epoch == 1
+
+
+def test_a_stream_that_repeats_a_batch_is_noticed_there_too(office, card):
+    office.init(Net())
+    optimizer = office.first(model := Net().to(card.place))
+    for row in (0, 1, 2, 0, 3):
+        model(TEXT[[row]].to(card.place), LABELS[[row]].to(card.place)).backward()
+        optimizer.step(samples=4)
+    assert optimizer.epoch == 1
+    assert wait_until(lambda: optimizer.status()["drop_reasons"]) == {"repeated": 1}
+
+
+@pytest.mark.parametrize("when", ["before", "halfway"])
+def test_an_interrupt_between_telling_the_node_and_adding_leaves_no_sample_without_its_gradient(
+    office, card, monkeypatch, when
+):
+    loop, add = Loop(office, card), verdict.Verdict.add
+
+    def be_interrupted(*arguments):
+        if when == "halfway":
+            add(arguments[0], arguments[1][:1], arguments[2][:1])
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(
+            *((verdict.Verdict, "add") if when == "halfway" else (loop.optimizer._sums, "_sum_of")), be_interrupted
+        )
+        loop.step()
+    loop.go_to(2)
+    loop.assert_is_sgd()
+
+
+def test_a_peer_whose_every_contribution_falls_short_does_not_run_out_of_them(office, card, monkeypatch):
+    loop = Loop(office, card, target_samples=256)
+    monkeypatch.setattr("swarmstep.sums.BATCHES_AFTER_A_DROP", 0)
+    with pytest.warns(UserWarning, match="a batch was dropped"):
+        for count in range(900):
+            (loss := loop.loss()).mul(torch.nan if count % 12 else 1).backward()
+            loop.optimizer.step(loss=loss)
+        loop.go_to(1)
+    loop.assert_is_sgd()
+
+
+def test_a_sum_is_handed_over_while_the_loop_is_elsewhere(office, card):
+    loop = Loop(office, card, staleness=1)
+    while loop.optimizer.tag == 1:
+        loop.step()
+    wait_until(lambda: loop.optimizer.status()["epoch"] == 1)
