@@ -127,9 +127,9 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._shown_groups: list[dict[str, object]] = []
         self._gradients = Gradients(parameter for group in self.param_groups for parameter in group["params"])
         self._tokens = Tokens(self._model, self._gradients.were_discarded)
-        exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
+        self._exemption = clipping.Exemption(self._model.parameters(), run.clip_norm)
         self._sums = Sums(self._node, self._local.edits)
-        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, exemption, self._sums)
+        self._unhook = weakref.finalize(self, _close_all, self._gradients, self._tokens, self._exemption, self._sums)
 
     def close(self) -> None:
         """Leaves as `Peer.close` does, and takes its hooks off the model."""

@@ -4,6 +4,7 @@ import gzip
 import re
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
@@ -38,6 +39,18 @@ def run_example(office, module, *words) -> str:
     return said
 
 
+def organise(office, example, options, staleness):
+    advice = run_example(office, f"{example}.prepare", *options, "--out", office.folder / "weights.safetensors")
+    [rows] = re.findall(r"rows = \d+", advice)
+    recipe = office.folder / "run.toml"
+    recipe.write_text(re.sub(r"rows = \d+", rows, recipe_of(example, staleness)))
+    command("init", recipe, "--dir", office.dir)
+    address, invitation = free_address(), office.folder / "invitation"
+    office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, stdout=subprocess.DEVNULL)
+    invitation.write_text(office.invite("volunteer", address))
+    return invitation
+
+
 @pytest.fixture
 def corpus(tmp_path):
     path = tmp_path / "text.gz"
@@ -50,15 +63,8 @@ def corpus(tmp_path):
 def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboard(
     office, corpus, example, options, staleness
 ):
-    options = [*options, "--text", corpus]
-    advice = run_example(office, f"{example}.prepare", *options, "--out", office.folder / "weights.safetensors")
-    [rows] = re.findall(r"rows = \d+", advice)
-    recipe = office.folder / "run.toml"
-    recipe.write_text(re.sub(r"rows = \d+", rows, recipe_of(example, staleness)))
-    command("init", recipe, "--dir", office.dir)
-    address, invitation, folder = free_address(), office.folder / "invitation", office.folder / "volunteer"
-    office.spawn(COMMAND, "join", "--dir", office.first_folder, "--listen", address, stdout=subprocess.DEVNULL)
-    invitation.write_text(office.invite("volunteer", address))
+    options, folder = [*options, "--text", corpus], office.folder / "volunteer"
+    invitation = organise(office, example, options, staleness)
 
     given = invitation.read_text() if example == "gpt" else invitation
     run_example(office, f"{example}.train", given, *options, "--epochs", EPOCHS, "--folder", folder)
@@ -66,6 +72,38 @@ def test_an_example_trains_with_a_swarm_and_shows_its_loss_falling_in_tensorboar
     points = EventAccumulator(str(folder / "tensorboard")).Reload().Scalars("loss/swarm")
     assert points[-1].step >= EPOCHS
     assert points[-1].value < points[0].value - 0.1
+
+
+@pytest.mark.parametrize("framework", ["trainer", "accelerate", "lightning"])
+def test_three_volunteers_who_use_a_framework_all_count_and_agree(office, corpus, framework):
+    """They start together once all have joined, or one might finish alone."""
+    invitation = organise(office, "huggingface", ["--text", corpus], 1)
+    code = f"""
+        import runpy, swarmstep.frameworks.driven as driven
+        first_pass = driven.Loader.__iter__
+        def wait(loader):
+            driven.Loader.__iter__ = first_pass
+            print("\\nready"), input()
+            yield from first_pass(loader)
+        driven.Loader.__iter__ = wait
+        sys.argv[1:] = ["{invitation}", "--text={corpus}", "--epochs={4 * EPOCHS}", "--folder=" + input()]
+        runpy.run_module("examples.frameworks.with_{framework}")
+    """
+    volunteers = [office.script(code, stdin=subprocess.PIPE) for _ in range(3)]
+    for index, volunteer in enumerate(volunteers):
+        print(office.folder / f"volunteer-{index}", file=volunteer.stdin, flush=True)
+    assert all("ready\n" in volunteer.stdout for volunteer in volunteers)
+    for volunteer in volunteers:
+        print(file=volunteer.stdin, flush=True)
+    with ThreadPoolExecutor() as pool:
+        said = list(pool.map(lambda it: it.communicate(timeout=PATIENCE_S)[0], volunteers))
+    assert [volunteer.returncode for volunteer in volunteers] == [0, 0, 0]
+
+    reports = [re.findall(r"Epoch (\d+): loss (\S+), (\d+) rows from here, state (\w+)", it) for it in said]
+    assert all(any(int(rows) for _, _, rows, _ in report) for report in reports)
+    epochs = sorted({(int(epoch), float(loss), state) for report in reports for epoch, loss, _, state in report})
+    assert len(epochs) == len({epoch for epoch, _, _ in epochs})
+    assert epochs[-1][0] >= 4 * EPOCHS and epochs[-1][1] < epochs[0][1] - 1
 
 
 def test_the_400m_preset_has_400_million_parameters_and_a_run_that_init_accepts(office, corpus):

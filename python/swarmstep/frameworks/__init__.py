@@ -1,0 +1,1 @@
+"""Joining a run from transformers' `Trainer`, accelerate or Lightning. See docs/frameworks.md."""

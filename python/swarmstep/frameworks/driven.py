@@ -1,0 +1,148 @@
+"""An `Optimizer` for a loop that is a framework's, and so says nothing to `step()` of its batches or its loss."""
+
+from collections.abc import Callable, Iterator, Sized
+from dataclasses import dataclass, field
+from itertools import islice
+from typing import Any
+
+import torch
+from torch import nn
+from torch.utils.data import BatchSampler, DataLoader, IterableDataset, RandomSampler, SequentialSampler
+
+from ..errors import DataSetError, ModelMismatchError
+from ..member import Invitation, Settings
+from ..optimizer import Optimizer
+
+_LOADERS_SETTINGS = (
+    "num_workers collate_fn pin_memory timeout worker_init_fn multiprocessing_context prefetch_factor generator "
+    "persistent_workers"
+)
+
+
+class DrivenOptimizer(Optimizer):
+    """It counts the batches that its loader gives out, and is told of each backward pass."""
+
+    _given = _backwards = 0
+    _loss: torch.Tensor | None = None
+    last_rate = 0.0
+    """The first group's learning rate in the epoch that the last batch counted toward."""
+
+    def note_backward(self, loss: torch.Tensor) -> None:
+        """The gradient of `loss` has been added to the parameters'."""
+        self._backwards += 1
+        self._loss = loss.detach().float().sum() + (0.0 if self._loss is None else self._loss)
+
+    def step(self, closure: Callable[[], Any] | None = None) -> Any:  # type: ignore[override]
+        with torch.enable_grad():
+            result = None if closure is None else closure()
+        self.last_rate = self.param_groups[0]["lr"]
+        # A batch may have several backward passes. If one has none, the sampler raises.
+        batches, loss = min(self._backwards, self._given) or self._given, self._loss
+        self._forget_batches()
+        if batches or loss is not None:
+            super().step(loss=loss, batches=batches)
+        return result
+
+    # Or PyTorch would run the step's hooks twice.
+    vars(step)["hooked"] = True
+
+    def skip(self, batches: int | None = None) -> None:
+        """Leaves out all batches since the last step."""
+        batches = self._given if batches is None else batches
+        self._forget_batches()
+        super().skip(batches)
+
+    def skip_unless_complete(self) -> None:
+        """If a batch has had no backward pass, the gradient is not the mean over them all."""
+        if self._backwards < self._given:
+            self.skip()
+
+    def restore(self) -> None:
+        """Puts the swarm's state back, after a framework has loaded a checkpoint over it."""
+        self._hand_in([], 1.0, [])
+        self._take_turn(reload=True)
+
+    def _forget_batches(self) -> None:
+        self._given, self._backwards, self._loss = 0, 0, None
+
+
+@dataclass
+class Joiner:
+    """Joins once the framework has the model ready."""
+
+    invitation: Invitation
+    settings: Settings | None
+    _joined: tuple[nn.Module, DrivenOptimizer] | None = field(default=None, init=False)
+
+    @property
+    def optimizer(self) -> DrivenOptimizer:
+        if self._joined is None:
+            raise AttributeError("the run is joined only when training begins")
+        return self._joined[1]
+
+    def join(self, model: nn.Module, processes: int) -> DrivenOptimizer:
+        if processes > 1:
+            raise ModelMismatchError(
+                f"this job has {processes} processes, which would mix their gradients: start one for each graphics "
+                "card, with no launcher and a folder of its own, and the swarm does the averaging"
+            )
+        if self._joined is not None and self._joined[0] is model and self.optimizer._node.is_open():
+            self.optimizer.restore()
+            return self.optimizer
+        if self._joined is not None:
+            self.optimizer.close()
+        self._joined = model, DrivenOptimizer(model, self.invitation, **self.settings or {})
+        return self.optimizer
+
+
+class Loader(DataLoader[Any]):
+    """Like the user's own, but of rows that no other peer is using. A pass is as long, rounded up to whole steps."""
+
+    def __init__(
+        self, optimizer: DrivenOptimizer, like: DataLoader[Any], batch_size: int, accumulation: int, rows: Sized | None
+    ) -> None:
+        if isinstance(like.dataset, IterableDataset):
+            raise DataSetError("a stream's rows cannot be shared out: use a data set with a length, or a plain loop")
+        self._optimizer, self.length = optimizer, -(-len(like) // accumulation) * accumulation
+        self.prepare: Callable[[Any], Any] | None = None
+        sampler = optimizer.sampler(like.dataset if rows is None else rows, batch_size, batches=self.length)  # type: ignore[arg-type]
+        settings = {name: getattr(like, name) for name in _LOADERS_SETTINGS.split()}
+        super().__init__(like.dataset, batch_sampler=sampler, **settings)
+
+    def __len__(self) -> int:
+        return self.length
+
+    def __iter__(self) -> Iterator[Any]:  # type: ignore[override]
+        self._optimizer._forget_batches()
+        for batch in islice(super().__iter__(), self.length):
+            self._optimizer._given += 1
+            yield batch if self.prepare is None else self.prepare(batch)
+
+
+def plain_batch_size(loader: object) -> int:
+    """Raises unless the loader takes all rows alike. Another sampler may be what keeps the held-out rows out."""
+    if not isinstance(loader, DataLoader):
+        raise DataSetError(f"the training data must be one DataLoader, and is a {type(loader).__name__}")
+    is_plain = type(loader.batch_sampler) is BatchSampler and type(loader.sampler) in (RandomSampler, SequentialSampler)
+    if loader.batch_size is None or not (is_plain or isinstance(loader.dataset, IterableDataset)):
+        raise DataSetError("the swarm chooses the rows, so give the DataLoader a batch_size and no sampler of its own")
+    return loader.batch_size
+
+
+class RunsSchedule(torch.optim.lr_scheduler.LRScheduler):
+    """Stands in for the user's scheduler. It changes nothing, and reports the run's learning rates."""
+
+    def __init__(self, optimizer: Optimizer) -> None:
+        self.optimizer = optimizer
+
+    def step(self, *_: object, **__: object) -> None:
+        pass
+
+    def get_last_lr(self) -> list[Any]:
+        return [group["lr"] for group in self.optimizer.param_groups]
+
+    def state_dict(self) -> dict[str, Any]:
+        return {}
+
+    def load_state_dict(self, state_dict: dict[str, Any]) -> None:
+        pass

@@ -1,0 +1,69 @@
+"""transformers' `Trainer`, as a peer of a run."""
+
+from collections.abc import Sized
+from typing import Any, cast
+
+import torch
+import transformers
+
+from ..member import Invitation, Settings
+from .driven import DrivenOptimizer, Joiner, Loader, RunsSchedule
+
+
+class Trainer(transformers.Trainer):
+    """Takes `transformers.Trainer`'s arguments, and those that docs/frameworks.md lists."""
+
+    def __init__(
+        self,
+        *arguments: Any,
+        invitation: Invitation = None,
+        peer: Settings | None = None,
+        rows: Sized | None = None,
+        until_epoch: int | None = None,
+        **keywords: Any,
+    ) -> None:
+        super().__init__(*arguments, **keywords)
+        self._joiner, self._rows = Joiner(invitation, peer), rows
+        if until_epoch is not None:
+            self.add_callback(_Stopper(self._joiner, until_epoch))
+
+    @property
+    def swarm(self) -> DrivenOptimizer:
+        """The `swarmstep.Optimizer`, once `train` has begun."""
+        return self._joiner.optimizer
+
+    def get_train_dataloader(self) -> Loader:
+        # `train` asks for this first, once it has loaded any checkpoint.
+        swarm = self._joiner.join(cast(torch.nn.Module, self.model), self.args.world_size)
+        theirs = super().get_train_dataloader()
+        return Loader(
+            swarm, theirs, self._train_batch_size, self.args.gradient_accumulation_steps, self._checked_rows()
+        )
+
+    def _checked_rows(self) -> Any:
+        """The loader's own data set lacks the columns that the model does not take."""
+        return self.train_dataset if self._rows is None else self._rows
+
+    def create_optimizer(self, *_: Any, **__: Any) -> torch.optim.Optimizer:
+        self.optimizer = self.swarm
+        return self.swarm
+
+    def create_scheduler(self, *_: Any, **__: Any) -> Any:
+        self.lr_scheduler = cast(Any, RunsSchedule(self.swarm))
+        return self.lr_scheduler
+
+    def _get_learning_rate(self) -> float:
+        return self.swarm.last_rate
+
+    def training_step(self, *arguments: Any, **keywords: Any) -> torch.Tensor:
+        loss = super().training_step(*arguments, **keywords)
+        self.swarm.note_backward(loss)
+        return loss
+
+
+class _Stopper(transformers.TrainerCallback):
+    def __init__(self, joiner: Joiner, epoch: int) -> None:
+        self._joiner, self._epoch = joiner, epoch
+
+    def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        control.should_training_stop |= self._joiner.optimizer.epoch >= self._epoch
