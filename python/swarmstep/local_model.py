@@ -6,11 +6,12 @@ from itertools import chain
 import torch
 from torch import nn
 
-from . import _core, devices, matching, memory
+from . import _core, base, devices, matching, memory
 from .buffers import AveragedBuffers, Changes
 from .edits import Edits
 from .errors import ModelMismatchError
 from .inventory import Inventory, Slot, real_view
+from .member import read
 from .records import Run
 from .unshared import UnsharedBuffers, unsaved_places
 
@@ -40,7 +41,8 @@ class LocalModel:
         self._unshared = self._unsaved = UnsharedBuffers({})
         self._places = self._current_places()
         self._is_loaded = False
-        self.edits = Edits([ours for _, ours in self._trained], [ours for _, ours in self._frozen])
+        self._base = found.base
+        self.edits = Edits([ours for _, ours in self._trained], [ours for _, ours in self._frozen] + found.base)
         idle = [tensor.name for tensor, slots in averaged + fixed if slots[0].kind == "parameter"]
         if idle := [name for name in idle if found.slots[name][0].tensor.requires_grad]:
             advice = "it will never change, so save the work with requires_grad_(False)"
@@ -58,6 +60,9 @@ class LocalModel:
 
     def load(self, parameters: _core.Plane, fixed: _core.Plane) -> None:
         """Writes a state into the module, over any edits."""
+        if self.edits.has_stale_frozen:
+            for place in (it for it in self._run.fixed if it.name == base.NAME):
+                base.check(self._base, read(fixed, place.size, place.offset))
         if not self._is_loaded:
             self._load_parameters(parameters, fixed)
             for tensor, slot in self._loaded_once:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import torch
 
+from . import base
 from .errors import ModelMismatchError
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
@@ -31,6 +32,8 @@ class Match:
     """The model's buffers and hidden frozen parameters that the run lacks, and that may so differ between peers."""
     unused: list[str]
     """The trained tensors of a published file that the model does not have."""
+    base: list[torch.Tensor]
+    """The frozen parameters of which the run has only a hash."""
 
 
 def match(inventory: Inventory, run: Run) -> Match:
@@ -64,10 +67,13 @@ def match(inventory: Inventory, run: Run) -> Match:
 
     # Published files leave out all but one name of a tied tensor.
     left = {name: slot for name, slot in ours.items() if name not in taken and id(slot.tensor) not in first_names}
+    own_base = base.among(left) if base.NAME in listed else []
+    in_base = set(map(id, own_base))
+    left = {name: slot for name, slot in left.items() if id(slot.tensor) not in in_base}
     differences += [f"{name} is not in the run" for name, slot in left.items() if _must_be_in(slot, run)]
     _refuse(differences, run)
     unused = [tensor.name for tensor in run.tensors if tensor.name not in slots]
-    return Match(slots, [name for name, slot in left.items() if not _follows_from_settings(slot)], unused)
+    return Match(slots, [name for name, slot in left.items() if not _follows_from_settings(slot)], unused, own_base)
 
 
 def match_again(pairs: list[tuple[Tensor, torch.Tensor]], run: Run) -> None:

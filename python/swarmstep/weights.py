@@ -6,6 +6,7 @@ import os
 import torch
 from torch import nn
 
+from . import base as bases
 from .errors import ModelMismatchError
 from .inventory import UNSAVED_PREFIX, Inventory, Slot, is_attention_mask, real_view
 from .memory import shared_memory
@@ -14,20 +15,29 @@ from .memory import shared_memory
 WRITER_KEY = "swarmstep.written_by"
 
 
-def save_weights(model: nn.Module, path: str | os.PathLike[str]) -> None:
+def save_weights(model: nn.Module, path: str | os.PathLike[str], *, base: str | None = None) -> None:
     """Writes a model's first weights for `swarmstep init`.
 
     The file is safetensors, and has every parameter and buffer. Its metadata says which are tied, which are averaged
     (buffers that a forward pass may change) and which are fixed. It replaces a file that this function wrote, and
     raises `FileExistsError` for any other.
+
+    With `base`, which says where volunteers get the frozen parameters, the file has only a hash of those.
     """
     from safetensors.torch import save_file
 
     if os.path.lexists(path) and not _is_first_weights(path):
         raise FileExistsError(f"{os.fspath(path)} is there already, and save_weights did not write it: remove it first")
-    slots, tied = _distinct(Inventory(model))
+    slots, tied = _distinct(inventory := Inventory(model))
     if shared := next(shared_memory({name: slot.tensor for name, slot in slots.items()}), None):
         raise ModelMismatchError(f"a run cannot train this model, as {shared}")
+    if base is not None:
+        if not (frozen := bases.among(inventory.slots)):
+            raise ValueError("the model has no base: freeze its parameters with requires_grad_(False)")
+        left_out = set(map(id, frozen))
+        slots = {name: slot for name, slot in slots.items() if id(slot.tensor) not in left_out}
+        tied = {name: first for name, first in tied.items() if first in slots}
+        slots[bases.NAME] = Slot({"": bases.describe(frozen, base)}, "", "extra", model)
     averaged = [name for name, slot in slots.items() if slot.kind == "buffer" and not _is_table(slot.tensor)]
     trained = [name for name, slot in slots.items() if slot.kind == "parameter" and slot.tensor.requires_grad]
     changing = {*averaged, *trained}

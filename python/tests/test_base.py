@@ -1,0 +1,79 @@
+"""A frozen base stays out of the run, which has its hash, so that states and exports hold the adapter alone."""
+
+import copy
+
+import pytest
+import swarmstep
+import torch
+from runs import SGD, command
+from safetensors.torch import load_file
+from torch import nn
+
+TOKENS = torch.arange(16)
+
+
+class Adapted(nn.Module):
+    def __init__(self):
+        super().__init__()
+        published = (torch.arange(64_000).view(1000, 64) % 251 / 256).bfloat16()
+        self.embedding = nn.Embedding.from_pretrained(published)
+        self.head = nn.Linear(64, 1000, bias=False)
+        self.head.weight = self.embedding.weight
+        self.adapter = nn.Parameter(torch.rand(64))
+
+    def forward(self, tokens):
+        return self.head((self.embedding(tokens) * self.adapter).bfloat16()).float().mean()
+
+
+def begin(office, weights="first.safetensors"):
+    swarmstep.save_weights(original := Adapted(), office.folder / "first.safetensors", base="someone/some-model")
+    recipe = office.folder / "run.toml"
+    recipe.write_text(f'name = "test"\nweights = "{weights}"\ntarget_samples = 16\nstaleness = 0\ncodec = "f32"\n{SGD}')
+    command("init", recipe, "--dir", office.dir)
+    return original
+
+
+def test_the_run_and_its_export_have_only_the_adapter(office):
+    original = begin(office)
+    with office.first(nn.ModuleDict({"wrapped": (model := Adapted())})) as optimizer:
+        assert sum(tensor.size for tensor in optimizer.run.fixed) < 200
+        model(TOKENS).backward()
+        optimizer.step(samples=16)
+    original(TOKENS).backward()
+    torch.optim.SGD([original.adapter], lr=1.0).step()
+    command("export", exported := office.folder / "adapter.safetensors", "--dir", office.first_folder, "--offline")
+    torch.testing.assert_close(load_file(exported), {"adapter": original.adapter})
+    torch.testing.assert_close(model.state_dict(), original.state_dict())
+
+
+def test_what_a_run_stores_of_its_base_never_changes(office):
+    begin(office)
+    assert bytes(load_file(office.folder / "first.safetensors")["__unsaved__.__base__"].tolist()) == (
+        b'{"source": "someone/some-model", "contents": "64000 values of bfloat16", "sha256": "SHA"}'
+    )
+
+
+def test_another_base_is_refused(office):
+    begin(office)
+    (other := Adapted()).embedding.weight[999, 63] += 1
+    for model, difference in [(other, "other values"), (Adapted().float(), "float32, and the run's has .* bfloat16")]:
+        with pytest.raises(swarmstep.ModelMismatchError, match=f"{difference}: load it from 'someone/some-model'"):
+            office.first(model)
+
+
+@pytest.mark.filterwarnings("ignore:the loop changed")
+def test_no_batch_counts_while_the_loop_has_changed_the_base(office):
+    begin(office)
+    optimizer = office.first(model := Adapted())
+    before = copy.deepcopy(model.state_dict())
+    model.embedding.weight.data.neg_()
+    for _ in range(2):
+        model(TOKENS).backward()
+        with pytest.raises(swarmstep.ModelMismatchError, match="other values"):
+            optimizer.step(samples=16)
+    model.load_state_dict(before)
+    optimizer.skip()
+    assert optimizer.epoch == 0
+    model(TOKENS).backward()
+    optimizer.step(samples=16)
+    assert optimizer.epoch == 1
