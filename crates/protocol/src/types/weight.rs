@@ -36,7 +36,7 @@ impl Weight {
     }
 
     /// As a number.
-    pub fn get(self) -> f64 {
+    pub const fn get(self) -> f64 {
         self.0
     }
 
