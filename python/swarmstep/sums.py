@@ -115,7 +115,7 @@ class Sums:
             # A card may have room for only one.
             wanted = self._node.wanted_sums()
             self._sums = {number: it for number, it in self._sums.items() if number in wanted}
-            if self._node.cut_sum() != key:
+            if self._node.cut_sum() not in (None, key):
                 self._deliver()
             total = self._sums.setdefault(key, _Sum())
             total.is_compared = self._is_compared

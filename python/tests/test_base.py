@@ -49,7 +49,7 @@ def test_the_run_and_its_export_have_only_the_adapter(office):
 def test_what_a_run_stores_of_its_base_never_changes(office):
     begin(office)
     assert bytes(load_file(office.folder / "first.safetensors")["__unsaved__.__base__"].tolist()) == (
-        b'{"source": "someone/some-model", "contents": "64000 values of bfloat16", "sha256": "SHA"}'
+        b'{"source": "someone/some-model", "contents": "64000 values of bfloat16", "sha256": "460d4385b2be81bd8193ae0cfe4949dd965197fca24ea296a531b524d991cb2f"}'
     )
 
 

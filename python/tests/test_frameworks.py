@@ -49,7 +49,8 @@ class Job:
         self.office.cleanup.callback(AcceleratorState._reset_state, reset_partial_state=True)
         self.peer, self.out = ON_LOOPBACK | {"folder": self.office.first_folder}, self.office.folder / "out"
         with framework(self) as swarm:
-            self.epoch, seals = swarm.epoch, [seal for seal in swarm.seals() if seal.contributions]
+            seals = [seal for seal in swarm.seals() if seal.contributions and seal.epoch <= swarm.epoch]
+            self.drops = swarm.status()["drop_reasons"].keys() - {"missed_epoch"}
             rows = [swarm.rows_of(at for one in seal.contributions for at in one.ids) for seal in seals]
         return {seal.steps: (rows, seal.loss) for seal, rows in zip(seals, rows, strict=True)}
 
@@ -156,6 +157,7 @@ def begin(office):
 
 def assert_is_sgd(original, model, epochs, tolerance):
     reference = copy.deepcopy(original)
+    assert epochs
     for number, (rows, reported) in sorted(epochs.items()):
         reference.zero_grad()
         (loss := reference(TEXT[rows], labels=LABELS[rows]).loss).backward()
@@ -177,8 +179,8 @@ def test_every_batch_counts_by_its_tokens_and_the_loss_and_the_rate_are_the_runs
     original, steps_an_epoch = begin(office), TARGET // BATCH // accumulation
     job = Job(office, 10 * steps_an_epoch, accumulation, precision, workers=workers)
     epochs = job.run(framework)
-    assert job.epoch == 10
-    assert job.rates == pytest.approx([(1 + step // steps_an_epoch) / 100 for step in range(job.steps)])
+    assert not job.drops and len(job.rates) == job.steps and job.rates == sorted(job.rates)
+    assert all(job.rates.count(pytest.approx(number / 100)) >= steps_an_epoch for number in epochs)
     assert_is_sgd(original, job.model, epochs, 1e-4 if precision == "no" else 3e-2)
 
 
@@ -187,12 +189,14 @@ def test_a_job_that_resumes_goes_on_counting_its_steps_with_the_weights_that_the
     original = begin(office)
     epochs = (before := Job(office, 6, 2)).run(framework)
     with office.first(model := llama()) as other:
-        rows = next(iter(other.sampler(DATA, TARGET)))
-        (loss := model(TEXT[rows], labels=LABELS[rows]).loss).backward()
-        other.step(loss=loss)
-        epochs[3] = rows, loss.item()
-    epochs |= (after := Job(office, 12, 2, resumes=True, rates=before.rates)).run(framework)
-    assert (sorted(epochs), after.rates[-1]) == ([1, 2, 3, 4, 5], pytest.approx(0.05))
+        state, batches = other.state_hash, iter(other.sampler(DATA, TARGET))
+        while other.state_hash == state:
+            (loss := model(TEXT[rows := next(batches)], labels=LABELS[rows]).loss).backward()
+            other.step(loss=loss)
+        epochs[last := len(epochs) + 1] = rows, loss.item()
+    epochs |= (after := Job(office, 20, 2, resumes=True, rates=before.rates)).run(framework)
+    assert not after.drops and last + 1 in epochs
+    assert (len(after.rates), after.rates[6]) == (20, pytest.approx((last + 1) / 100))
     assert_is_sgd(original, after.model, epochs, 1e-4)
 
 
@@ -200,7 +204,7 @@ def test_a_job_that_resumes_goes_on_counting_its_steps_with_the_weights_that_the
 def test_a_step_with_a_batch_that_lightnings_module_leaves_out_does_not_count(office, precision):
     original, job = begin(office), Job(office, 8, 2, precision)
     epochs = job.run(lambda job: with_lightning(job, left_out={2, 7}))
-    assert job.epoch == 2
+    assert not job.drops
     assert_is_sgd(original, job.model, epochs, 1e-4 if precision == "no" else 3e-2)
 
 

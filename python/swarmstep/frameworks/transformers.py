@@ -24,6 +24,8 @@ class Trainer(transformers.Trainer):
     ) -> None:
         super().__init__(*arguments, **keywords)
         self._joiner, self._rows = Joiner(invitation, peer), rows
+        # The swarm gives a resumed job new rows anyway.
+        self.args.ignore_data_skip = True
         if until_epoch is not None:
             self.add_callback(_Stopper(self._joiner, until_epoch))
 

@@ -435,13 +435,9 @@ impl Training {
         }
     }
 
-    pub fn on_revised(&mut self, job: JobId, mut revised: Contribution) {
+    pub fn on_revised(&mut self, job: JobId, revised: Contribution) {
         let Some((_, cut)) = self.gathering.as_mut().filter(|(ours, _)| *ours == job) else { return };
         self.unsealed.forget_left_out(cut, &revised);
-        // Nothing could make up for a last contribution that fell short, so it is computed again.
-        if self.offers.len() + 1 == MAX_CONTRIBUTIONS && revised.samples() < cut.samples() {
-            revised.spans.clear();
-        }
         *cut = revised;
     }
 
