@@ -60,6 +60,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [unused-rows](unused-rows.md) | keeping a codec's noise out of rows that no sample uses |
 | [distinct-rows](distinct-rows.md) | a real data set shared out among peers that draw ahead |
 | [the-users-loop](the-users-loop.md) | tokens, clipping, kept gradients, ranks and closed terminals |
+| [graphics-cards](graphics-cards.md) | a sum that stays on the device, and a step that does not wait for it |
 | [checking-rows](checking-rows.md) | every drawn row checked against a fingerprint that shows none, or against other trainers' rows |
 | [same-batches](same-batches.md) | peers that share a seed, and what one unsound batch should cost |
 | [staleness](staleness.md) | why the default was first 0, and is 1 since an optimizer rule made stale gradients pay, by a narrow margin at large batches |

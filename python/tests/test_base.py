@@ -49,7 +49,8 @@ def test_the_run_and_its_export_have_only_the_adapter(office):
 def test_what_a_run_stores_of_its_base_never_changes(office):
     begin(office)
     assert bytes(load_file(office.folder / "first.safetensors")["__unsaved__.__base__"].tolist()) == (
-        b'{"source": "someone/some-model", "contents": "64000 values of bfloat16", "sha256": "460d4385b2be81bd8193ae0cfe4949dd965197fca24ea296a531b524d991cb2f"}'
+        b'{"source": "someone/some-model", "contents": "64000 values of bfloat16", '
+        b'"sha256": "460d4385b2be81bd8193ae0cfe4949dd965197fca24ea296a531b524d991cb2f"}'
     )
 
 
@@ -77,3 +78,17 @@ def test_no_batch_counts_while_the_loop_has_changed_the_base(office):
     model(TOKENS).backward()
     optimizer.step(samples=16)
     assert optimizer.epoch == 1
+
+
+@pytest.mark.parametrize("source", ["--newest", "--offline"])
+def test_an_export_can_leave_out_a_base_that_is_in_the_run(office, source):
+    office.init(Adapted(), checkpoint_every=1)
+    optimizer = office.first(model := Adapted())
+    model(TOKENS).backward()
+    optimizer.step(samples=16)
+    where = ["--invitation", office.invite("ann", optimizer.address)]
+    if source == "--offline":
+        optimizer.close()
+        where = ["--dir", office.first_folder]
+    command("export", exported := office.folder / "adapter.safetensors", "--adapter", source, *where)
+    torch.testing.assert_close(load_file(exported), {"adapter": model.adapter}, atol=0, rtol=0)

@@ -57,6 +57,9 @@ pub struct Command {
     // calls. Turn it on for load_model. See journal/real-tensors.md.
     #[arg(long, conflicts_with = "optimizer")]
     tied_once: bool,
+    /// Write only what the run changes, and leave out its frozen base
+    #[arg(long, conflicts_with_all = ["optimizer", "tied_once"])]
+    adapter: bool,
     /// Replace FILE even if it is not an earlier export of this run
     #[arg(long)]
     force: bool,
@@ -112,6 +115,7 @@ impl Command {
         let slots = match (self.optimizer, self.tied_once) {
             (true, _) => Slots::With,
             (false, true) => Slots::WithoutAliases,
+            (false, false) if self.adapter => Slots::WithoutFixed,
             (false, false) => Slots::Without,
         };
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));

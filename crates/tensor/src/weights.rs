@@ -243,6 +243,8 @@ pub enum Slots {
     Without,
     /// The same with one name for each tied tensor, as `safetensors.torch.load_model` wants them.
     WithoutAliases,
+    /// Only the names whose values a run changes, such as an adapter's.
+    WithoutFixed,
     /// A whole state whose slots are zeros: a `state_dict`, and the buffers that are in none.
     Zeros,
     /// A whole state.
@@ -253,7 +255,8 @@ impl Slots {
     /// The indices of the chunks of a state that [`write()`] reads.
     pub fn chunks(self, model: &Model) -> impl Iterator<Item = u32> + use<> {
         let slots = model.gradient_chunks()..model.plane_start(FIXED_PLANE) as u32;
-        (0..model.state_chunks()).filter(move |index| self == Self::With || !slots.contains(index))
+        let end = if self == Self::WithoutFixed { slots.start } else { model.state_chunks() };
+        (0..end).filter(move |index| self == Self::With || !slots.contains(index))
     }
 }
 
@@ -270,10 +273,13 @@ pub fn write(
     if !slots.chunks(model).all(fits) {
         return Err(checkpoint::Error::AnotherModel);
     }
+    let mut places = model.places();
+    let fixed: BTreeSet<String> = places.iter().filter(|it| it.kind == Kind::Fixed).map(|it| it.name.clone()).collect();
     let is_written = |name: &str| match slots {
+        Slots::WithoutFixed if fixed.contains(name) => false,
         Slots::With => !name.starts_with(FLAG_PREFIX),
         Slots::Zeros => ![FLAG_PREFIX, SLOT_PREFIX].iter().any(|prefix| name.starts_with(prefix)),
-        Slots::Without | Slots::WithoutAliases => {
+        Slots::Without | Slots::WithoutAliases | Slots::WithoutFixed => {
             ![FLAG_PREFIX, SLOT_PREFIX, UNSAVED_PREFIX].iter().any(|prefix| name.starts_with(prefix))
         }
     };
@@ -292,7 +298,6 @@ pub fn write(
     // `transformers` refuses a file that does not say this.
     metadata.insert("format".into(), "pt".into());
 
-    let mut places = model.places();
     places.retain(|place| is_written(&place.name) && (slots != Slots::WithoutAliases || place.tied_to.is_none()));
     // With the widest types first, every value is aligned.
     places.sort_by_key(|place| std::cmp::Reverse(place.dtype.bytes()));
