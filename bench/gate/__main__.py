@@ -1,0 +1,75 @@
+"""Carries out a plan, and adds a line to the results for each trial that they lack. See README.md."""
+
+import argparse
+import csv
+import time
+from collections.abc import Iterator
+from dataclasses import astuple, fields
+from pathlib import Path
+
+import torch
+from torch import Tensor
+
+from . import text
+from .check import check_kernel
+from .plan import Search, searches
+from .training import train
+from .trial import Trial
+
+SETTINGS = [field.name for field in fields(Trial)]
+
+
+def read(results: Path) -> dict[Trial, float]:
+    with results.open() as file:
+        return {
+            Trial().changed(" ".join(f"{name}={line[name]}" for name in SETTINGS)): float(line["held_out"])
+            for line in csv.DictReader(file)
+        }
+
+
+def missing(search: Search, losses: dict[Trial, float]) -> Iterator[Trial]:
+    """The trials of a search that are not in `losses`. The caller adds each before it asks for the next."""
+    try:
+        trial = next(search)
+        while True:
+            if trial not in losses:
+                yield trial
+            trial = search.send(losses[trial])
+    except StopIteration:
+        return
+
+
+def carry_out(plan: str, tokens: Tensor, results: Path, at_once: int) -> None:
+    if not results.exists():
+        results.write_text(",".join([*SETTINGS, "held_out", "curve"]) + "\n")
+    losses, began = read(results), time.monotonic()
+    lines = [missing(search, losses) for search in searches(plan)]
+    while True:
+        trials: list[Trial] = []
+        for line in lines:
+            if len(trials) < at_once and (trial := next(line, None)) and trial not in trials:
+                trials.append(trial)
+        if not trials:
+            return
+        for trial, (held_out, curve) in zip(trials, train(trials, tokens), strict=True):
+            losses[trial] = round(held_out, 4)
+            with results.open("a") as file:
+                print(*astuple(trial), losses[trial], " ".join(f"{it:.3f}" for it in curve), sep=",", file=file)
+            print(f"{time.monotonic() - began:4.0f} s  {held_out:.4f}  {trial}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("tokens", type=Path, help="the folder that bench.gate.text wrote")
+    parser.add_argument("plan", type=Path)
+    parser.add_argument("results", type=Path, help="a CSV file")
+    parser.add_argument("--at-once", type=int, default=2)
+    args = parser.parse_args()
+    tokens = text.read(args.tokens).to("cuda" if torch.cuda.is_available() else "cpu")
+    if tokens.is_cuda:
+        check_kernel()
+    carry_out(args.plan.read_text(), tokens, args.results, args.at_once)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,74 @@
+"""Debian's dictionaries, manuals and some C as sub-word tokens: `python -m bench.gate.text FOLDER [ROOT]`."""
+
+import gzip
+import html
+import lzma
+import random
+import re
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import Tensor
+
+VOCABULARY = 2048
+DOCUMENT_LEN = 20_000
+FILES = 16
+SOURCES = {
+    "dict-gcide": "dictd/gcide.dict.dz",
+    "dict-wn": "dictd/wn.dict.dz",
+    "dict-foldoc": "dictd/foldoc.dict.dz",
+    "linux-doc-6.1": "doc/linux-doc-6.1/html/_sources/**/*.txt",
+    "python3.11-doc": "doc/python3.11/html/_sources/**/*.txt",
+    "perl-doc": "perl/**/*.pod",
+    "postgresql-doc-15": "doc/postgresql-doc-15/html/*.html",
+    "linux-source-6.1": "../src/linux-source-6.1/[fkmns]*/**/*.c",
+}
+
+
+def plain(path: Path) -> str:
+    """A file's text, without tags, rules and runs of spaces."""
+    raw = path.read_bytes()
+    text = (gzip.decompress(raw).replace(b"\n", b" ") if path.suffix == ".dz" else raw).decode("ascii", "ignore")
+    if path.suffix == ".html":
+        text = html.unescape(re.sub(r"<[^>]*>", "", text))
+    text = re.sub(r"([-=~*^#_+])\1{4,}", r"\1\1\1\1", text)
+    return re.sub(r" ?\n[ \n]*", "\n", re.sub(r"[ \t]+", " ", text))
+
+
+def documents(root: Path) -> list[str]:
+    """In a random order, so that the first can be held out."""
+    found: list[str] = []
+    for package, pattern in SOURCES.items():
+        paths = sorted(path for path in (root / "usr/share").glob(pattern) if "translations" not in path.parts)
+        if not paths:
+            raise SystemExit(f"the Debian package {package} is not unpacked under {root}")
+        text = "\n".join(map(plain, paths))
+        found += (text[at : at + DOCUMENT_LEN] for at in range(0, len(text), DOCUMENT_LEN))
+    random.Random(0).shuffle(found)
+    return found
+
+
+def write(folder: Path, root: Path = Path("/")) -> None:
+    from tokenizers import Tokenizer, models, pre_tokenizers, trainers
+
+    texts = documents(root)
+    tokenizer = Tokenizer(models.BPE())
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    tokenizer.train_from_iterator(texts[::6], trainers.BpeTrainer(vocab_size=VOCABULARY, show_progress=False))
+    folder.mkdir(parents=True, exist_ok=True)
+    for index in range(FILES):
+        tokens = np.concatenate([encoded.ids for encoded in tokenizer.encode_batch(texts[index::FILES])])
+        (folder / f"{index:02}.xz").write_bytes(lzma.compress(tokens.astype(">u2").tobytes()))
+
+
+def read(folder: Path) -> Tensor:
+    with ThreadPoolExecutor() as pool:
+        parts = pool.map(lambda index: lzma.decompress((folder / f"{index:02}.xz").read_bytes()), range(FILES))
+    return torch.from_numpy(np.frombuffer(b"".join(parts), ">u2").astype(np.int16))
+
+
+if __name__ == "__main__":
+    write(*map(Path, sys.argv[1:]))

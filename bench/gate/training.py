@@ -1,0 +1,116 @@
+"""Trains trials side by side. On a card each has a stream of its own, and an epoch is one CUDA graph."""
+
+from collections.abc import Callable, Iterator
+from contextlib import nullcontext
+from itertools import zip_longest
+from typing import NamedTuple
+
+import torch
+from torch import Tensor
+
+from . import model
+from .model import CONTEXT
+from .optimizers import Optimizer
+from .swarm import Swarm
+from .trial import Trial
+from .whitening import RENEW_EVERY
+
+HELD_OUT_SHARE = 0.02
+HELD_OUT_BATCH = 1024
+
+
+class Outcome(NamedTuple):
+    held_out: float
+    """Nats a token, of the last weights."""
+    curve: list[float]
+    """The training loss in each tenth of the run."""
+
+
+class Training:
+    """A seed fixes the first weights, the rows and the contributors' classes, whatever the recipe."""
+
+    def __init__(self, trial: Trial, tokens: Tensor) -> None:
+        self.trial, device = trial, tokens.device
+        self.held_out, self.text = tokens.tensor_split([int(len(tokens) * HELD_OUT_SHARE)])
+        generator = torch.Generator().manual_seed(trial.seed)
+        first = model.first_weights(trial.width, trial.layers, generator)
+        self.weights = {name: stack.to(device) for name, stack in first.items()}
+        self.stale = {name: stack.bfloat16() for name, stack in self.weights.items()}
+        """The weights before the newest, on which every gradient is computed."""
+        self.swarm = Swarm(trial, self.weights, generator)
+        self.optimizers = {
+            name: Optimizer(trial, name, stack, self.swarm.whitenings.get(name)) for name, stack in self.weights.items()
+        }
+        self.starts = self.draw_starts(generator).to(device)
+        self.kept = {
+            name: self.draw_kept(len(it.weights), generator).to(device) for name, it in self.optimizers.items()
+        }
+        done = torch.arange(trial.epochs, device=device) / trial.epochs
+        self.schedule = ((done + 1 / trial.epochs) / trial.warmup).minimum((1 - done) / (1 - trial.warmup)).clamp(max=1)
+        self.losses = torch.zeros(trial.epochs, device=device)
+        self.epoch = torch.zeros(1, dtype=torch.int64, device=device)
+
+    def draw_starts(self, generator: torch.Generator) -> Tensor:
+        """Where each epoch's rows begin. Each pass over the text has its own order and its own cuts."""
+        wanted, rows = self.trial.epochs * self.trial.contributors * self.trial.rows_each, len(self.text) // CONTEXT - 1
+        shifts = torch.randint(CONTEXT, (wanted // rows + 1,), generator=generator)
+        passes = [torch.randperm(rows, generator=generator) * CONTEXT + shift for shift in shifts]
+        return torch.cat(passes)[:wanted].view(self.trial.epochs, -1)
+
+    def draw_kept(self, shards: int, generator: torch.Generator) -> Tensor:
+        is_kept = torch.rand(self.trial.epochs, shards, generator=generator) >= self.trial.resets
+        for blackout in range(self.trial.blackouts):
+            is_kept[self.trial.epochs * (blackout + 1) // (self.trial.blackouts + 1)] = False
+        return is_kept.float()
+
+    def step(self) -> None:
+        def now(table: Tensor) -> Tensor:
+            return table.index_select(0, self.epoch)[0]
+
+        counted = self.swarm.counted
+        losses, factors = model.backward(self.stale, rows_at(self.text, now(self.starts)), counted)
+        self.losses.index_copy_(0, self.epoch, ((losses * counted).sum() / counted.sum())[None])
+        for index, (name, stack) in enumerate(self.weights.items()):
+            # The lower bits are for the layer and the rotation.
+            seed = self.epoch * (1 << 32) + (self.trial.seed << 52 | index << 24)
+            gradient = self.swarm.mean([it for it in factors if it.name == name], stack, seed)
+            self.stale[name].copy_(stack)
+            self.optimizers[name].step(gradient, now(self.schedule), now(self.kept[name]), seed)
+        self.epoch += 1
+
+    def epochs(self) -> Iterator[None]:
+        """Starts one epoch at each turn."""
+        stream = torch.cuda.Stream() if self.text.is_cuda else None  # type: ignore[no-untyped-call]
+        step: Callable[[], None] = self.step
+        for epoch in range(self.trial.epochs):
+            with torch.cuda.stream(stream) if stream else nullcontext():
+                if stream and epoch == 1:
+                    self.graph = torch.cuda.CUDAGraph()
+                    with torch.cuda.graph(self.graph, stream=stream):
+                        self.step()
+                    step = self.graph.replay
+                step()
+                if (epoch + 1) % RENEW_EVERY == 0:
+                    for whitening in self.swarm.whitenings.values():
+                        whitening.renew()
+            yield
+
+    def outcome(self) -> Outcome:
+        weights = {name: stack.bfloat16() for name, stack in self.weights.items()}
+        rows = rows_at(self.held_out, torch.arange(0, len(self.held_out) - CONTEXT, CONTEXT, device=self.text.device))
+        losses = torch.cat([model.forward(weights, batch)[0].detach() for batch in rows.split(HELD_OUT_BATCH)])
+        return Outcome(float(losses.mean()), [float(tenth.mean()) for tenth in self.losses.chunk(10)])
+
+
+def rows_at(tokens: Tensor, starts: Tensor) -> Tensor:
+    return tokens[starts[:, None] + torch.arange(CONTEXT + 1, device=tokens.device)].long()
+
+
+def train(trials: list[Trial], tokens: Tensor) -> list[Outcome]:
+    wait = torch.cuda.synchronize if tokens.is_cuda else torch.cpu.synchronize
+    trainings = [Training(trial, tokens) for trial in trials]
+    wait()
+    for _ in zip_longest(*(training.epochs() for training in trainings)):
+        pass
+    wait()
+    return [training.outcome() for training in trainings]

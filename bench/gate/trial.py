@@ -1,0 +1,76 @@
+"""A trial's settings. Those of the gate are in plans/."""
+
+from dataclasses import dataclass, fields, replace
+
+
+@dataclass(frozen=True)
+class Trial:
+    name: str = ""
+    seed: int = 0
+    width: int = 256
+    """A multiple of 256, so that no block crosses a row."""
+    layers: int = 2
+    epochs: int = 3000
+    contributors: int = 720
+    rows_each: int = 2
+
+    fibre: str = "2"
+    """The code of each class's contributions: bits a value, or `1/n`."""
+    cable: str = "2"
+    slow: str = "2"
+    """DSL, and the slow machines."""
+    sums: str = "4"
+    down: str = "4"
+    """The code of the mean gradient, or of the owners' step."""
+    rotations: int = 0
+    """How many each group's members share. With 0 the whole swarm shares one, and so do the groups' sums."""
+    finer: str = ""
+    """Kinds of matrix, joined by `+`, that fibre and cable send in `finer_code`."""
+    finer_code: str = "1"
+    column_scales: int = 0
+    """With 1, each contributor divides each column by the root of its norm, and sends that along."""
+    directions: int = 0
+    """How many strong directions of each side of a matrix are shrunk before coding."""
+    whitening: float = 0.4
+    """The power of its strength by which a direction is shrunk."""
+    step_shaping: float = 0.0
+    """The power of its strength by which a direction of the step is enlarged before coding."""
+
+    optimizer: str = "adamw"
+    """`adamw` at the replicas, or `muon` at the owners."""
+    rate: float = 0.004
+    embedding_rate: float = 0.02
+    head_rate: float = 0.004
+    warmup: float = 0.1
+    """A share of the run. From its end the rates fall to zero in a straight line."""
+    decay: float = 0.001
+    """What share of a matrix decays in a step at the peak: the rate times the weight decay. Tables do not decay."""
+    beta1: float = 0.9
+    beta2: float = 0.9
+    cautious: int = 1
+    momentum: float = 0.9
+    """Muon's."""
+    nesterov: float = 0.9
+    """The momentum's share, beside the newest gradient's, in what Muon orthogonalises."""
+    lookahead: float = 1.0
+    table_lookahead: float = 1.0
+    feedback: float = 0.99
+    """How much of its unsent step an owner keeps."""
+    resets: float = 0.0
+    """The chance that a matrix's owner loses its state in an epoch."""
+    blackouts: int = 0
+    """How often all owners do."""
+
+    def changed(self, settings: str) -> "Trial":
+        """With `settings` such as `seed=1 rate*1.5`."""
+        trial = self
+        for setting in settings.split():
+            name, value = setting.replace("*", "=").split("=")
+            old = getattr(trial, name)
+            if "*" in setting:
+                value = f"{old * float(value):.3g}"
+            trial = replace(trial, **{name: type(old)(value)})
+        return trial
+
+    def __str__(self) -> str:
+        return " ".join(f"{it.name}={value}" for it in fields(self) if (value := getattr(self, it.name)) != it.default)
