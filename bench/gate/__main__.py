@@ -66,8 +66,8 @@ def main() -> None:
     parser.add_argument("--at-once", type=int, default=2)
     args = parser.parse_args()
     tokens = text.read(args.tokens).to("cuda" if torch.cuda.is_available() else "cpu")
-    if tokens.is_cuda:
-        check_kernel()
+    print(f"the kernel and the reference differ by {check_kernel(tokens.device):.1e} of the noise", flush=True)
+    torch.set_flush_denormal(True)
     carry_out(args.plan.read_text(), tokens, args.results, args.at_once)
 
 

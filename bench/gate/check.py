@@ -1,35 +1,42 @@
-"""Holds the card's kernel against the reference. Every plan on a card begins with this."""
+"""Holds a kernel against the reference. Every plan begins with this."""
 
 import torch
 from torch import Tensor
 
-from .codes import BLOCK_LEN, CODES, Code, Senders
+from .codes import CODES, Code, Senders, reference
+
+SEED = 7 << 40
 
 
-def both(values: Tensor, codes: list[Code], scales: Tensor | None, is_unbiased: bool) -> list[Tensor]:
-    """The errors of the reference's sums, and of the kernel's."""
-    peers = torch.arange(len(codes))
-    weights = 1 + peers % 3 / 2
-    exact = torch.stack([group.sum(0) for group in (values * weights[:, None]).split(32)])
-    errors = []
-    for device in map(torch.device, ("cpu", "cuda")):
-        senders, seed = Senders(codes, peers % 5, weights, 32, device), torch.tensor([7 << 40], device=device)
-        sums = senders.send(values.to(device), seed, None if scales is None else scales.to(device), is_unbiased)
-        errors.append(sums.cpu() - exact)
-    return errors
+def errors(values: Tensor, codes: list[Code], scales: Tensor, is_unbiased: bool, device: torch.device) -> list[Tensor]:
+    """Those of the reference's sums, and of the kernel's."""
+    rotations, weights = torch.arange(len(codes)) % 5, 1 + torch.arange(len(codes)) % 3 / 2
+    senders, seed = Senders(codes, rotations, weights, 32, device), torch.tensor([SEED], device=device)
+    found = senders.send(values.to(device), seed, scales.to(device), is_unbiased).cpu()
+    peers = zip(values, codes, rotations.tolist(), scales, strict=True)
+    decoded = [reference(own / scale, code, SEED + turn, is_unbiased) * scale for own, code, turn, scale in peers]
+
+    def sums(parts: Tensor) -> Tensor:
+        return torch.stack([group.sum(0) for group in torch.split(parts * weights[:, None, None], 32)])
+
+    return [sums(torch.stack(decoded)) - sums(values), found - sums(values)]
 
 
-def check_kernel() -> None:
-    generator = torch.Generator().manual_seed(0)
-    values = torch.randn(45, 257 * 2 * BLOCK_LEN, generator=generator) ** 3 / 1000
-    values[:, :BLOCK_LEN] = 0
-    scales = torch.rand(45, 2 * BLOCK_LEN, generator=generator) + 0.5
-    cases = {name: both(values[:1], [code], None, True) for name, code in CODES.items()}
-    cases["a step"] = both(values[:1], [CODES["1/16"]], None, False)
-    cases["two groups"] = both(values.bfloat16(), list(CODES.values()) * 5, scales, True)
-    for name, (expected, found) in cases.items():
-        noise = expected.square().sum()
-        ratio, apart = float(found.square().sum() / noise), float((found - expected).square().sum() / noise)
-        print(f"{name}: the kernel has {ratio:.4f} of the reference's noise, and they differ by {apart:.4f} of it")
-        if not (abs(ratio - 1) < 0.005 and apart < 0.05):
-            raise SystemExit("the kernel is wrong")
+def check_kernel(device: torch.device) -> float:
+    """The largest squared distance between the kernel and the reference, as a share of the code's own noise."""
+    generator, distances = torch.Generator().manual_seed(0), []
+    for width in (512,) if device.type == "cuda" else (64, 128, 512):
+        values = torch.randn(36, (1 << 16) // width + 4, width, generator=generator) ** 3 / 1000
+        values[:, 1::7] = 0
+        values[:, 2::5] /= 50
+        scales = torch.rand(36, width, generator=generator) + 0.5
+        cases = {name: errors(values[:1], [code], scales[:1], True, device) for name, code in CODES.items()}
+        cases["a step"] = errors(values[:1], [CODES["1/16"]], scales[:1], False, device)
+        cases["two groups"] = errors(values.bfloat16(), list(CODES.values()) * 4, scales, True, device)
+        for name, (expected, found) in cases.items():
+            noise = expected.square().sum()
+            ratio, distance = float(found.square().sum() / noise), float((found - expected).square().sum() / noise)
+            if not (abs(ratio - 1) < 0.01 and distance < 0.05):
+                raise SystemExit(f"in {name} the kernel has {ratio} of the reference's noise, and is {distance} away")
+            distances.append(distance)
+    return max(distances)

@@ -7,25 +7,15 @@
 #include <cuda_bf16.h>
 #include <cuda_fp16.h>
 
-using u32 = unsigned;
-using u64 = unsigned long long;
+#include "job.h"
 
 constexpr u32 WARP = ~0u, SIGNS = 0x80008000;
-constexpr int BLOCK_LEN = 256, WARPS = 4;
-
-#define EACH(index, count) _Pragma("unroll") for (int index = 0; index < count; index++)
+constexpr int WARPS = 4;
 
 __device__ half2 halves(u32 bits) { return *reinterpret_cast<half2 *>(&bits); }
 __device__ u32 bits_of(half2 pair) { return *reinterpret_cast<u32 *>(&pair); }
 __device__ float2 widened(float2 pair) { return pair; }
 __device__ float2 widened(nv_bfloat162 pair) { return __bfloat1622float2(pair); }
-
-__device__ u64 draw(u64 seed, u64 index) {
-    u64 bits = seed + (index + 1) * 0x9e3779b97f4a7c15ull;
-    bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9ull;
-    bits = (bits ^ bits >> 27) * 0x94d049bb133111ebull;
-    return bits ^ bits >> 31;
-}
 
 // With the block as a 16 x 16 matrix X, this is H (H X')'. `corner` is the lane's pair of H's upper left quarter.
 __device__ __forceinline__ void hadamard(u32 (&pairs)[4], u32 corner) {
@@ -67,14 +57,6 @@ template <u32 SET> __device__ __forceinline__ void keep_largest(const u32 (&pair
     EACH(at, 8) if (keys[at] == best[at & ~OWN]) sizes[at / 2] |= 0x3c00 << 16 * (at & 1);
 }
 
-struct Job {
-    const void *values;
-    const long long *codes, *rotations, *seed;
-    const float *weights, *column_scales;
-    float *sums;
-    long long senders, group_size, blocks, row_blocks, is_unbiased, is_bf16;
-};
-
 template <class Pair> __global__ void __launch_bounds__(32 * WARPS) send(Job job) {
     const u32 lane = threadIdx.x % 32, block = blockIdx.x * WARPS + threadIdx.x / 32;
     if (block >= job.blocks) return;
@@ -89,7 +71,7 @@ template <class Pair> __global__ void __launch_bounds__(32 * WARPS) send(Job job
     Pair ahead[4];
     EACH(k, 4) ahead[k] = values[32 * k];
     // A group has at most 32 senders, and each lane works out the seed of one.
-    const u64 block_seeds = draw(draw(seed + job.rotations[min(first + (int)lane, end - 1)], 0), block);
+    const u64 block_seeds = draw<u64>(draw<u64>(seed + job.rotations[min(first + (int)lane, end - 1)], 0), block);
     for (int sender = first; sender < end; sender++) {
         float2 own[4], gains[4];
         EACH(k, 4) own[k] = widened(ahead[k]);
@@ -111,7 +93,7 @@ template <class Pair> __global__ void __launch_bounds__(32 * WARPS) send(Job job
         u32 pairs[4], flips[3][4], sizes[4];
         EACH(k, 4) pairs[k] = bits_of(__floats2half2_rn(own[k].x * to_unit, own[k].y * to_unit));
 
-        const u64 words = draw(__shfl_sync(WARP, block_seeds, sender - first), lane);
+        const u64 words = draw<u64>(__shfl_sync(WARP, block_seeds, sender - first), lane);
         EACH(round, 3) {
             const u64 word = __shfl_sync(WARP, words, 4 * round + lane % 4) << lane / 4;
             EACH(k, 4) {
@@ -122,14 +104,14 @@ template <class Pair> __global__ void __launch_bounds__(32 * WARPS) send(Job job
         }
         switch ((int)job.codes[sender]) {
         case 1: round_to<1>({1.f}, pairs, sizes); break;
-        case 2: round_to<2>({.4528f, 1.5104f}, pairs, sizes); break;
-        case 3: round_to<4>({.2451f, .756f, 1.3439f, 2.1519f}, pairs, sizes); break;
-        case 4: round_to<8>({.1284f, .388f, .6568f, .9423f, 1.2562f, 1.618f, 2.069f, 2.7326f}, pairs, sizes); break;
-        case -4: keep_largest<0xc0>(pairs, sizes, lane); break;
-        case -8: keep_largest<0xe0>(pairs, sizes, lane); break;
-        case -16: keep_largest<0xf0>(pairs, sizes, lane); break;
-        case -32: keep_largest<0xf8>(pairs, sizes, lane); break;
-        default: keep_largest<0xfc>(pairs, sizes, lane);
+        case 2: round_to<2>(LEVELS_2, pairs, sizes); break;
+        case 3: round_to<4>(LEVELS_3, pairs, sizes); break;
+        case 4: round_to<8>(LEVELS_4, pairs, sizes); break;
+        case -4: keep_largest<set_bits(4)>(pairs, sizes, lane); break;
+        case -8: keep_largest<set_bits(8)>(pairs, sizes, lane); break;
+        case -16: keep_largest<set_bits(16)>(pairs, sizes, lane); break;
+        case -32: keep_largest<set_bits(32)>(pairs, sizes, lane); break;
+        default: keep_largest<set_bits(64)>(pairs, sizes, lane);
         }
         half2 overlaps = __float2half2_rn(0), squares = overlaps;
         EACH(k, 4) {

@@ -1,17 +1,16 @@
-"""The rotating codes of crates/tensor/src/codec: in PyTorch, which a test holds against the Rust, and on a card.
+"""The rotating codes of crates/tensor/src/codec: a reference, which a test holds against the Rust, and two kernels.
 
-They leave out what hardly changes the noise: a scale is not rounded to 16 bits, and there are no gains.
+They leave out what hardly changes the noise: a scale is not rounded to 16 bits, and only whole rows of zeros stay zero.
 """
 
 import ctypes
 import functools
-import subprocess
-import tempfile
-from pathlib import Path
 from typing import NamedTuple
 
 import torch
 from torch import Tensor
+
+from . import kernels
 
 BLOCK_LEN = 256
 LEVELS = {
@@ -66,9 +65,17 @@ def rounded(blocks: Tensor, code: Code) -> Tensor:
     return levels[torch.bucketize(sizes, (levels[1:] + levels[:-1]) / 2)].copysign(blocks)
 
 
-def reference(values: Tensor, code: Code, seed: int, is_unbiased: bool = True) -> Tensor:
-    """Encodes and decodes, with EDEN's scale or else with that of the least squared error."""
-    blocks = values.float().view(-1, BLOCK_LEN)
+def gains(rows: Tensor) -> Tensor:
+    """By what each row is divided before it is coded, if it shares its block with a much larger one."""
+    peaks = rows.view(-1, max(1, BLOCK_LEN // rows.size(1)), min(BLOCK_LEN, rows.size(1))).abs().amax(2)
+    shifts = (peaks.amax(1, keepdim=True).view(torch.int32) - peaks.view(torch.int32)) >> 23
+    factors = torch.where(shifts >= 2, torch.exp2(-shifts.clamp(max=126)), 1.0) * (peaks > 0)
+    return factors.repeat_interleave(rows.numel() // peaks.numel()).view_as(rows)
+
+
+def reference(rows: Tensor, code: Code, seed: int, is_unbiased: bool = True) -> Tensor:
+    """Encodes and decodes a matrix, with EDEN's scale or else with that of the least squared error."""
+    blocks = (rows / gains(rows)).nan_to_num().view(-1, BLOCK_LEN)
     flips = signs(seed, len(blocks))
     for flip in flips:
         blocks = (blocks * flip) @ hadamard()
@@ -78,15 +85,7 @@ def reference(values: Tensor, code: Code, seed: int, is_unbiased: bool = True) -
     sent *= scale.nan_to_num()[:, None]
     for flip in flips.flip(0):
         sent = (sent @ hadamard()) * flip
-    return sent.view_as(values)
-
-
-@functools.cache
-def kernel() -> ctypes.CDLL:
-    with tempfile.TemporaryDirectory() as folder:
-        command = ["nvcc", "-O3", "-std=c++17", "-arch=native", "--shared", "-Xcompiler", "-fPIC", "-o"]
-        subprocess.run([*command, f"{folder}/codes.so", Path(__file__).with_suffix(".cu")], check=True)
-        return ctypes.CDLL(f"{folder}/codes.so")
+    return sent.view_as(rows) * gains(rows)
 
 
 class Senders:
@@ -101,25 +100,19 @@ class Senders:
         self.rotations, self.weights = rotations.to(device), weights.to(device)
 
     def send(self, values: Tensor, seed: Tensor, scales: Tensor | None = None, is_unbiased: bool = True) -> Tensor:
-        """Each group's weighted sum of what is decoded. `values` and the columns' `scales` have a row for each peer."""
-        assert values.is_contiguous() and len(values) == len(self.codes) and values.size(1) % BLOCK_LEN == 0
-        sums = torch.empty(-(-len(values) // self.group_size), values.size(1), device=values.device)
-        if values.is_cuda:
-            self.launch(values, seed, scales, is_unbiased, sums)
-            return sums
-        sums.zero_()
-        for peer, code in enumerate(self.codes):
-            scale = torch.ones(1) if scales is None else scales[peer]
-            own = values[peer].view(-1, len(scale)) / scale
-            decoded = reference(own, code, int(seed + self.rotations[peer]), is_unbiased) * scale
-            sums[peer // self.group_size] += self.weights[peer] * decoded.flatten()
-        return sums
-
-    def launch(self, values: Tensor, seed: Tensor, scales: Tensor | None, is_unbiased: bool, sums: Tensor) -> None:
+        """Each group's weighted sum of what is decoded. Each peer has a matrix in `values`, and its columns' `scales`."""
+        peers, height, width = values.shape
+        row_blocks, block_rows = max(1, width // BLOCK_LEN), max(1, BLOCK_LEN // width)
+        assert values.is_contiguous() and peers == len(self.codes) and height % block_rows == 0
+        assert width % BLOCK_LEN == 0 or (width in (64, 128) and not values.is_cuda), "no kernel has this width"
+        sums = torch.zeros(-(-peers // self.group_size), height, width, device=values.device)
+        scales = None if scales is None else scales.repeat(1, block_rows)
         tensors = values, self.numbers, self.rotations, seed, self.weights, scales, sums
         job = [0 if tensor is None else tensor.data_ptr() for tensor in tensors]
-        job += len(values), self.group_size, values.size(1) // BLOCK_LEN
-        job += 1 if scales is None else scales.size(1) // BLOCK_LEN, is_unbiased, values.dtype == torch.bfloat16
-        stream = ctypes.c_void_p(torch.cuda.current_stream().cuda_stream)
-        if error := kernel().launch((ctypes.c_int64 * len(job))(*job), stream):
+        job += peers, self.group_size, height * width // BLOCK_LEN, row_blocks, block_rows
+        job += is_unbiased, values.dtype == torch.bfloat16
+        stream = ctypes.c_void_p(torch.cuda.current_stream().cuda_stream if values.is_cuda else 0)
+        kernel = kernels.load("codes.cu" if values.is_cuda else "codes.cpp")
+        if error := kernel.launch((ctypes.c_int64 * len(job))(*job), stream):
             raise RuntimeError(f"CUDA error {error}")
+        return sums

@@ -8,10 +8,8 @@ import torch
 import torch.nn.functional as F
 from torch import Tensor
 
-from .text import VOCABULARY
+from .trial import Trial
 
-CONTEXT = 128
-HEAD_WIDTH = 64
 TABLES = ("embedding", "head")
 
 Weights = dict[str, Tensor]
@@ -20,18 +18,19 @@ Weights = dict[str, Tensor]
 Result = TypeVar("Result")
 
 
-class Factors(NamedTuple):
-    """A matrix's gradient is `left.T @ right`. Both have a row for each token. The embedding's `left` is the tokens."""
+class Product(NamedTuple):
+    """What went into a matrix and what came out, with a row for each token."""
 
     name: str
     layer: int
-    left: Tensor
-    right: Tensor
+    inputs: Tensor
+    output: Tensor
 
 
-def first_weights(width: int, layers: int, generator: torch.Generator) -> Weights:
+def first_weights(trial: Trial, generator: torch.Generator) -> Weights:
     """As GPT-2 draws them."""
-    shapes = {name: (1, VOCABULARY, width) for name in TABLES}
+    width, layers = trial.width, trial.layers
+    shapes = {name: (1, trial.vocabulary, width) for name in TABLES}
     shapes |= {"qkv": (layers, 3 * width, width), "out": (layers, width, width)}
     shapes |= {"up": (layers, 4 * width, width), "down": (layers, width, 4 * width)}
     deviations = {name: 0.02 / (2 * layers) ** 0.5 if name in ("out", "down") else 0.02 for name in shapes}
@@ -66,56 +65,54 @@ def add_and_norm(stream: Tensor, change: Tensor) -> tuple[Tensor, Tensor]:
 
 @fused
 def split_heads(qkv: Tensor, turns: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-    query, key, value = qkv.unflatten(2, (3, -1, HEAD_WIDTH)).unbind(2)
+    query, key, value = qkv.unflatten(2, (3, -1, turns.size(-1))).unbind(2)
     cos, sin = turns[0]
 
     def turned(head: Tensor) -> Tensor:
         head = norm(head)
-        return (head * cos + head.flip(-1) * sin).bfloat16()
+        return (head * cos + torch.cat(head.chunk(2, -1)[::-1], -1) * sin).bfloat16()
 
     return turned(query), turned(key), value.contiguous()
 
 
 @functools.cache
-def turns(device: torch.device) -> Tensor:
-    """Cosines and sines. A head's first value is paired with its last, and so on inwards."""
-    angles = torch.arange(CONTEXT)[:, None, None] * (1 / 400) ** torch.linspace(0, 1, HEAD_WIDTH // 2)
-    angles = torch.cat([angles, -angles.flip(-1)], -1)
+def turns(context: int, width: int, device: torch.device) -> Tensor:
+    """Cosines and sines. The first half of a head is paired with the second."""
+    angles = torch.arange(context)[:, None, None] * (1 / 400) ** torch.linspace(0, 1, min(32, width // 4))
+    angles = torch.cat([angles, -angles], -1)
     return torch.stack([angles.cos(), angles.sin()])[None].to(device)
+
+
+@fused
+def gelu(values: Tensor) -> Tensor:
+    return values * torch.sigmoid(1.702 * values)
 
 
 @fused
 def token_losses(logits: Tensor, targets: Tensor) -> Tensor:
     logits = logits.float()
-    is_target = torch.arange(VOCABULARY, device=logits.device) == targets[:, None]
+    is_target = torch.arange(logits.size(1), device=logits.device) == targets[:, None]
     return logits.logsumexp(1) - torch.where(is_target, logits, 0.0).sum(1)
 
 
-def forward(weights: Weights, rows: Tensor) -> tuple[Tensor, list[Factors]]:
-    """Each token's loss, and each matrix's output (as `left`) and input. A row has `CONTEXT + 1` tokens."""
-    tokens = rows[:, :-1].flatten()
+def forward(weights: Weights, rows: Tensor) -> tuple[Tensor, list[Product]]:
+    """Each token's loss, and each matrix's product."""
+    tokens, context = rows[:, :-1].flatten(), rows.size(1) - 1
     change = weights["embedding"][0].index_select(0, tokens).requires_grad_()
-    products = [Factors("embedding", 0, change, tokens)]
+    products = [Product("embedding", 0, tokens, change)]
 
     def linear(name: str, layer: int, inputs: Tensor) -> Tensor:
-        products.append(Factors(name, layer, F.linear(inputs, weights[name][layer]), inputs.detach()))
-        return products[-1].left
+        products.append(Product(name, layer, inputs.detach(), F.linear(inputs, weights[name][layer])))
+        return products[-1].output
 
     stream = torch.zeros_like(change, requires_grad=True)
+    angles = turns(context, stream.size(1), rows.device)
     for layer in range(len(weights["qkv"])):
         stream, normed = add_and_norm(stream, change)
-        heads = split_heads(linear("qkv", layer, normed).unflatten(0, (-1, CONTEXT)), turns(rows.device))
+        heads = split_heads(linear("qkv", layer, normed).unflatten(0, (-1, context)), angles)
         query, key, value = (head.transpose(1, 2) for head in heads)
         attended = F.scaled_dot_product_attention(query, key, value, is_causal=True)
         stream, normed = add_and_norm(stream, linear("out", layer, attended.transpose(1, 2).reshape(stream.shape)))
-        change = linear("down", layer, F.gelu(linear("up", layer, normed), approximate="tanh"))
+        change = linear("down", layer, gelu(linear("up", layer, normed)))
     logits = linear("head", 0, add_and_norm(stream, change)[1])
     return token_losses(logits, rows[:, 1:].flatten()), products
-
-
-def backward(weights: Weights, rows: Tensor, counted: Tensor) -> tuple[Tensor, list[Factors]]:
-    """Each token's loss, and the gradient of the sum of those that are `counted`."""
-    losses, products = forward(weights, rows)
-    gradients = torch.autograd.grad(losses, [product.left for product in products], counted)
-    embedding, *rest = (product._replace(left=left) for product, left in zip(products, gradients, strict=True))
-    return losses.detach(), [embedding._replace(left=embedding.right, right=embedding.left), *rest]

@@ -40,7 +40,7 @@ class Optimizer:
     def step(self, gradient: Tensor, schedule: Tensor, is_kept: Tensor, seed: Tensor) -> None:
         """`schedule` is the share of the peak rate. `is_kept` has a 0 for each shard whose state is lost."""
         if self.trial.optimizer == "adamw":
-            gradient = self.owner.send(gradient.view(1, -1), seed).view_as(self.weights)
+            gradient = self.owner.send(gradient.flatten(0, 1)[None], seed).view_as(self.weights)
             behind = self.weights + self.lookahead * self.last
             self.weights -= self.ahead((self.rate * self.adam(gradient, 1e-8) + self.decay * behind) * schedule)
             return
@@ -63,7 +63,7 @@ class Optimizer:
     def coded(self, step: Tensor, seed: Tensor) -> Tensor:
         shaping = self.whitening if self.trial.step_shaping else None
         step = shaping.scaled(step, self.trial.step_shaping) if shaping else step
-        step = self.owner.send(step.view(1, -1), seed, is_unbiased=False).view_as(step)
+        step = self.owner.send(step.flatten(0, 1)[None], seed, is_unbiased=False).view_as(step)
         return shaping.scaled(step, -self.trial.step_shaping) if shaping else step
 
     def ahead(self, step: Tensor) -> Tensor:

@@ -1,4 +1,4 @@
-"""Debian's dictionaries, manuals and some C as sub-word tokens: `python -m bench.gate.text FOLDER [ROOT]`."""
+"""Debian's dictionaries, manuals and some C as tokens: `python -m bench.gate.text FOLDER VOCABULARY [ROOT]`."""
 
 import gzip
 import html
@@ -13,7 +13,6 @@ import numpy as np
 import torch
 from torch import Tensor
 
-VOCABULARY = 2048
 DOCUMENT_LEN = 20_000
 FILES = 16
 SOURCES = {
@@ -51,13 +50,13 @@ def documents(root: Path) -> list[str]:
     return found
 
 
-def write(folder: Path, root: Path = Path("/")) -> None:
+def write(folder: Path, vocabulary: int, root: str = "/") -> None:
     from tokenizers import Tokenizer, models, pre_tokenizers, trainers
 
-    texts = documents(root)
+    texts = documents(Path(root))
     tokenizer = Tokenizer(models.BPE())
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
-    tokenizer.train_from_iterator(texts[::6], trainers.BpeTrainer(vocab_size=VOCABULARY, show_progress=False))
+    tokenizer.train_from_iterator(texts[::6], trainers.BpeTrainer(vocab_size=vocabulary, show_progress=False))
     folder.mkdir(parents=True, exist_ok=True)
     for index in range(FILES):
         tokens = np.concatenate([encoded.ids for encoded in tokenizer.encode_batch(texts[index::FILES])])
@@ -71,4 +70,4 @@ def read(folder: Path) -> Tensor:
 
 
 if __name__ == "__main__":
-    write(*map(Path, sys.argv[1:]))
+    write(Path(sys.argv[1]), int(sys.argv[2]), *sys.argv[3:])

@@ -9,14 +9,14 @@ import torch
 from torch import Tensor
 
 from . import model
-from .model import CONTEXT
 from .optimizers import Optimizer
 from .swarm import Swarm
 from .trial import Trial
 from .whitening import RENEW_EVERY
 
 HELD_OUT_SHARE = 0.02
-HELD_OUT_BATCH = 1024
+HELD_OUT_TOKENS = 1 << 19
+HELD_OUT_BATCH = 256
 
 
 class Outcome(NamedTuple):
@@ -33,7 +33,7 @@ class Training:
         self.trial, device = trial, tokens.device
         self.held_out, self.text = tokens.tensor_split([int(len(tokens) * HELD_OUT_SHARE)])
         generator = torch.Generator().manual_seed(trial.seed)
-        first = model.first_weights(trial.width, trial.layers, generator)
+        first = model.first_weights(trial, generator)
         self.weights = {name: stack.to(device) for name, stack in first.items()}
         self.stale = {name: stack.bfloat16() for name, stack in self.weights.items()}
         """The weights before the newest, on which every gradient is computed."""
@@ -52,9 +52,10 @@ class Training:
 
     def draw_starts(self, generator: torch.Generator) -> Tensor:
         """Where each epoch's rows begin. Each pass over the text has its own order and its own cuts."""
-        wanted, rows = self.trial.epochs * self.trial.contributors * self.trial.rows_each, len(self.text) // CONTEXT - 1
-        shifts = torch.randint(CONTEXT, (wanted // rows + 1,), generator=generator)
-        passes = [torch.randperm(rows, generator=generator) * CONTEXT + shift for shift in shifts]
+        trial = self.trial
+        wanted, rows = trial.epochs * trial.contributors * trial.rows_each, len(self.text) // trial.context - 1
+        shifts = torch.randint(trial.context, (wanted // rows + 1,), generator=generator)
+        passes = [torch.randperm(rows, generator=generator) * trial.context + shift for shift in shifts]
         return torch.cat(passes)[:wanted].view(self.trial.epochs, -1)
 
     def draw_kept(self, shards: int, generator: torch.Generator) -> Tensor:
@@ -67,15 +68,14 @@ class Training:
         def now(table: Tensor) -> Tensor:
             return table.index_select(0, self.epoch)[0]
 
-        counted = self.swarm.counted
-        losses, factors = model.backward(self.stale, rows_at(self.text, now(self.starts)), counted)
-        self.losses.index_copy_(0, self.epoch, ((losses * counted).sum() / counted.sum())[None])
-        for index, (name, stack) in enumerate(self.weights.items()):
-            # The lower bits are for the layer and the rotation.
-            seed = self.epoch * (1 << 32) + (self.trial.seed << 52 | index << 24)
-            gradient = self.swarm.mean([it for it in factors if it.name == name], stack, seed)
+        # A seed's lower bits are for the layer and the rotation.
+        seed = self.epoch * (1 << 32) + (self.trial.seed << 52)
+        seeds = {name: seed + (index << 24) for index, name in enumerate(self.weights)}
+        loss, gradients = self.swarm.gradients(self.stale, self.rows_at(self.text, now(self.starts)), seeds)
+        self.losses.index_copy_(0, self.epoch, loss[None])
+        for name, stack in self.weights.items():
             self.stale[name].copy_(stack)
-            self.optimizers[name].step(gradient, now(self.schedule), now(self.kept[name]), seed)
+            self.optimizers[name].step(gradients[name], now(self.schedule), now(self.kept[name]), seeds[name])
         self.epoch += 1
 
     def epochs(self) -> Iterator[None]:
@@ -97,13 +97,14 @@ class Training:
 
     def outcome(self) -> Outcome:
         weights = {name: stack.bfloat16() for name, stack in self.weights.items()}
-        rows = rows_at(self.held_out, torch.arange(0, len(self.held_out) - CONTEXT, CONTEXT, device=self.text.device))
-        losses = torch.cat([model.forward(weights, batch)[0].detach() for batch in rows.split(HELD_OUT_BATCH)])
+        last = len(self.held_out) - self.trial.context - 1
+        starts = torch.linspace(0, last, min(last, HELD_OUT_TOKENS) // self.trial.context, device=self.text.device)
+        batches = torch.split(self.rows_at(self.held_out, starts.long()), HELD_OUT_BATCH)
+        losses = torch.cat([model.forward(weights, batch)[0].detach() for batch in batches])
         return Outcome(float(losses.mean()), [float(tenth.mean()) for tenth in self.losses.chunk(10)])
 
-
-def rows_at(tokens: Tensor, starts: Tensor) -> Tensor:
-    return tokens[starts[:, None] + torch.arange(CONTEXT + 1, device=tokens.device)].long()
+    def rows_at(self, tokens: Tensor, starts: Tensor) -> Tensor:
+        return tokens[starts[:, None] + torch.arange(self.trial.context + 1, device=tokens.device)].long()
 
 
 def train(trials: list[Trial], tokens: Tensor) -> list[Outcome]:

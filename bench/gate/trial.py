@@ -8,8 +8,11 @@ class Trial:
     name: str = ""
     seed: int = 0
     width: int = 256
-    """A multiple of 256, so that no block crosses a row."""
+    """A multiple of 256, or on a processor also 64 or 128."""
     layers: int = 2
+    vocabulary: int = 2048
+    context: int = 128
+    """Tokens in a row."""
     epochs: int = 3000
     contributors: int = 720
     rows_each: int = 2

@@ -4,6 +4,7 @@ import torch
 from torch import Tensor
 
 RENEW_EVERY = 16
+ALL = slice(None)
 
 
 class Directions:
@@ -29,11 +30,11 @@ class Directions:
         self.basis.copy_(basis)
         self.seen.zero_()
 
-    def scaled(self, rows: Tensor, power: float, layers: slice = slice(None)) -> Tensor:
+    def scaled(self, rows: Tensor, power: float, layers: slice) -> Tensor:
         """With each direction multiplied by this power of its strength."""
-        basis = self.basis[layers]
-        change = (basis * (self.strengths[layers] ** power - 1)).to(rows.dtype)
-        return torch.baddbmm(rows, rows @ basis.to(rows.dtype), change.mT)
+        basis = self.basis[layers].squeeze(0)
+        change = basis * (self.strengths[layers].squeeze(0).pow(power) - 1)
+        return rows + rows @ basis.to(rows.dtype) @ change.to(rows.dtype).mT
 
 
 class Whitening:
@@ -43,14 +44,14 @@ class Whitening:
         self.right = Directions(matrices, count)
         self.left = None if is_table else Directions(matrices.mT, count)
 
-    def scaled(self, matrices: Tensor, power: float) -> Tensor:
-        matrices = self.right.scaled(matrices, power)
-        return self.left.scaled(matrices.mT, power).mT.contiguous() if self.left else matrices
+    def scaled(self, matrices: Tensor, power: float, layers: slice = ALL) -> Tensor:
+        matrices = self.right.scaled(matrices, power, layers)
+        return self.left.scaled(matrices.mT, power, layers).mT.contiguous() if self.left else matrices
 
     def see(self, noise: Tensor, power: float) -> None:
         self.right.see(noise)
         if self.left:
-            self.left.see(self.right.scaled(noise, -power).mT)
+            self.left.see(self.right.scaled(noise, -power, ALL).mT)
 
     def renew(self) -> None:
         self.right.renew()
