@@ -58,7 +58,7 @@ def hadamard() -> Tensor:
 
 def rounded(blocks: Tensor, code: Code) -> Tensor:
     if code.number < 0:
-        sets = blocks.unflatten(1, (-code.number, -1))
+        sets = blocks.view(len(blocks), -code.number, -1)
         return torch.zeros_like(sets).scatter_(1, sets.abs().argmax(1, keepdim=True), 1.0).flatten(1) * blocks.sign()
     levels = torch.tensor(LEVELS[code.number])
     sizes = blocks.abs() / (blocks.square().mean(1, keepdim=True).sqrt() + 1e-30)
@@ -100,7 +100,7 @@ class Senders:
         self.rotations, self.weights = rotations.to(device), weights.to(device)
 
     def send(self, values: Tensor, seed: Tensor, scales: Tensor | None = None, is_unbiased: bool = True) -> Tensor:
-        """Each group's weighted sum of what is decoded. Each peer has a matrix in `values`, and its columns' `scales`."""
+        """Each group's weighted sum of what is decoded. A peer has a matrix in `values`, and its columns' `scales`."""
         peers, height, width = values.shape
         row_blocks, block_rows = max(1, width // BLOCK_LEN), max(1, BLOCK_LEN // width)
         assert values.is_contiguous() and peers == len(self.codes) and height % block_rows == 0

@@ -65,8 +65,8 @@ def add_and_norm(stream: Tensor, change: Tensor) -> tuple[Tensor, Tensor]:
 
 @fused
 def split_heads(qkv: Tensor, turns: Tensor) -> tuple[Tensor, Tensor, Tensor]:
-    query, key, value = qkv.unflatten(2, (3, -1, turns.size(-1))).unbind(2)
-    cos, sin = turns[0]
+    query, key, value = torch.unflatten(qkv, 2, (3, -1, turns.size(-1))).unbind(2)
+    cos, sin = turns[0].unbind()
 
     def turned(head: Tensor) -> Tensor:
         head = norm(head)
@@ -109,7 +109,7 @@ def forward(weights: Weights, rows: Tensor) -> tuple[Tensor, list[Product]]:
     angles = turns(context, stream.size(1), rows.device)
     for layer in range(len(weights["qkv"])):
         stream, normed = add_and_norm(stream, change)
-        heads = split_heads(linear("qkv", layer, normed).unflatten(0, (-1, context)), angles)
+        heads = split_heads(linear("qkv", layer, normed).view(len(rows), context, -1), angles)
         query, key, value = (head.transpose(1, 2) for head in heads)
         attended = F.scaled_dot_product_attention(query, key, value, is_causal=True)
         stream, normed = add_and_norm(stream, linear("out", layer, attended.transpose(1, 2).reshape(stream.shape)))

@@ -64,8 +64,10 @@ def write(folder: Path, vocabulary: int, root: str = "/") -> None:
 
 
 def read(folder: Path) -> Tensor:
+    if not (paths := sorted(folder.glob("*.xz"))):
+        raise SystemExit(f"there are no tokens in {folder}")
     with ThreadPoolExecutor() as pool:
-        parts = pool.map(lambda index: lzma.decompress((folder / f"{index:02}.xz").read_bytes()), range(FILES))
+        parts = pool.map(lambda path: lzma.decompress(path.read_bytes()), paths)
     return torch.from_numpy(np.frombuffer(b"".join(parts), ">u2").astype(np.int16))
 
 

@@ -1,0 +1,94 @@
+"""The benchmark in bench/gate codes as the product does, and its fast kernels compute what PyTorch does."""
+
+import math
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+import torch
+
+from bench.gate import gradients, model
+from bench.gate.__main__ import carry_out, missing, read
+from bench.gate.check import check_kernel
+from bench.gate.codes import BLOCK_LEN, CODES, reference
+from bench.gate.plan import searches
+from bench.gate.swarm import Swarm
+from bench.gate.trial import Trial
+
+ROUND_TRIP = Path(__file__).resolve().parents[2] / "target/debug/examples/round_trip"
+TINY = "width=64 layers=2 vocabulary=64 context=32 rows_each=2"
+OWNERS = "optimizer=muon fibre=1 cable=1/8 slow=1/32 sums=2 down=1/16 rotations=32 rate=.02"
+
+needs_compiler = pytest.mark.skipif(not shutil.which("g++"), reason="the kernels need g++")
+
+
+def weights_and_rows(trial):
+    generator = torch.Generator().manual_seed(0)
+    weights = {name: (5 * stack).bfloat16() for name, stack in model.first_weights(trial, generator).items()}
+    return weights, torch.randint(48, (trial.contributors * trial.rows_each, trial.context + 1), generator=generator)
+
+
+@pytest.mark.skipif(not ROUND_TRIP.exists(), reason="needs `make build`")
+@pytest.mark.parametrize("width", [64, 512])
+def test_the_reference_decodes_to_what_the_rust_codes_do(width):
+    rows = torch.randn(32, width, generator=torch.Generator().manual_seed(0)) ** 3
+    rows[1::7], rows[2::5] = 0, rows[2::5] / 50
+    output = subprocess.check_output([ROUND_TRIP, "32", str(width), "77"], input=rows.numpy().tobytes())
+    names = ["1", "2", "3", "4", "1/4", "1/8", "1/16", "1/32", "1/64"]
+    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(len(names), 2, -1, BLOCK_LEN)
+    for name, both in zip(names, decoded, strict=True):
+        for is_unbiased, rust in zip((True, False), both, strict=True):
+            own = reference(rows, CODES[name], 77, is_unbiased).view_as(rust)
+            # The Rust rounds each block's scale.
+            assert ((own - rust).norm(dim=1) <= 0.005 * own.norm(dim=1)).all(), (name, is_unbiased)
+
+
+@needs_compiler
+def test_the_kernel_codes_as_the_reference_does():
+    assert check_kernel(torch.device("cpu")) < 1e-3
+
+
+@needs_compiler
+def test_the_kernel_gives_each_contributor_the_gradient_that_pytorch_does():
+    trial = Trial().changed(f"{TINY} contributors=3")
+    weights, rows = weights_and_rows(trial)
+    counted = (rows[:, 1:] % 4 > 0).flatten().float()
+    loss, expected = gradients.by_pytorch(trial, weights, rows, counted)
+    own_loss, found = gradients.ByKernel(trial, weights)(rows, counted)
+    assert float(own_loss) == pytest.approx(float(loss), rel=1e-3)
+    assert max((found[key] - it).norm() / it.norm() for key, it in expected.items()) < 0.03
+
+
+@needs_compiler
+def test_contributors_that_agree_get_their_gradient_back_only_with_a_rotation_each():
+    def error(settings):
+        trial = Trial().changed(f"{TINY} contributors=320 {settings}")
+        weights, rows = weights_and_rows(trial)
+        rows = rows[:1].repeat(len(rows), 1)
+        seeds = dict.fromkeys(weights, torch.tensor([1 << 32]))
+        _, mean = Swarm(trial, weights, torch.Generator().manual_seed(0)).gradients(weights, rows, seeds)
+        exact = gradients.by_pytorch(trial, weights, rows[:2], torch.ones(64))[1]["up", 1][0] / 64
+        return (mean["up"][1] - exact).norm() / exact.norm()
+
+    assert error(OWNERS) < 0.2 and error(f"{OWNERS} rotations=0") > 0.5
+
+
+def test_a_search_follows_a_factor_while_the_loss_falls_and_keeps_only_what_helps():
+    (search,), losses = searches("rate=1 | rate*2 | beta1=.5  # no better\n | ? seed=1 | ! seed=2 | ? epochs=5"), {}
+    for trial in missing(search, losses):
+        losses[trial] = abs(math.log(trial.rate / 0.25)) + trial.seed
+    assert [str(trial) for trial in losses] == [
+        *(f"rate={rate}" for rate in (1.0, 2.0, 0.5, 0.25, 0.125)),
+        *("rate=0.25 beta1=0.5", "seed=1 rate=0.25", "seed=2 rate=0.25", "seed=2 epochs=5 rate=0.25"),
+    ]
+
+
+@needs_compiler
+def test_both_optimizers_learn_and_no_trial_is_run_twice(tmp_path):
+    short = f"{TINY} contributors=8 epochs=40"
+    plan = f"{short}\n{short} {OWNERS} blackouts=1 | ? directions=4 step_shaping=.2 column_scales=1"
+    for _ in range(2):
+        carry_out(plan, (torch.arange(20_000) % 61).short(), tmp_path / "results.csv", at_once=2)
+    assert len((tmp_path / "results.csv").read_text().splitlines()) == 4
+    assert all(loss < 1 for loss in read(tmp_path / "results.csv").values())
