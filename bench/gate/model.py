@@ -45,6 +45,8 @@ def fused(function: Callable[..., Result]) -> Callable[..., Result]:
 
     @functools.wraps(function)
     def call(*tensors: Tensor) -> Result:
+        if not tensors[0].is_cuda:
+            return function(*tensors)
         for tensor in tensors:
             torch._dynamo.maybe_mark_dynamic(tensor, 0)
         return compiled(*tensors)

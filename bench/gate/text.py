@@ -1,11 +1,11 @@
-"""Debian's dictionaries, manuals and some C as tokens: `python -m bench.gate.text FOLDER VOCABULARY [ROOT]`."""
+"""Writes Debian's dictionaries, manuals and some of Linux's C as sub-word tokens."""
 
+import argparse
 import gzip
 import html
 import lzma
 import random
 import re
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -50,16 +50,17 @@ def documents(root: Path) -> list[str]:
     return found
 
 
-def write(folder: Path, vocabulary: int, root: str = "/") -> None:
+def write(folder: Path, vocabulary: int, root: Path, every: int) -> None:
     from tokenizers import Tokenizer, models, pre_tokenizers, trainers
 
-    texts = documents(Path(root))
+    texts = documents(root)[::every]
     tokenizer = Tokenizer(models.BPE())
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
-    tokenizer.train_from_iterator(texts[::6], trainers.BpeTrainer(vocab_size=vocabulary, show_progress=False))
+    tokenizer.train_from_iterator(texts[::8], trainers.BpeTrainer(vocab_size=vocabulary, show_progress=False))
     folder.mkdir(parents=True, exist_ok=True)
     for index in range(FILES):
-        tokens = np.concatenate([encoded.ids for encoded in tokenizer.encode_batch(texts[index::FILES])])
+        part = texts[len(texts) * index // FILES : len(texts) * (index + 1) // FILES]
+        tokens = np.concatenate([encoded.ids for encoded in tokenizer.encode_batch(part)])
         (folder / f"{index:02}.xz").write_bytes(lzma.compress(tokens.astype(">u2").tobytes()))
 
 
@@ -72,4 +73,9 @@ def read(folder: Path) -> Tensor:
 
 
 if __name__ == "__main__":
-    write(Path(sys.argv[1]), int(sys.argv[2]), *sys.argv[3:])
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("vocabulary", type=int)
+    parser.add_argument("--root", type=Path, default=Path("/"), help="where the packages are unpacked")
+    parser.add_argument("--every", type=int, default=1, help="take one of each so many documents")
+    write(**vars(parser.parse_args()))

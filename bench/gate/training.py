@@ -31,6 +31,8 @@ class Training:
 
     def __init__(self, trial: Trial, tokens: Tensor) -> None:
         self.trial, device = trial, tokens.device
+        if int(tokens.max()) >= trial.vocabulary or trial.vocabulary % 32 or trial.context % 32 or trial.width % 64:
+            raise ValueError("vocabulary and context must be multiples of 32, the width of 64, and every token known")
         self.held_out, self.text = tokens.tensor_split([int(len(tokens) * HELD_OUT_SHARE)])
         generator = torch.Generator().manual_seed(trial.seed)
         first = model.first_weights(trial, generator)

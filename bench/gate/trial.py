@@ -1,4 +1,4 @@
-"""A trial's settings. Those of the gate are in plans/."""
+"""A trial's settings. Those of the gate are in gate.plan."""
 
 from dataclasses import dataclass, fields, replace
 

@@ -12,14 +12,16 @@ from bench.gate import gradients, model
 from bench.gate.__main__ import carry_out, missing, read
 from bench.gate.check import check_kernel
 from bench.gate.codes import BLOCK_LEN, CODES, reference
+from bench.gate.optimizers import Optimizer
 from bench.gate.plan import searches
 from bench.gate.swarm import Swarm
 from bench.gate.trial import Trial
 
-ROUND_TRIP = Path(__file__).resolve().parents[2] / "target/debug/examples/round_trip"
+EXAMPLES = Path(__file__).resolve().parents[2] / "target/debug/examples"
 TINY = "width=64 layers=2 vocabulary=64 context=32 rows_each=2"
 OWNERS = "optimizer=muon fibre=1 cable=1/8 slow=1/32 sums=2 down=1/16 rotations=32 rate=.02"
 
+needs_examples = pytest.mark.skipif(not (EXAMPLES / "steps").exists(), reason="needs `make build`")
 needs_compiler = pytest.mark.skipif(not shutil.which("g++"), reason="the kernels need g++")
 
 
@@ -29,12 +31,12 @@ def weights_and_rows(trial):
     return weights, torch.randint(48, (trial.contributors * trial.rows_each, trial.context + 1), generator=generator)
 
 
-@pytest.mark.skipif(not ROUND_TRIP.exists(), reason="needs `make build`")
+@needs_examples
 @pytest.mark.parametrize("width", [64, 512])
 def test_the_reference_decodes_to_what_the_rust_codes_do(width):
     rows = torch.randn(32, width, generator=torch.Generator().manual_seed(0)) ** 3
     rows[1::7], rows[2::5] = 0, rows[2::5] / 50
-    output = subprocess.check_output([ROUND_TRIP, "32", str(width), "77"], input=rows.numpy().tobytes())
+    output = subprocess.check_output([EXAMPLES / "round_trip", "32", str(width), "77"], input=rows.numpy().tobytes())
     names = ["1", "2", "3", "4", "1/4", "1/8", "1/16", "1/32", "1/64"]
     decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(len(names), 2, -1, BLOCK_LEN)
     for name, both in zip(names, decoded, strict=True):
@@ -42,6 +44,26 @@ def test_the_reference_decodes_to_what_the_rust_codes_do(width):
             own = reference(rows, CODES[name], 77, is_unbiased).view_as(rust)
             # The Rust rounds each block's scale.
             assert ((own - rust).norm(dim=1) <= 0.005 * own.norm(dim=1)).all(), (name, is_unbiased)
+
+
+@needs_examples
+@pytest.mark.parametrize(
+    ("rule", "name", "settings", "tolerance"),
+    [
+        ("adamw", "up", "", 1e-4),
+        ("table", "head", "optimizer=muon beta1=.8 beta2=.95 table_lookahead=3", 1e-4),
+        ("matrix", "up", "optimizer=muon momentum=.95 lookahead=3", 0.04),  # Here Newton-Schulz is in bf16.
+    ],
+)
+def test_the_optimizers_step_as_the_rust_defaults_do(rule, name, settings, tolerance):
+    values = torch.randn(21, 1, 128, 64, generator=torch.Generator().manual_seed(0)) / 50
+    output = subprocess.check_output([EXAMPLES / "steps", rule, "128", "64", ".02"], input=values.numpy().tobytes())
+    rust, weights = torch.frombuffer(bytearray(output), dtype=torch.float32).view(1, 128, 64), values[0].clone()
+    optimizer = Optimizer(Trial().changed(f"rate=.02 head_rate=.02 decay=.002 {settings}"), name, weights, None)
+    optimizer.owner.send = lambda exact, *_, **__: exact
+    for gradient in values[1:]:
+        optimizer.step(gradient, torch.tensor(1.0), torch.ones(1), torch.tensor([0]))
+    assert (weights - rust).norm() < tolerance * (rust - values[0]).norm()
 
 
 @needs_compiler
