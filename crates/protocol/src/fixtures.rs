@@ -88,7 +88,14 @@ pub fn context(id: PeerId) -> Context {
 }
 
 pub fn contribution(samples: Range<u64>, epoch: Epoch, state: Hash) -> Contribution {
-    Contribution { contributor: peer(0).key, epoch, spans: vec![Span { samples, state }], loss: None, weight: None }
+    Contribution {
+        contributor: peer(0).key,
+        epoch,
+        spans: vec![Span { samples, state }],
+        loss: None,
+        weight: None,
+        format: None,
+    }
 }
 
 /// An update of these contributions, with one voucher for each chunk.

@@ -41,6 +41,7 @@ pub use crate::types::anchor::{
     Resignation, Tier, Trail, Vote, Voter, Voters, Warrant, WarrantError,
 };
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
+pub use crate::types::charter::uploads::Encoding;
 pub use crate::types::charter::{Charter, Clauses, Staleness};
 pub use crate::types::contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use crate::types::ids::{

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use swarmstep_protocol::{Charter, Epoch};
+use swarmstep_protocol::{Amount, Encoding, Epoch, Samples};
 use swarmstep_tensor::{Chunk, Coded, Stage, StepError};
 
 use crate::record::{Digest, Entry, History, Line, Name, Offered, Sealed, Span};
@@ -126,33 +126,38 @@ struct Past<'a> {
 }
 
 impl Past<'_> {
-    /// Encodes, sums within each group, then across the groups, and divides by the samples: the swarm's order of operations.
+    /// Encodes, sums within each group, then across the groups, and divides by the weight: the swarm's order of operations.
     fn update(&self, sealed: &Sealed) -> Result<Vec<Coded>, RecomputeError> {
         let epoch = sealed.epoch;
         if sealed.groups.is_empty() || sealed.groups.iter().any(Vec::is_empty) {
             return Err(RecomputeError::NoGroups { epoch });
         }
-        let (mut samples, mut groups) = (0, Vec::new());
+        let (mut total, mut groups) = (Amount::default(), Vec::new());
         for ids in &sealed.groups {
-            let mut group = Vec::new();
+            let (mut amount, mut group) = (Amount::default(), Vec::new());
             for id in ids {
                 let offered =
                     self.history.offer(id).map(|(_, offered)| offered).filter(|offered| !offered.spans.is_empty());
                 let offered = offered.ok_or_else(|| RecomputeError::NeverOffered { epoch, id: id.clone() })?;
-                samples += offered.sample_count();
-                group.push(self.gradient(epoch, offered)?.chunks(self.stand_in));
+                amount = amount + Amount::from(Samples(offered.sample_count())).discounted(offered.format);
+                let encoding =
+                    Encoding { epoch: Epoch(epoch), first_sample: offered.spans[0].0, format: offered.format };
+                group.push((encoding, self.gradient(epoch, offered)?.chunks(self.stand_in)));
             }
+            total = total + amount;
             groups.push(group);
         }
         let codec = self.stand_in.codec();
         let next_chunk = |index| {
             let starts = self.stand_in.model().row_starts(index);
-            let encode = |chunk| codec.encode(&chunk, &starts, Charter::codec_seed(Epoch(epoch), index));
             let group_sums = groups.iter_mut().map(|group| {
-                let parts: Vec<Coded> = group.iter_mut().filter_map(Iterator::next).map(encode).collect();
+                let parts: Vec<Coded> = group
+                    .iter_mut()
+                    .filter_map(|(encoding, chunks)| Some(encoding.encode(codec, index, &chunks.next()?, &starts)))
+                    .collect();
                 codec.sum(&parts, &starts, None, Stage::GroupSum)
             });
-            codec.sum(&group_sums.collect::<Vec<_>>(), &starts, Some(samples as f32), Stage::Update)
+            codec.sum(&group_sums.collect::<Vec<_>>(), &starts, Some(total.weight().divisor()), Stage::Update)
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
     }

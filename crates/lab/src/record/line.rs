@@ -287,6 +287,9 @@ pub struct Offered {
     /// Which samples were computed on which state.
     #[serde(default)]
     pub spans: Vec<Span>,
+    /// The format that it names, if the run's codec leaves a choice.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<swarmstep_tensor::Format>,
 }
 
 impl Offered {
@@ -298,7 +301,7 @@ impl Offered {
                 on_states.push(*state);
             }
         }
-        Self { id, epoch, samples: spans.iter().map(|span| [span.0, span.1]).collect(), on_states, spans }
+        Self { id, epoch, samples: spans.iter().map(|span| [span.0, span.1]).collect(), on_states, spans, format: None }
     }
 
     /// How many samples it holds.

@@ -103,7 +103,10 @@ fn short_id(contribution: &Contribution) -> Name {
 
 fn offered(contribution: &Contribution) -> Offered {
     let spans = contribution.spans.iter().map(|span| Span(span.samples.start, span.samples.end, span.state.into()));
-    Offered::new(short_id(contribution), contribution.epoch.0, spans.collect())
+    Offered {
+        format: contribution.format,
+        ..Offered::new(short_id(contribution), contribution.epoch.0, spans.collect())
+    }
 }
 
 fn sealed(seal: &Seal) -> Sealed {

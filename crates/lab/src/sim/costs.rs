@@ -35,8 +35,8 @@ impl Rates {
 }
 
 /// Encoding a pile.
-pub fn gather(charter: &Charter) -> Duration {
-    let format = charter.codec.format(Stage::Contribution);
+pub fn gather(charter: &Charter, named: Option<Format>) -> Duration {
+    let format = charter.upload_format(named);
     shared(charter, encoding_s(format, charter.model.parameters() as usize))
 }
 
@@ -45,9 +45,11 @@ pub fn sum(charter: &Charter, columns: &[Vec<Payload>], format: Format) -> Durat
     let Some(parts) = columns.iter().flatten().next().map(|part| Rates::of(part.format())) else {
         return Duration::ZERO;
     };
+    // A part that has a rotation of its own is decoded by itself.
+    let add_ns = if charter.upload_formats().next().is_some() { parts.decode_ns } else { parts.add_ns };
     let added: usize = columns.iter().flatten().map(|part| part.value_count()).sum();
     let given: usize = columns.iter().filter_map(|parts| parts.first()).map(|part| part.value_count()).sum();
-    shared(charter, (added as f64 * parts.add_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
+    shared(charter, (added as f64 * add_ns + given as f64 * parts.decode_ns) / 1e9 + encoding_s(format, given))
 }
 
 /// The optimizer on one shard. Four cores were measured to share a matrix 2.1 times as fast as one.

@@ -152,9 +152,10 @@ impl Process {
         let is_trainers = matches!(work, Work::Gather { .. });
         let mut length = None;
         let (output, takes) = match work {
-            Work::Gather { accumulator, contribution } => {
-                (Some(self.trainer.gather(charter, accumulator, &contribution)?), costs::gather(charter))
-            }
+            Work::Gather { accumulator, contribution } => (
+                Some(self.trainer.gather(charter, accumulator, &contribution)?),
+                costs::gather(charter, contribution.format),
+            ),
             Work::Sum { columns, divisor, stage, .. } => {
                 let format = charter.codec.format(stage);
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Span, Weight};
-use swarmstep_tensor::{Format, Hash, Model, Stage};
+use swarmstep_tensor::{Format, Hash, Model};
 
 /// The magnitude of one sound sample's gradient.
 pub const SOUND_PEAK: f32 = 0.01;
@@ -15,7 +15,9 @@ pub struct Makeup {
     /// A fingerprint of the order and nesting of the additions, on which the bits of a real sum depend.
     pub order: u64,
     pub samples: u64,
-    /// All that it has been divided by.
+    /// What those count for in the mean.
+    pub weight: Weight,
+    /// All that it has been divided by, in units of the mean weight of a sample.
     pub divisor: u64,
 }
 
@@ -23,7 +25,13 @@ impl Makeup {
     /// One contribution. Like a real gradient, it does not depend on where its spans are cut.
     pub fn of(contribution: &Contribution) -> Self {
         let print = Hash::of_value("gradient", &(contribution.epoch, joined(&contribution.spans))).prefix();
-        Self { set: print, order: print, samples: contribution.samples().0, divisor: 1 }
+        Self {
+            set: print,
+            order: print,
+            samples: contribution.samples().0,
+            weight: contribution.counted().weight(),
+            divisor: 1,
+        }
     }
 
     /// The update that a seal with these groups promises.
@@ -37,6 +45,7 @@ impl Makeup {
             set: self.set.wrapping_add(other.set),
             order: mix(self.order, other.order),
             samples: self.samples.saturating_add(other.samples),
+            weight: (self.weight.get() + other.weight.get()).try_into().expect("weights are bounded"),
             divisor: self.divisor,
         }
     }
@@ -134,11 +143,11 @@ pub fn state(model: &Model, lineage: Lineage) -> Vec<Payload> {
 }
 
 /// A whole gradient. `poison` is the peak of one of its chunks, so that only that chunk's owner would see it.
-pub fn gradient(charter: &Charter, makeup: Makeup, poison: Option<f32>) -> Vec<Payload> {
-    let (model, format) = (&charter.model, charter.codec.format(Stage::Contribution));
+pub fn gradient(charter: &Charter, makeup: Makeup, named: Option<Format>, poison: Option<f32>) -> Vec<Payload> {
+    let (model, format) = (&charter.model, charter.upload_format(named));
     let poisoned = (makeup.set % u64::from(model.gradient_chunks())) as u32;
     let chunk = |index| {
-        let peak = poison.filter(|_| index == poisoned).unwrap_or(SOUND_PEAK * makeup.samples as f32);
+        let peak = poison.filter(|_| index == poisoned).unwrap_or(SOUND_PEAK * makeup.weight.get() as f32);
         Symbol::payload(index, Meaning::Gradient(makeup), model.gradient_chunk_len(index), format, peak)
     };
     (0..model.gradient_chunks()).map(chunk).collect()
@@ -162,8 +171,8 @@ pub fn sum(parts: &[Payload], divisor: Option<Weight>, format: Format) -> Option
             _ => Meaning::Garbage(mix(first.hash.prefix(), part.hash.prefix())),
         };
     }
-    if let (Meaning::Gradient(sum), Some(divisor)) = (&mut meaning, divisor.map(|weight| weight.get() as u64)) {
-        sum.divisor = sum.divisor.saturating_mul(divisor);
+    if let (Meaning::Gradient(sum), Some(divisor)) = (&mut meaning, divisor.map(Weight::get)) {
+        sum.divisor = sum.divisor.saturating_mul((divisor / sum.weight.get() * sum.samples as f64).round() as u64);
         peak /= divisor as f32;
     }
     Some(Symbol::payload(first.index, meaning, first.value_count, format, peak))

@@ -18,14 +18,15 @@ fn charter() -> Charter {
 fn contribution(number: u8) -> Contribution {
     let first = 100 * u64::from(number);
     let spans = vec![Span { samples: first..first + 4, state: Hash::default() }];
-    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans, loss: None, weight: None }
+    Contribution { contributor: PeerKey([number; 32]), epoch: Epoch(1), spans, loss: None, weight: None, format: None }
 }
 
 /// An update in which each chunk is summed over the groups that `groups_of` gives for its index.
 fn update(groups_of: impl Fn(usize) -> &'static [&'static [u8]], divisor: u64) -> Vec<Payload> {
     let charter = charter();
     let chunk = |index: usize| {
-        let part = |&number: &u8| symbol::gradient(&charter, Makeup::of(&contribution(number)), None)[index].clone();
+        let part =
+            |&number: &u8| symbol::gradient(&charter, Makeup::of(&contribution(number)), None, None)[index].clone();
         let sum = |group: &&[u8]| symbol::sum(&group.iter().map(part).collect::<Vec<_>>(), None, Format::F32).unwrap();
         symbol::sum(&groups_of(index).iter().map(sum).collect::<Vec<_>>(), Some(Samples(divisor).into()), Format::F32)
             .unwrap()
@@ -84,7 +85,7 @@ fn swapped_damaged_and_poisoned_chunks_are_caught() {
     let mut damaged = update(|_| SEALED, 12);
     damaged[1] = symbol::damaged(&damaged[1], 0);
     assert_eq!(step(&damaged), Err(Breach::Damaged(1)));
-    let poisoned = symbol::gradient(&charter(), Makeup::of(&contribution(1)), Some(1e30));
+    let poisoned = symbol::gradient(&charter(), Makeup::of(&contribution(1)), None, Some(1e30));
     let mean: Vec<_> =
         poisoned.into_iter().map(|part| symbol::sum(&[part], Some(Samples(4).into()), Format::F32).unwrap()).collect();
     assert!(matches!(step(&mean), Err(Breach::Unsound(_))));

@@ -96,6 +96,6 @@ impl Trainer {
             return Err(Breach::MisdescribedPile);
         }
         let poison = batches.iter().filter_map(|batch| batch.poison).reduce(f32::max);
-        Ok(symbol::gradient(charter, Makeup::of(contribution), poison))
+        Ok(symbol::gradient(charter, Makeup::of(contribution), contribution.format, poison))
     }
 }

@@ -110,13 +110,14 @@ fn encode(
     contribution: &Contribution,
     chunks: Vec<Chunk>,
 ) -> (Vec<Payload>, f32) {
-    let limit = charter.limit_for(contribution.amount());
+    let (limit, encoding) = (charter.limit_for(contribution.amount()), contribution.encoding());
     let encoded = cores::map(&charter.model, chunks, |index, chunk| {
-        let seed = Charter::codec_seed(contribution.epoch, index);
         counters.charge(Labour::Encode, || {
             let squared_norm = charter.model.squared_norm(index, &chunk);
             let payload = match chunk.peak() <= limit {
-                true => measured(charter.codec_of(index).encode(&chunk, &charter.model.row_starts(index), seed)),
+                true => {
+                    measured(encoding.encode(charter.codec_of(index), index, &chunk, &charter.model.row_starts(index)))
+                }
                 false => measured(chunk),
             };
             (payload, squared_norm)

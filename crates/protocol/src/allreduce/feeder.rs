@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash};
 
 use crate::runtime::context::Context;
 use crate::transfer::Uplink;
+use crate::types::contribution::Contribution;
 use crate::types::ids::{RoundId, Seat};
 use crate::types::layout::Layout;
 use crate::types::payload::Payload;
@@ -24,6 +25,7 @@ const LAGGING: Duration = ms(1500);
 struct Input {
     id: Hash,
     amount: Amount,
+    format: Option<Format>,
     chunks: BTreeMap<u32, Outgoing>,
 }
 
@@ -71,10 +73,23 @@ impl Feeder {
         }
     }
 
+    /// Adds a whole contribution that is not known yet.
+    pub fn add_contribution(&mut self, now: Time, digest: Hash, contribution: &Contribution, chunks: &[Payload]) {
+        let amount = contribution.counted();
+        self.inputs.push(Input { id: digest, amount, format: contribution.format, chunks: BTreeMap::new() });
+        self.add(now, digest, amount, (0..).zip(chunks.iter().cloned()));
+    }
+
+    /// The size of a full part of the newest input. Little is left of a contribution by the time the next is cut.
+    fn part_bytes(&self, cx: &Context) -> u64 {
+        let named = self.inputs.last().and_then(|input| input.format);
+        cx.charter.full_chunk_bytes(named.unwrap_or(cx.charter.codec.format(self.level.parts())))
+    }
+
     /// Adds chunks of an input, which may be known already.
     pub fn add(&mut self, now: Time, id: Hash, amount: Amount, chunks: impl Iterator<Item = (u32, Payload)>) {
         let at = self.inputs.iter().position(|input| input.id == id).unwrap_or_else(|| {
-            self.inputs.push(Input { id, amount, chunks: BTreeMap::new() });
+            self.inputs.push(Input { id, amount, format: None, chunks: BTreeMap::new() });
             self.inputs.len() - 1
         });
         for (index, payload) in chunks {
@@ -133,8 +148,9 @@ impl Feeder {
         lane.unacknowledged += 1;
         self.started = true;
         self.began.get_or_insert(cx.now);
-        let Amount { samples, weight } = input.amount;
-        let part = Part { round: self.round, level: self.level, input: id, samples: Some(samples), weight, index };
+        let (Amount { samples, weight }, format) = (input.amount, input.format);
+        let part =
+            Part { round: self.round, level: self.level, input: id, samples: Some(samples), weight, format, index };
         uplink.send(cx, plan.contact(seat), Label::Part(part), outgoing.payload.clone());
         true
     }
@@ -185,10 +201,7 @@ impl Feeder {
         let stall = self.lanes.values().map(|lane| lane.stalled_for(cx).saturating_sub(SILENCE)).max();
         match left {
             0 => Duration::ZERO,
-            left => {
-                uplink.time_for(left as u64 * cx.charter.chunk_bytes(self.level.parts())).max(ms(1))
-                    + stall.unwrap_or_default()
-            }
+            left => uplink.time_for(left as u64 * self.part_bytes(cx)).max(ms(1)) + stall.unwrap_or_default(),
         }
     }
 
@@ -204,7 +217,7 @@ impl Feeder {
 
     /// The owners that take nothing, or far too little.
     pub fn stuck(&self, cx: &Context, plan: &Plan, uplink: &Uplink) -> Vec<Seat> {
-        let slack = uplink.slack(cx.charter.chunk_bytes(self.level.parts()));
+        let slack = uplink.slack(self.part_bytes(cx));
         let allowed = LAGGING + slack;
         let pace = self.usual_pace(cx);
         let lagging = |lane: &Lane, held_up| {

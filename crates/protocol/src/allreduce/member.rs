@@ -107,8 +107,7 @@ impl Member {
         let offers = if seat.is_some() { status.offers } else { &[] };
         for offer in offers {
             if !self.contributions.has(offer.digest) {
-                let chunks = (0..).zip(offer.chunks.iter().cloned());
-                self.contributions.add(cx.now, offer.digest, offer.contribution.amount(), chunks);
+                self.contributions.add_contribution(cx.now, offer.digest, &offer.contribution, &offer.chunks);
             }
         }
         self.owner.advance(cx);

@@ -256,7 +256,15 @@ impl Model for Group {
         match step {
             Step::Part { contribution, chunk: index, owner } => {
                 let (input, samples) = (self.contributions[contribution].digest(), Some(Samples(2)));
-                let part = Part { round: RoundId::default(), level: Level::Group, input, samples, weight: None, index };
+                let part = Part {
+                    round: RoundId::default(),
+                    level: Level::Group,
+                    input,
+                    samples,
+                    weight: None,
+                    format: None,
+                    index,
+                };
                 let (from, payload) = (peer(0), gradient(&[contribution]).remove(index as usize));
                 state.owners[owner].edit(|machine| {
                     machine.drive(owner, |machine, cx| _ = machine.owner.on_part(cx, from, part, payload))

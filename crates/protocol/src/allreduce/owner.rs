@@ -106,12 +106,14 @@ impl Owner {
         }
         let amount = Amount { samples: part.samples.unwrap_or_default(), weight: part.weight };
         let (input, most_inputs) = match part.level {
-            Level::Group => (Contribution::id_from(from.key, amount, part.input), MAX_CONTRIBUTIONS),
+            Level::Group => (Contribution::id_from(from.key, amount, part.format, part.input), MAX_CONTRIBUTIONS),
             Level::Swarm => (Receipt::id_from(amount, part.input), MAX_SUMS_PER_SENDER),
         };
         let new = !self.parts.get(&input).is_some_and(|by_sender| by_sender.contains_key(&from.key));
         let is_excess = new && self.inputs_from.get(&from).is_some_and(|inputs| inputs.len() >= most_inputs);
-        if !cx.charter.fits(part.level.parts(), part.index, &payload) || is_excess && part.level == Level::Group {
+        if !cx.charter.fits_input(part.level.parts(), part.format, part.index, &payload)
+            || is_excess && part.level == Level::Group
+        {
             cx.refuse(Some(from), Refusal::Malformed);
             return false;
         }
@@ -272,7 +274,15 @@ mod tests {
         owner.obey(Some(Seat(0)), &Orders { layout, set: None, churn: Churn::Low });
         for index in [0, 0, 1, 2, 3, 4] {
             let (input, samples) = (Hash::default(), Some(Samples(1)));
-            let part = Part { round: RoundId::default(), level: Level::Group, input, samples, weight: None, index };
+            let part = Part {
+                round: RoundId::default(),
+                level: Level::Group,
+                input,
+                samples,
+                weight: None,
+                format: None,
+                index,
+            };
             assert!(owner.on_part(&mut cx, peer(1), part, chunks(1.0).remove(0)));
         }
         cx.actions.iter().filter(|action| matches!(action, Action::Shelve(_))).count()
@@ -289,7 +299,8 @@ mod tests {
         for nth in 0..=MAX_SUMS_PER_SENDER {
             for (index, chunk) in (0..).zip(chunks(1.0)) {
                 let (round, samples) = (RoundId::default(), Some(Samples(1)));
-                let part = Part { round, level: Level::Swarm, input: sum(nth), samples, weight: None, index };
+                let part =
+                    Part { round, level: Level::Swarm, input: sum(nth), samples, weight: None, format: None, index };
                 assert!(owner.on_part(&mut cx, peer(1), part, chunk));
             }
         }

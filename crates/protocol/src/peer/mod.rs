@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use swarmstep_tensor::Stage;
+use swarmstep_tensor::Format;
 
 use self::backfill::Filling;
 use self::lender::Lender;
@@ -33,6 +33,7 @@ use crate::round::{Outcome, Round, Status};
 use crate::runtime::context::Context;
 use crate::runtime::detour::Detours;
 use crate::storage::Checkpoints;
+use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
 use crate::transfer::{Exchange, Uplink};
 use crate::types::ids::{Contact, Epoch, FileId, PeerId, PeerKey, RoundId};
@@ -381,11 +382,21 @@ impl Peer {
         });
     }
 
+    fn planned_format(&self, round: &Round) -> Option<Format> {
+        let situation = Situation {
+            time_for: |bytes| self.uplink.time_for(bytes),
+            speed: (!round.mates.is_empty()).then(|| self.uplink.advertised()),
+            median_speed: round.plan.median_uplink,
+            open_for: self.training.open_times.usual(),
+            share: round.share(),
+            seats: round.plan.roster.0.len(),
+        };
+        formats::planned(&self.cx.charter, &situation)
+    }
+
     /// How long a contribution cut now would take to reach its owners.
-    fn upload_time(&self, round: &Round) -> Duration {
-        self.uplink.time_for(self.cx.charter.bytes(Stage::Contribution))
-            + round.backlog(&self.cx, &self.uplink)
-            + CUT_MARGIN
+    fn upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
+        self.uplink.time_for(self.cx.charter.upload_bytes(format)) + round.backlog(&self.cx, &self.uplink) + CUT_MARGIN
     }
 
     fn train(&mut self) {
@@ -394,13 +405,16 @@ impl Peer {
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
+        let (outlook, upload) = (round.outlook(self.cx.now), |format| self.upload_time(round, Some(format)));
+        let format = self.planned_format(round).map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
             may_offer: may_train && mark.allows(epoch),
-            outlook: round.outlook(self.cx.now),
+            outlook,
             share: round.share(),
             seats: round.plan.roster.0.len(),
-            upload: self.upload_time(round),
+            format,
+            upload: self.upload_time(round, format),
             backlog: round.backlog(&self.cx, &self.uplink),
         };
         self.training.advance(&mut self.cx, &task);
@@ -408,7 +422,8 @@ impl Peer {
 
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
-        let (info, upload) = (self.info(), self.upload_time(self.round.as_ref()?));
+        let round = self.round.as_ref()?;
+        let (info, upload) = (self.info(), self.upload_time(round, self.planned_format(round)));
         let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);

@@ -1,7 +1,5 @@
 //! How a round ends at a decider: it votes, and if it leads the swarm's key it acts on the [`decision`].
 
-use swarmstep_tensor::Stage;
-
 use super::{Outcome, Round, Status};
 use crate::commit::decision::Ending;
 use crate::commit::{decider, decision};
@@ -66,7 +64,7 @@ impl Round {
                 })
             });
             let update = update.or(leader.cannot_step().then(|| Ending::Skip(parent.epoch.next())));
-            let upload = status.uplink.time_for(cx.charter.bytes(Stage::Contribution));
+            let upload = status.uplink.time_for(cx.charter.patience_bytes());
             if !is_running {
                 if decision::is_outdated(cx, leader, plan)
                     || is_at_limit && decision::needs_upkeep(cx, leader, plan, upload)

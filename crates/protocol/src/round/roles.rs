@@ -1,7 +1,5 @@
 //! Taking up and laying down a round's roles, as leaders fail, return and resign.
 
-use swarmstep_tensor::Stage;
-
 use super::Round;
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::follower::Follower;
@@ -76,7 +74,7 @@ impl Round {
                 let patience = |seat| round_leader::optimizer_patience(cx, layout, seat, slowness);
                 layout.owners().into_iter().map(patience).max()
             };
-            round_leader::longest_close(cx, &self.plan, uplink.time_for(cx.charter.bytes(Stage::Contribution)))
+            round_leader::longest_close(cx, &self.plan, uplink.time_for(cx.charter.patience_bytes()))
                 + 2 * delegate.layout.as_ref().and_then(slowest).unwrap_or_default()
         };
         let Some(leader) = delegate.idle_leader(cx, &self.plan, limit) else { return };

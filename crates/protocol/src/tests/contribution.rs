@@ -16,7 +16,7 @@ const STATE: Hash = Hash([1; 32]);
 
 fn of(spans: impl IntoIterator<Item = Range<u64>>) -> Contribution {
     let spans = spans.into_iter().map(|samples| Span { samples, state: STATE }).collect();
-    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans, loss: None, weight: None }
+    Contribution { contributor: peer(0).key, epoch: Epoch(5), spans, loss: None, weight: None, format: None }
 }
 
 #[test]

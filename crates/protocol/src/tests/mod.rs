@@ -4,6 +4,7 @@ mod addresses;
 mod ancestry;
 mod bitmap;
 mod contribution;
+mod formats;
 mod layers;
 mod layout;
 mod lineage;

@@ -48,7 +48,7 @@ fn a_part_with_another_weight_than_its_inputs_has_another_id() {
     let made = accumulator(&[(Some(7.0), 1.0)]);
     for claimed in [None, Some(weight(8.0))] {
         let claimed = Amount { weight: claimed, ..made.amount() };
-        assert_ne!(Contribution::id_from(made.contributor, claimed, made.digest()), made.id());
+        assert_ne!(Contribution::id_from(made.contributor, claimed, None, made.digest()), made.id());
         assert_ne!(Receipt::id_from(claimed, STATE), Receipt::id_from(made.amount(), STATE));
     }
 }

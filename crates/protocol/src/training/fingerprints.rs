@@ -117,6 +117,7 @@ mod tests {
             spans: Vec::new(),
             loss: None,
             weight: None,
+            format: None,
         };
         batches.fold(empty, |accumulator, number| {
             let ids = match fingerprints.ids(

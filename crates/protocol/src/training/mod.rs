@@ -7,6 +7,7 @@
 
 pub(crate) mod drops;
 pub(crate) mod fingerprints;
+pub(crate) mod formats;
 pub(crate) mod quota;
 pub(crate) mod rows;
 
@@ -14,10 +15,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::{Format, Hash, Stage};
 
 use self::drops::{DropReason, Drops, Unsealed};
 use self::fingerprints::{Fingerprints, Ids};
+use self::formats::{OpenTimes, is_in_reach};
 use self::quota::{Shares, limit, quota};
 use crate::runtime::context::Context;
 use crate::types::charter::Staleness;
@@ -66,7 +68,9 @@ pub(crate) struct Task<'a> {
     pub share: Option<Samples>,
     /// How many peers its roster has.
     pub seats: usize,
-    /// How long a contribution cut now would take to reach its owners.
+    /// The format that a contribution cut now would name.
+    pub format: Option<Format>,
+    /// How long it would take to reach its owners.
     pub upload: Duration,
     /// How much of that it would spend waiting behind this peer's earlier ones.
     pub backlog: Duration,
@@ -117,6 +121,7 @@ pub(crate) struct Training {
     /// How many spans its last batch had, of those that had any.
     batch_spans: usize,
     shares: Shares,
+    pub open_times: OpenTimes,
     /// When it last had a forecast, or turned to a new epoch.
     forecast_at: Time,
     accumulators: Vec<(AccumulatorId, Contribution)>,
@@ -149,6 +154,7 @@ impl Training {
             fruitless: Duration::ZERO,
             batch_spans: 0,
             shares: Shares::default(),
+            open_times: OpenTimes::default(),
             forecast_at: cx.now,
             accumulators: Vec::new(),
             accumulator_count: 0,
@@ -178,6 +184,7 @@ impl Training {
             u64::from(self.fingerprints.shares_a_batch(own.filter(|own| own.epoch == tip.epoch), counted));
         if self.epoch != tip.epoch.next() {
             self.shares.on_new_epoch();
+            self.open_times.open(cx.now);
         }
         self.forecast_at = cx.now;
         let offers = self.offers.iter().map(|offer| &offer.contribution);
@@ -280,8 +287,14 @@ impl Training {
 
     /// Adds a batch to its epoch's accumulator, unless that has one of its samples already, or no room for its spans.
     fn accumulate(&mut self, cx: &mut Context, batch: &Batch, computed: &Computed) {
-        let empty =
-            Contribution { contributor: cx.me.id.key, epoch: batch.epoch, spans: Vec::new(), loss: None, weight: None };
+        let empty = Contribution {
+            contributor: cx.me.id.key,
+            epoch: batch.epoch,
+            spans: Vec::new(),
+            loss: None,
+            weight: None,
+            format: None,
+        };
         let at = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == batch.epoch);
         let Some(grown) = at.map_or(&empty, |at| &self.accumulators[at].1).with(computed, batch.state) else {
             return self.batches_dropped.count(DropReason::Repeated);
@@ -368,12 +381,14 @@ impl Training {
         if task.outlook != Outlook::Unknown {
             self.forecast_at = cx.now;
         }
+        if matches!(task.outlook, Outlook::Closing | Outlook::Drafted) {
+            self.open_times.close(cx.now);
+        }
         let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
             Outlook::Unknown => (!has_cut, true, false),
             Outlook::Due { within, top_up } => {
-                // The forecast is a moment old, and counted on this peer if it could just have made it then.
-                let in_reach = task.upload <= within.get() + task.upload / 8 + ms(1200);
+                let in_reach = is_in_reach(task.upload, within.get());
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
                 let is_out_of_time = self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute);
@@ -395,6 +410,7 @@ impl Training {
         if cuts && let Some(at) = self.accumulators.iter().position(|(_, accumulator)| accumulator.epoch == self.epoch)
         {
             let (accumulator, contribution) = self.accumulators.remove(at);
+            let contribution = Contribution { format: task.format, ..contribution };
             self.cut_at = cx.now;
             self.gathering =
                 Some((cx.run(Work::Gather { accumulator, contribution: contribution.clone() }), contribution));
@@ -452,9 +468,9 @@ impl Training {
         let Some((_, contribution)) = self.gathering.take_if(|(ours, _)| *ours == job) else { return };
         let norm = self.measured.take();
         let Some(chunks) = output.filter(|_| contribution.check(self.epoch, &self.bases).is_ok()) else { return };
-        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.amount()));
+        let (model, limit) = (&cx.charter.model, cx.charter.peak_limit(Stage::Contribution, contribution.counted()));
         let sound = |(index, chunk): (u32, &Payload)| {
-            cx.charter.fits(Stage::Contribution, index, chunk) && chunk.peak() <= limit
+            cx.charter.fits_input(Stage::Contribution, contribution.format, index, chunk) && chunk.peak() <= limit
         };
         let before = self.unsound_contributions.take();
         if chunks.len() != model.gradient_chunks() as usize || !(0..).zip(chunks).all(sound) {

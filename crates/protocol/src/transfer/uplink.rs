@@ -275,8 +275,8 @@ impl Uplink {
         if flights.list.is_empty() {
             self.flights.remove(&from);
         }
-        if let Label::Part(Part { level: Level::Group, input, .. }) = flight.label {
-            self.uploads.acknowledged(cx.now, input, flight.bytes, contribution_bytes);
+        if let Label::Part(Part { level: Level::Group, input, format, .. }) = flight.label {
+            self.uploads.acknowledged(cx.now, input, flight.bytes, cx.charter.upload_bytes(format));
         }
         if cx.since(flight.sent) < cx.now - flight.sent {
             // This process was frozen meanwhile, which says nothing of its link.

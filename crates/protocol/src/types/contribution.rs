@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize, Serializer};
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash};
 
+use super::charter::uploads::Encoding;
 use super::ids::{Epoch, PeerKey, Samples};
 use super::weight::{Amount, Weight};
 
@@ -111,6 +112,9 @@ pub struct Contribution {
     pub loss: Option<Loss>,
     /// The sum of its batches' weights, unless each batch weighs as much as it has samples.
     pub weight: Option<Weight>,
+    /// The format that it travels in, if the run's codec leaves a choice. Its gradient and its weight are then both
+    /// divided by the format's [discount](Format::discount).
+    pub format: Option<Format>,
 }
 
 /// A contribution as it is stored and hashed.
@@ -122,31 +126,34 @@ struct Stored<Spans> {
     summary: Summary,
 }
 
-/// A contribution's loss and weight. The first two variants are how folder formats 3 and 4 encode an optional loss, so
+/// A contribution's loss, weight and format. The first two variants are how folder formats 3 and 4 encode an optional loss, so
 /// add new ones at the end and change none.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Summary {
     Nothing,
     Loss(Loss),
     Weighted(Option<Loss>, Weight),
+    Formatted(Option<Loss>, Option<Weight>, Format),
 }
 
 impl Summary {
     pub fn of(contribution: &Contribution) -> Self {
-        match (contribution.loss, contribution.weight) {
-            (None, None) => Self::Nothing,
-            (Some(loss), None) => Self::Loss(loss),
-            (loss, Some(weight)) => Self::Weighted(loss, weight),
+        match (contribution.loss, contribution.weight, contribution.format) {
+            (None, None, None) => Self::Nothing,
+            (Some(loss), None, None) => Self::Loss(loss),
+            (loss, Some(weight), None) => Self::Weighted(loss, weight),
+            (loss, weight, Some(format)) => Self::Formatted(loss, weight, format),
         }
     }
 
     pub fn contribution(self, contributor: PeerKey, epoch: Epoch, spans: Vec<Span>) -> Contribution {
-        let (loss, weight) = match self {
-            Self::Nothing => (None, None),
-            Self::Loss(loss) => (Some(loss), None),
-            Self::Weighted(loss, weight) => (loss, Some(weight)),
+        let (loss, weight, format) = match self {
+            Self::Nothing => (None, None, None),
+            Self::Loss(loss) => (Some(loss), None, None),
+            Self::Weighted(loss, weight) => (loss, Some(weight), None),
+            Self::Formatted(loss, weight, format) => (loss, weight, Some(format)),
         };
-        Contribution { contributor, epoch, spans, loss, weight }
+        Contribution { contributor, epoch, spans, loss, weight, format }
     }
 }
 
@@ -183,7 +190,7 @@ pub enum ContributionError {
 impl Contribution {
     /// The name under which its parts are summed.
     pub fn id(&self) -> Hash {
-        Self::id_from(self.contributor, self.amount(), self.digest())
+        Self::id_from(self.contributor, self.counted(), self.format, self.digest())
     }
 
     /// The name under which its parts travel.
@@ -192,8 +199,9 @@ impl Contribution {
     }
 
     /// The id that an owner works out for a part, from its sender and its label. A part from anybody but the contributor,
-    /// or with a false count or weight, so gets an id that no set names.
-    pub(crate) fn id_from(sender: PeerKey, amount: Amount, digest: Hash) -> Hash {
+    /// or with a false count, weight or format, so gets an id that no set names.
+    pub(crate) fn id_from(sender: PeerKey, amount: Amount, format: Option<Format>, digest: Hash) -> Hash {
+        let digest = format.map_or(digest, |format| Hash::of_value("formatted digest", &(digest, format)));
         amount.bind(Hash::of_value("contribution id", &(sender, amount.samples, digest)))
     }
 
@@ -205,6 +213,17 @@ impl Contribution {
     /// Its samples and their weight.
     pub fn amount(&self) -> Amount {
         Amount { samples: self.samples(), weight: self.weight }
+    }
+
+    /// Its samples, and its weight in the epoch's mean.
+    pub fn counted(&self) -> Amount {
+        self.amount().discounted(self.format)
+    }
+
+    /// How its gradient is encoded.
+    pub fn encoding(&self) -> Encoding {
+        let first_sample = self.spans.first().map_or(0, |span| span.samples.start);
+        Encoding { epoch: self.epoch, first_sample, format: self.format }
     }
 
     /// What its gradient must be divided by to give a mean. It may be zero.

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::ids::{Contact, PeerId, PeerKey, RoundId, Seat};
+use super::ids::{BytesPerSecond, Contact, PeerId, PeerKey, RoundId, Seat};
 use super::roster::{Member, PeerInfo, Roster};
 
 /// With no more servers than this, a straggler gets the benefit of the doubt.
@@ -63,6 +63,8 @@ pub struct Plan {
     pub servers: Vec<Seat>,
     /// Where they listen.
     pub addresses: BTreeSet<SocketAddr>,
+    /// The median of the uplinks that have been measured, or zero.
+    pub median_uplink: BytesPerSecond,
     /// Whether it has a member that has not just started. Otherwise the round waits for an anchor.
     pub is_running: bool,
     /// Each peer's newest life: the dialable first, then those who may vote, then the longest in the roster.
@@ -115,6 +117,9 @@ impl Plan {
         let is_running = roster.0.iter().any(|member| member.info.started.is_none());
         let elders = elders(&roster, everyone);
         let seniority = elders.iter().map(|seat| roster.0[seat.0 as usize].info.contact.id.key).zip(0..).collect();
+        let mut uplinks = Vec::from_iter(roster.0.iter().map(|member| member.info.uplink).filter(|it| it.0 > 0));
+        uplinks.sort_unstable();
+        let median_uplink = uplinks.get(uplinks.len() / 2).copied().unwrap_or_default();
         Self {
             id,
             term,
@@ -125,6 +130,7 @@ impl Plan {
             keeper_line,
             servers,
             addresses,
+            median_uplink,
             is_running,
             elders,
             seniority,

@@ -153,7 +153,7 @@ impl Receipt {
     }
 
     fn id_of(contributions: &[Contribution]) -> Hash {
-        Self::id_from(contributions.iter().map(Contribution::amount).sum(), Set::of_group(contributions).id())
+        Self::id_from(contributions.iter().map(Contribution::counted).sum(), Set::of_group(contributions).id())
     }
 
     /// The id that an owner works out from a part's label. One with a false count or weight gets an id that no set names.

@@ -4,7 +4,7 @@ use std::iter::Sum;
 use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash};
 
 use super::ids::Samples;
 
@@ -74,6 +74,12 @@ impl Amount {
     /// Its weight, given or not.
     pub fn weight(self) -> Weight {
         self.weight.unwrap_or(self.samples.into())
+    }
+
+    /// What it counts for in the mean, if it travels in a format that was named.
+    pub fn discounted(self, format: Option<Format>) -> Self {
+        let lowered = format.map(|format| Weight(self.weight().0 / f64::from(format.discount())));
+        Self { weight: lowered.or(self.weight), ..self }
     }
 
     /// Makes an id that covers the samples cover the weight too. Without one it stays as stored seals have it.

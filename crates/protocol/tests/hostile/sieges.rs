@@ -54,7 +54,8 @@ pub fn usurped(member: usize, tip: &Seal, new_view: Option<&Roster>) -> Seal {
 /// The same with any term, and any values in the update and the state.
 fn child(member: usize, tip: &Seal, new_view: Option<(u32, &Roster)>, update: f32, state: f32) -> Body {
     let (epoch, spans) = (tip.epoch.next(), vec![Span { samples: 0..64, state: tip.state_root() }]);
-    let contribution = Contribution { contributor: id(member).key, epoch, spans, loss: None, weight: None };
+    let contribution =
+        Contribution { contributor: id(member).key, epoch, spans, loss: None, weight: None, format: None };
     let set = |inputs: Vec<Hash>, divisor: Option<u64>| Hash::of_value("set", &(inputs, divisor));
     let receipt = Hash::of_value("receipt id", &(contribution.samples(), set(vec![contribution.id()], None)));
     let set = set(vec![receipt], Some(64));

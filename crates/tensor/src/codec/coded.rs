@@ -89,21 +89,28 @@ impl Coded {
     /// Zeros stay zero. A small row is kept free of its neighbours' noise if [`row_starts`](crate::Model::row_starts)
     /// says where it is.
     pub fn encode(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
-        Self::fit(format, Fit::Unbiased, chunk, row_starts, seed)
+        Self::fit(format, Fit::Unbiased, chunk, None, row_starts, seed)
     }
 
-    /// The same with the least squared error, for a sender that adds the error to what it sends next.
+    /// The same for the chunk's values over `divisor`.
+    pub fn encode_divided(format: Format, chunk: &Chunk, divisor: f32, row_starts: &[u32], seed: u64) -> Self {
+        Self::fit(format, Fit::Unbiased, chunk, Some(divisor), row_starts, seed)
+    }
+
+    /// Encodes a chunk with the least squared error, for a sender that adds the error to what it sends next.
     ///
     /// A rotating format then shrinks the values. Unbiased, one below a bit would leave more error than it was given.
     pub fn nearest(format: Format, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
-        Self::fit(format, Fit::Nearest, chunk, row_starts, seed)
+        Self::fit(format, Fit::Nearest, chunk, None, row_starts, seed)
     }
 
-    fn fit(format: Format, fit: Fit, chunk: &Chunk, row_starts: &[u32], seed: u64) -> Self {
+    fn fit(format: Format, fit: Fit, chunk: &Chunk, divide_by: Option<f32>, row_starts: &[u32], seed: u64) -> Self {
         if format == Format::F32 {
-            return chunk.clone().into();
+            return divide_by
+                .map_or_else(|| chunk.clone(), |_| crate::sum(std::slice::from_ref(chunk), divide_by))
+                .into();
         }
-        let total = Total::new([Term::Plain(chunk.values())], chunk.len(), None);
+        let total = Total::new([Term::Plain(chunk.values())], chunk.len(), divide_by);
         // Scrambled, because callers' seeds may follow a pattern.
         Self::pack(total, format, fit, row_starts, draw(seed, 0))
     }

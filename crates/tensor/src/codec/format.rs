@@ -111,6 +111,11 @@ impl Format {
         fitted::UPLOADS.iter().find(|(format, _)| *format == self).map_or(0.0, |&(_, variance)| variance)
     }
 
+    /// What a contribution's weight is divided by, so that a mean of several formats has the least noise.
+    pub fn discount(self) -> f32 {
+        1.0 + self.added_variance()
+    }
+
     /// Whether it rotates its blocks.
     pub fn rotates(self) -> bool {
         matches!(self, Self::Rot(_) | Self::OneOf(_))

@@ -14,7 +14,7 @@ fn a_seal_with_a_weight_raises_the_format_and_one_without_does_not() {
     let (home, genesis) = (tempdir().unwrap(), Seal::genesis(&charter("ours")));
     for weight in [None, Weight::of_batch(0.5).ok()] {
         let contributor = PeerKey([1; 32]);
-        let made = Contribution { contributor, epoch: Epoch(1), spans: Vec::new(), loss: None, weight };
+        let made = Contribution { contributor, epoch: Epoch(1), spans: Vec::new(), loss: None, weight, format: None };
         let update = Some(Update { groups: vec![vec![made]], vouchers: Vec::new() });
         let mut seal = genesis.unchecked();
         seal.proposal = UncheckedProposal::new(Body { update, ..Body::clone(&genesis) });

@@ -109,7 +109,7 @@ pub(crate) fn longest_close(cx: &Context, plan: &Plan, upload: Duration) -> Dura
     let mut speeds: Vec<_> = plan.deciders.iter().map(|&seat| plan.info(seat).uplink).collect();
     speeds.sort_unstable();
     let middle = Some(speeds[speeds.len() / 2]).filter(|speed| speed.0 > 0);
-    let upload = middle.map_or(upload, |it| it.time_for(cx.charter.bytes(swarmstep_tensor::Stage::Contribution)));
+    let upload = middle.map_or(upload, |it| it.time_for(cx.charter.patience_bytes()));
     stragglers::patience(plan, cx.charter.bytes(swarmstep_tensor::Stage::Update))
         + 2 * (CLOSING_PATIENCE + 8 * upload + cx.slowness())
 }
@@ -375,7 +375,7 @@ impl RoundLeader {
         let infos = plan.deciders.iter().filter_map(|&seat| self.entries.0.get(&plan.contact(seat).id));
         let mut speeds: Vec<_> = infos.map(|entry| entry.info.uplink).filter(|speed| speed.0 > 0).collect();
         speeds.sort_unstable();
-        let bytes = cx.charter.bytes(swarmstep_tensor::Stage::Contribution);
+        let bytes = cx.charter.patience_bytes();
         let middle = speeds.get(speeds.len() / 2).map(|speed| speed.time_for(bytes));
         // And they fetch the draft from the owners, who may be slower than any of them.
         let owners = self.sum.reducer.time_to_send(bytes).min(MAX_OWNERS_UPLOAD);

@@ -70,7 +70,8 @@ fn one_invitations_receipts_push_its_oldest_out() {
     let fill = |index: u32, tally: &mut Tally| {
         let key = peer(index).key;
         let spans = (0..1 << 15).map(|at| Span { samples: 2 * at..2 * at + 1, state: Hash([1; 32]) }).collect();
-        let contributions = vec![Contribution { contributor: key, epoch: Epoch(1), spans, loss: None, weight: None }];
+        let contributions =
+            vec![Contribution { contributor: key, epoch: Epoch(1), spans, loss: None, weight: None, format: None }];
         let sums = Vec::from_iter((0..).zip(chunks(1.0).iter().map(|sum| sum.hash())));
         let voucher = Voucher::sign(key, Set::of_group(&contributions).id(), sums.into(), &FakeSigner(key));
         tally.group.as_mut().unwrap().receipt = Some(Receipt { contributions, vouchers: vec![voucher] });

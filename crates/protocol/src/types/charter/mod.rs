@@ -1,12 +1,13 @@
 //! The rules of a run, which every peer must share.
 
 mod clauses;
+pub(crate) mod uploads;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 
 pub use self::clauses::Clauses;
-use super::ids::{Epoch, PeerKey, Samples};
+use super::ids::{PeerKey, Samples};
 use super::payload::{Manifest, Payload};
 use super::weight::Amount;
 
@@ -85,7 +86,7 @@ impl Charter {
 
     /// Whether a folder with this charter is one that only format 5 can read.
     pub fn needs_format_5(&self) -> bool {
-        self.clauses.need_format_5() || self.model.averaged().next().is_some()
+        self.clauses.need_format_5() || self.upload_formats().next().is_some() || self.model.averaged().next().is_some()
     }
 
     /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows. Peers
@@ -108,7 +109,10 @@ impl Charter {
     /// The largest [peak](crate::Contents::peak) of a sound chunk at `stage`, if it sums this amount. Whatever is summed
     /// from sound chunks is sound at the next stage, so an unsound chunk is the fault of the peer that made it.
     pub(crate) fn peak_limit(&self, stage: Stage, amount: Amount) -> f32 {
-        let slack = |stage| self.codec.format(stage).peak_slack();
+        let slack = |stage| match stage {
+            Stage::Contribution => self.codec.uploads().map(Format::peak_slack).fold(0.0, f32::max),
+            _ => self.codec.format(stage).peak_slack(),
+        };
         let in_group_sum = self.mean_limit() * slack(Stage::Contribution) * ROUNDING * slack(Stage::GroupSum);
         // Whatever the charter allows, a sum of as many parts as there can be is still finite.
         match stage {
@@ -133,11 +137,6 @@ impl Charter {
         (0..).zip(update).filter(move |&(index, chunk)| !is_sound(index, chunk)).map(|(index, _)| index)
     }
 
-    /// The seed with which every contributor encodes one chunk of one epoch's gradient.
-    pub fn codec_seed(epoch: Epoch, index: u32) -> u64 {
-        Hash::of_value("codec seed", &(epoch, index)).prefix()
-    }
-
     /// How chunk `index` of a gradient travels. Averaged buffers travel exactly: they differ widely in scale, so a
     /// codec's noise would swamp the small ones.
     pub fn codec_of(&self, index: u32) -> Codec {
@@ -150,7 +149,7 @@ impl Charter {
             && chunk.value_count() == self.model.gradient_chunk_len(index)
     }
 
-    /// The size of one whole contribution, group sum or update as it travels.
+    /// The size of one whole group sum or update as it travels, or of the largest contribution.
     pub fn bytes(&self, stage: Stage) -> u64 {
         self.model.coded_bytes(self.codec, stage)
     }

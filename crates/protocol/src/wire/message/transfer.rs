@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_tensor::{Hash, Stage};
+use swarmstep_tensor::{Format, Hash, Stage};
 
 use crate::types::bitmap::Bitmap;
 use crate::types::ids::{BytesPerSecond, Contact, RoundId, Samples};
@@ -63,6 +63,8 @@ pub struct Part {
     pub samples: Option<Samples>,
     /// Its weight, unless each sample weighs 1. That bounds its values.
     pub weight: Option<Weight>,
+    /// The format that a contribution names.
+    pub format: Option<Format>,
     /// Which chunk.
     pub index: u32,
 }

@@ -1,0 +1,107 @@
+//! Chooses the format of a contribution, where the run's codec leaves a choice.
+//!
+//! A coarser format arrives sooner, but adds noise and so counts for less. The epoch waits for the typical link, which
+//! keeps the update's noise about the same in any swarm. Slower links send what they can in that time.
+//! journal/small-codes.md has the measurements behind these numbers.
+
+use std::time::Duration;
+
+use swarmstep_tensor::{Bits, Format, Stage};
+
+use crate::types::charter::Charter;
+use crate::types::ids::{BytesPerSecond, Samples};
+use crate::types::progress::Outlook;
+use crate::types::time::{Time, ms};
+
+/// A typical link plans for nothing coarser than this, however long it takes.
+const TYPICAL_FORMAT: Format = Format::Rot(Bits::One);
+/// A link is typical from this share of the roster's median speed up.
+const TYPICAL_SPEED: f64 = 0.7;
+/// The share of the time from a seal to the next close that a slower link plans to upload for.
+const UPLOAD_SHARE: f64 = 0.85;
+/// An upload that takes no longer is not worth making smaller.
+const SHORT_UPLOAD: Duration = ms(2000);
+/// A peer with less than this part of the mean share of the samples sends fewer bytes, in proportion.
+const FEW_SAMPLES: f64 = 0.5;
+/// How late a contribution may be that the forecast does not count on.
+const UNPLANNED_SLACK: Duration = ms(300);
+
+/// How long the last two epochs took from the seal before to their close.
+#[derive(Default)]
+pub(crate) struct OpenTimes {
+    opened_at: Option<Time>,
+    last: [Option<Duration>; 2],
+}
+
+impl OpenTimes {
+    pub fn open(&mut self, now: Time) {
+        self.close(now);
+        self.opened_at = Some(now);
+    }
+
+    pub fn close(&mut self, now: Time) {
+        if let Some(opened_at) = self.opened_at.take() {
+            self.last = [Some(now - opened_at), self.last[0]];
+        }
+    }
+
+    /// The shorter, since a fault can draw any one epoch out.
+    pub fn usual(&self) -> Duration {
+        self.last.into_iter().flatten().min().unwrap_or_default()
+    }
+}
+
+/// What a peer knows when it plans its next contribution.
+pub(crate) struct Situation<F> {
+    /// How long its uplink takes for so many bytes.
+    pub time_for: F,
+    /// Zero if it has not been measured yet. `None` if this peer has nobody to send to.
+    pub speed: Option<BytesPerSecond>,
+    pub median_speed: BytesPerSecond,
+    /// See [`OpenTimes::usual`].
+    pub open_for: Duration,
+    /// Its share of the target, if it has been told one.
+    pub share: Option<Samples>,
+    pub seats: usize,
+}
+
+/// The format that the forecast should count on. `None` if the codec leaves no choice.
+pub(crate) fn planned(charter: &Charter, situation: &Situation<impl Fn(u64) -> Duration>) -> Option<Format> {
+    let mut formats = charter.upload_formats();
+    let coarsest = formats.clone().last()?;
+    let Some(speed) = situation.speed else { return formats.next() };
+    let is_typical = f64::from(speed.0) >= TYPICAL_SPEED * f64::from(situation.median_speed.0);
+    let time = situation.open_for.mul_f64(UPLOAD_SHARE).max(SHORT_UPLOAD);
+    let few = FEW_SAMPLES * charter.target.0 as f64 / situation.seats as f64;
+    let most_bytes =
+        situation.share.map_or(1.0, |share| share.0 as f64 / few) * charter.bytes(Stage::Contribution) as f64;
+    let fits = |&format: &Format| {
+        let bytes = charter.upload_bytes(Some(format));
+        let is_awaited =
+            is_typical && situation.median_speed.0 > 0 && format.added_variance() >= TYPICAL_FORMAT.added_variance();
+        speed.0 > 0 && bytes as f64 <= most_bytes && (is_awaited || (situation.time_for)(bytes) <= time)
+    };
+    Some(formats.find(fits).unwrap_or(coarsest))
+}
+
+/// Whether an upload that the forecast counted on is still worth beginning. The forecast is a moment old, and counted on
+/// this peer if it could just have made it then.
+pub(crate) fn is_in_reach(upload: Duration, within: Duration) -> bool {
+    upload <= within + upload / 8 + ms(1200)
+}
+
+/// The format of a contribution that is cut now: the planned one, or a coarser one if only that would come in time.
+pub(crate) fn for_now(
+    charter: &Charter,
+    planned: Format,
+    outlook: Outlook,
+    upload: impl Fn(Format) -> Duration,
+) -> Format {
+    match outlook {
+        Outlook::Due { within, .. } if !is_in_reach(upload(planned), within.get()) => {
+            let mut coarser = charter.upload_formats().skip_while(|&format| format != planned);
+            coarser.find(|&format| upload(format) <= within.get() + UNPLANNED_SLACK).unwrap_or(planned)
+        }
+        _ => planned,
+    }
+}

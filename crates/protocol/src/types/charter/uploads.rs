@@ -1,0 +1,63 @@
+//! How a contribution is encoded: its format, its seed, and how much less a noisy one counts.
+
+use swarmstep_tensor::{Chunk, Codec, Coded, Format, Hash, Stage};
+
+use super::Charter;
+use crate::types::ids::Epoch;
+use crate::types::payload::Payload;
+
+/// All that a contribution's bytes depend on, beside its values and the run's codec.
+#[derive(Clone, Copy, Debug)]
+pub struct Encoding {
+    /// The contribution's tag.
+    pub epoch: Epoch,
+    /// The lowest of its sample ids, which no other contribution to its epoch has.
+    pub first_sample: u64,
+    /// See [`Contribution::format`](crate::Contribution::format).
+    pub format: Option<Format>,
+}
+
+impl Encoding {
+    /// Encodes chunk `index` of a weighted sum of gradients. `codec` is [that chunk's](Charter::codec_of).
+    pub fn encode(self, codec: Codec, index: u32, chunk: &Chunk, row_starts: &[u32]) -> Coded {
+        let Some(format) = self.format else {
+            return codec.encode(chunk, row_starts, Hash::of_value("codec seed", &(self.epoch, index)).prefix());
+        };
+        // Under one rotation, gradients that agree would have errors that agree too.
+        let seed = Hash::of_value("own codec seed", &(self.epoch, self.first_sample, index)).prefix();
+        let written = if codec == Codec::F32 { Format::F32 } else { format };
+        Coded::encode_divided(written, chunk, format.discount(), row_starts, seed)
+    }
+}
+
+impl Charter {
+    /// The formats of which a contribution must name one, finest first. There are none if the codec leaves no choice.
+    pub fn upload_formats(&self) -> impl Iterator<Item = Format> + Clone {
+        let has_choice = matches!(self.codec, Codec::Fitted { .. });
+        self.codec.uploads().filter(move |_| has_choice)
+    }
+
+    /// The format of a contribution that names this one, or none.
+    pub fn upload_format(&self, named: Option<Format>) -> Format {
+        named.unwrap_or(self.codec.format(Stage::Contribution))
+    }
+
+    /// The size of such a contribution.
+    pub fn upload_bytes(&self, named: Option<Format>) -> u64 {
+        self.model.coded_bytes(named.map_or(self.codec, |finest| Codec::Fitted { finest }), Stage::Contribution)
+    }
+
+    /// Whether a chunk can be part `index` of an input at `stage` that names this format, or none.
+    pub(crate) fn fits_input(&self, stage: Stage, named: Option<Format>, index: u32, chunk: &Payload) -> bool {
+        let mut allowed = self.upload_formats().filter(|_| stage == Stage::Contribution);
+        let Some(named) = named else { return allowed.next().is_none() && self.fits(stage, index, chunk) };
+        allowed.any(|format| format == named)
+            && chunk.format() == if self.model.holds_buffers(index) { Format::F32 } else { named }
+            && chunk.value_count() == self.model.gradient_chunk_len(index)
+    }
+
+    /// The upload by which a round's patience is measured: the largest contribution, unless a group's sum is far larger.
+    pub(crate) fn patience_bytes(&self) -> u64 {
+        self.bytes(Stage::Contribution).max(self.bytes(Stage::GroupSum) / 4)
+    }
+}
