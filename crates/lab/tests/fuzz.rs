@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use swarmstep_lab::fuzz::{self, Case, FIRST_CODED_SEED, FIRST_STRAINED_SEED};
+use swarmstep_lab::fuzz::{self, Case, FIRST_CODED_SEED, FIRST_KEEPERS_SEED, FIRST_STRAINED_SEED};
 
 #[test]
 fn three_hundred_storms_break_no_promise_and_every_swarm_recovers() {
@@ -36,6 +36,12 @@ fn the_same_holds_for_sixty_storms_in_which_peers_have_room_for_one_state() {
 #[test]
 fn the_same_holds_for_150_storms_of_which_a_third_have_several_groups_and_a_third_are_short_of_uplink() {
     weather(FIRST_STRAINED_SEED..FIRST_STRAINED_SEED + 150, false);
+}
+
+#[test]
+fn the_same_holds_for_forty_storms_of_runs_whose_owners_run_the_optimizer() {
+    weather(FIRST_KEEPERS_SEED..FIRST_KEEPERS_SEED + 30, false);
+    weather(FIRST_KEEPERS_SEED + 30..FIRST_KEEPERS_SEED + 40, true);
 }
 
 /// `only_way_in.rs` aims at their causes, which any change to the protocol may take these seeds past.

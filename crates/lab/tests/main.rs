@@ -9,6 +9,7 @@ mod fuzz;
 mod harsh_faults;
 mod idle;
 mod idle_quorum;
+mod keepers;
 mod known_issues;
 mod last_update;
 mod limits;

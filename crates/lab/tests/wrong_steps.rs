@@ -5,10 +5,24 @@ use std::ops::Range;
 use swarmstep_lab::fuzz::Case;
 use swarmstep_lab::record::Entry;
 use swarmstep_lab::scenario::Scenario;
-use swarmstep_lab::sim::{self, Mischief, Options, Trick};
+use swarmstep_lab::sim::{self, Mischief, Options, Played, Trick};
+use swarmstep_protocol::Failing;
+
+const AT_OWNERS: [&str; 3] = ["run.padding_optimizer=muon", "run.padding_mb=2", "run.codec=fitted"];
+
+fn assert_recovers(dialable: u32, others: u32, faulty: &[usize], during_s: Range<f64>, one_state: bool) {
+    recovers_with(&[], (dialable, others), faulty, during_s, one_state);
+}
 
 /// The dialable peers are the first machines. Epochs take about 5 s.
-fn assert_recovers(dialable: u32, others: u32, faulty: &[usize], during_s: Range<f64>, one_state: bool) {
+fn recovers_with(
+    settings: &[&str],
+    (dialable, others): (u32, u32),
+    faulty: &[usize],
+    during_s: Range<f64>,
+    one_state: bool,
+) -> Played {
+    let settings = Vec::from_iter(settings.iter().map(|&setting| setting.to_owned()));
     let target = 15 * (dialable + others);
     let text = format!(
         r#"
@@ -24,11 +38,12 @@ fn assert_recovers(dialable: u32, others: u32, faulty: &[usize], during_s: Range
     let case = format!("{dialable} + {others} peers, {faulty:?} faulty during {during_s:?}, one state: {one_state}");
     let mischief = vec![Mischief { trick: Trick::WrongStep, machines: faulty.to_vec(), during_s }];
     let played =
-        sim::play(&Scenario::parse(&text, &[]).unwrap(), &Options { mischief, one_state, ..Options::default() });
+        sim::play(&Scenario::parse(&text, &settings).unwrap(), &Options { mischief, one_state, ..Options::default() });
     assert!(played.halt.is_none(), "{case}: {:?}", played.halt);
     assert!(played.report.passed(), "{case}: {}", played.report);
     let late_steps = played.lines.iter().filter(|line| line.t > 120.0 && matches!(line.entry, Entry::Applied { .. }));
     assert!(late_steps.count() as u32 >= 4 * (dialable + others), "{case}: {}", played.report);
+    played
 }
 
 #[test]
@@ -44,6 +59,29 @@ fn a_sole_decider_seals_no_state_that_it_has_miscalculated() {
 fn deciders_that_all_miscalculate_for_a_while_go_on_afterwards() {
     for one_state in [false, true] {
         assert_recovers(3, 1, &[0, 1, 2], 20.0..60.0, one_state);
+    }
+}
+
+/// Its steps are too large, are not finite, or fail. The simulator halts if one of them is ever applied.
+#[test]
+fn a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up() {
+    for dialable in [3, 5] {
+        for faulty in 0..dialable {
+            let played = recovers_with(&AT_OWNERS, (dialable, 2), &[faulty as usize], 20.0..60.0, false);
+            let replaced = Entry::Replaced { second_round: true, failing: Failing::Barren };
+            assert!(played.lines.iter().any(|line| line.entry == replaced), "{faulty} of {dialable} is not replaced");
+            let meanwhile = played.report.closed_at_s.iter().filter(|at_s| (20.0..60.0).contains(*at_s));
+            assert!(meanwhile.count() >= 4, "{faulty} of {dialable}: {}", played.report);
+        }
+    }
+}
+
+#[test]
+fn keepers_that_all_miscalculate_for_a_while_seal_no_such_step_and_go_on_afterwards() {
+    for one_state in [false, true] {
+        for (swarm, faulty) in [((1, 0), &[0][..]), ((2, 0), &[0, 1]), ((1, 4), &[0]), ((3, 1), &[0, 1, 2])] {
+            recovers_with(&AT_OWNERS, swarm, faulty, 20.0..60.0, one_state);
+        }
     }
 }
 

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use swarmstep_lab::recompute::recompute;
 use swarmstep_lab::record::{Entry, Exit, Line, Name};
-use swarmstep_lab::scenario::{Activity, Deed};
+use swarmstep_lab::scenario::{Activity, Deed, Scenario};
+use swarmstep_lab::standin::StandIn;
 use swarmstep_protocol::Refusal;
 
 use crate::run::{Absence, Run};
@@ -15,6 +17,7 @@ played_both_ways! {
     a_decider_that_wakes_with_an_old_proposal_changes_nothing: "stale-decider",
     any_peer_may_go_at_any_moment: "every-moment",
     slow_moved_skewed_and_poisoned_peers_do_no_harm: "every-nuisance",
+    keepers_that_die_cost_their_shards_states_and_nothing_else: "keepers-die",
 }
 
 const STEPS: [Activity; 4] = [Activity::Contributing, Activity::Reducing, Activity::Proposing, Activity::Voting];
@@ -128,4 +131,18 @@ fn slow_moved_skewed_and_poisoned_peers_do_no_harm(run: &Run) {
         assert!(has_left || run.has_counted(peer, &(during_s.end..f64::MAX)), "{peer} never counts after {deed}");
     }
     assert!(run.report.loss.is_none_or(|loss| loss.last < loss.first), "{}", run.report);
+}
+
+/// One process that takes only the sealed steps gets the same bits, so no other step has left a trace in a keeper.
+fn keepers_that_die_cost_their_shards_states_and_nothing_else(run: &Run) {
+    assert_struck_at(run, &[Activity::Reducing]);
+    assert!(run.report.shard_resets > Some(0), "{}", run.report);
+    if let Some(loss) = run.report.loss {
+        let scenario = Scenario::parse(include_str!("../../../../scenarios/faults/keepers-die.toml"), &[]).unwrap();
+        let recomputed = recompute(&StandIn::of(&scenario), &run.lines).unwrap();
+        assert_eq!(recomputed.mismatches, []);
+        assert!(recomputed.hashes_compared > 4 * run.report.epochs && loss.last < loss.first, "{}", run.report);
+    } else {
+        assert!(run.is_simulated());
+    }
 }

@@ -30,6 +30,8 @@ pub const FIRST_CODED_SEED: u64 = 1_000_000;
 /// From this seed on, a third of the swarms have several groups, a third are short of dialable uplink, and a quarter
 /// have a lossy codec. The three are drawn independently. Half of the storms have faults that are aimed at the history.
 pub const FIRST_STRAINED_SEED: u64 = 10_000_000;
+/// From this seed on, swarms are drawn in the same way, and their owners run the optimizer.
+pub const FIRST_KEEPERS_SEED: u64 = 1_000_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
@@ -60,6 +62,9 @@ impl Case {
         scenario.events.extend(storm::handovers(scenario.enrol().len(), storm.calm, &mut rng));
         if (FIRST_CODED_SEED..FIRST_STRAINED_SEED).contains(&seed) {
             scenario.run.codec = swarm::lossy_codec(&mut rng);
+        }
+        if seed >= FIRST_KEEPERS_SEED {
+            swarm::step_at_owners(&mut scenario.run, &mut rng);
         }
         Self { scenario, options }
     }

@@ -121,6 +121,14 @@ pub fn lossy_codec(rng: &mut ChaCha8Rng) -> Codec {
     weighted(rng, &Codec::all().map(|codec| (weight(codec), codec)).collect::<Vec<_>>())
 }
 
+/// Gives a run Muon, mostly with the codec that is made for it. A third of such runs clip.
+pub fn step_at_owners(run: &mut Run, rng: &mut ChaCha8Rng) {
+    run.padding_optimizer = PaddingOptimizer::Muon;
+    run.padding_width = weighted(rng, &[(1, None), (1, Some(50)), (2, Some(128))]);
+    run.codec = weighted(rng, &[(3, Codec::FITTED), (1, run.codec)]);
+    run.clip_norm = rng.random_ratio(1, 3).then_some(1.0);
+}
+
 fn state_mbit(scenario: &Scenario) -> f64 {
     StandIn::of(scenario).model().state_values() as f64 * 32.0 / 1e6
 }

@@ -3,12 +3,15 @@
 //! It takes no tensor and no result from the peers. If it agrees with them, then every update was exactly the mean
 //! gradient of the sealed samples: none missing, none twice, and none in some chunks only.
 
+mod keepers;
+
 use std::collections::HashMap;
 
 use swarmstep_protocol::{Amount, Encoding, Epoch, Samples};
 use swarmstep_tensor::{Chunk, Coded, Stage, StepError};
 
-use crate::record::{Digest, Entry, History, Line, Name, Offered, Sealed, Span};
+use self::keepers::Keepers;
+use crate::record::{Digest, Entry, History, Line, Name, Offered, Resets, Sealed, Span};
 use crate::standin::{GradientSum, Network, StandIn};
 
 /// A history, done again.
@@ -91,11 +94,17 @@ fn redo(
     let history = History::of(record);
     let mut past = Past { stand_in, history: &history, networks: HashMap::new() };
     let mut closed = 0;
+    let (mut keepers, resets) = (Keepers::of(stand_in), Resets::of(record));
     for sealed in final_history(&history).ok_or(RecomputeError::BrokenChain)?.into_iter().take_while(|_| go_on()) {
         let Sealed { epoch, seal, .. } = *sealed;
-        let update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
-        if let Some(update) = &update {
+        let mut update = sealed.is_step().then(|| past.update(sealed)).transpose()?;
+        if let Some(update) = &mut update {
             closed += 1;
+            if let Some(keepers) = &mut keepers {
+                let step =
+                    keepers.step(&Vec::from_iter(update.iter().map(Coded::decode)), &resets.in_seal(sealed), closed);
+                *update = step.map_err(|error| RecomputeError::Step { epoch, error })?;
+            }
             let update = stand_in.model().clipped(update.iter().map(Coded::decode).collect(), stand_in.clip_norm);
             *state =
                 stand_in.model().step(state, &update, closed).map_err(|error| RecomputeError::Step { epoch, error })?;

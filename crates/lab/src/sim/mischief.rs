@@ -47,7 +47,7 @@ pub enum Trick {
     Flood,
     /// A mark takes a large part of a second to sync, and a state takes seconds.
     SlowDisk,
-    /// One chunk of each step that it takes comes out wrong.
+    /// One chunk of each step that it takes comes out wrong. As a keeper, its steps are too large, are not finite, or fail.
     WrongStep,
 }
 

@@ -78,6 +78,13 @@ fn a_state_is_not_taken_for_a_seal_that_leads_to_another() {
 }
 
 #[test]
+fn an_optimizer_state_that_no_seal_has_left_is_caught() {
+    let (genesis, mean) = (Hash::of(b"genesis"), update(|_| SEALED, 12));
+    let unsealed = symbol::optimized(&mean[..1], [0.0].into_iter(), None).pop().unwrap();
+    assert_eq!(audit::Audit::new(genesis).resumed(genesis, 0, &unsealed), Err(Breach::ForeignOptimizerState(0)));
+}
+
+#[test]
 fn swapped_damaged_and_poisoned_chunks_are_caught() {
     let mut swapped = update(|_| SEALED, 12);
     swapped.swap(3, 4);

@@ -85,6 +85,8 @@ pub(crate) struct Round {
     decider: Option<Decider>,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
+    /// The root of the draft before that one.
+    last_draft: Option<Hash>,
     /// Whether a draft has just been announced. If it is the same as before, it has other owners now.
     redrafted: bool,
     /// The swarm's proposer's last draft, which may be this peer's own, to go on with if it proposes and has no newer.
@@ -125,6 +127,7 @@ impl Round {
             round_leader: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
             draft: None,
+            last_draft: None,
             redrafted: false,
             bequest: None,
             stage: None,

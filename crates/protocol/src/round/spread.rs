@@ -100,12 +100,17 @@ impl Round {
         let proposed = proposals.filter_map(|proposal| proposal.update_root().zip(proposal.update_manifest()));
         let draft = self.draft.iter().map(|(root, manifest)| (*root, manifest));
         self.draft.iter().for_each(|(root, _)| exchange.keep(*root));
-        // Summing again for a lost owner mostly gives the same draft, so a decider goes on fetching meanwhile.
+        // Summing again for a lost owner mostly gives the same chunks, so a decider goes on fetching meanwhile.
         for (root, manifest) in proposed.chain(draft.filter(|_| live || self.decider.is_some())) {
             let new = exchange.want(cx, root, manifest, false);
             // Its own sums may be ready before the draft or after it, and offering them again costs a comparison each.
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
+            // A keeper's replacement gives another draft, but the other keepers' chunks are in both.
+            if let Some(last) = self.last_draft.filter(|_| new && self.placement.is_some()) {
+                let chunks = exchange.arrived(last);
+                exchange.seed(cx, root, (0..).zip(&chunks).filter_map(|(index, chunk)| Some((index, chunk.as_ref()?))));
+            }
             if new {
                 exchange.claim = self.claim(cx, status, exchange);
             } else if !redrafted {

@@ -66,6 +66,7 @@ impl Round {
                 let by_delegate = self.delegate.as_mut().filter(|delegate| delegate.follower.leader(plan).id == from);
                 let by_member = self.member.follower.leader(plan).id == from;
                 if by_member || by_delegate.is_some() {
+                    self.last_draft = self.draft.as_ref().map(|(root, _)| *root);
                     (self.draft, self.redrafted) = (Some((manifest.root(), manifest)), true);
                 }
                 let drafted = Dated::new(cx.now, Outlook::Drafted);

@@ -9,6 +9,7 @@ mod layers;
 mod layout;
 mod lineage;
 mod packed;
+mod placement;
 mod plan;
 mod progress;
 mod roster;

@@ -1,0 +1,57 @@
+//! Runs whose owners keep shards of the optimizer: few shards start from zero, and nobody waits for one.
+
+use swarmstep_lab::record::{Entry, Line};
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{self, Options, Played};
+
+/// Twelve of its thirty peers can be dialled. An epoch takes 10 s.
+const HOMES: &str = "
+    run = { target_samples = 900, padding_mb = 40, padding_width = 256, padding_optimizer = 'muon', codec = 'fitted', clip_norm = 1, checkpoint_every = 5 }
+    class = [{ name = 'fibre', count = 4, samples_per_s = 3, up_mbit = 300, down_mbit = 500, latency_ms = 10 },
+             { name = 'cable', count = 8, samples_per_s = 3, up_mbit = 35, down_mbit = 300, latency_ms = 25 },
+             { name = 'nat', count = 18, samples_per_s = 3, up_mbit = 35, latency_ms = 25, reachable = false }]";
+
+fn play(seed: u64, duration_s: u32, text: &str) -> Played {
+    let scenario = Scenario::parse(&format!("seed = {seed}\nduration_s = {duration_s}\n{text}"), &[]).unwrap();
+    let played = sim::play(&scenario, &Options::default());
+    assert!(played.halt.is_none() && played.report.passed(), "seed {seed}: {}", played.report);
+    played
+}
+
+fn new_rosters(lines: &[Line]) -> usize {
+    lines.iter().filter(|line| line.t > 0.0 && matches!(line.entry, Entry::Mustered { .. })).count()
+}
+
+#[test]
+fn no_shard_starts_from_zero_once_an_undisturbed_swarm_has_measured_its_links() {
+    for seed in 1..=3 {
+        let played = play(seed, 150, HOMES);
+        let resets = played.lines.iter().filter(|line| matches!(line.entry, Entry::Reset { .. }));
+        let last_s = resets.map(|line| line.t).reduce(f64::max).expect("the first step is from zero");
+        assert!(last_s < 30.0 && played.report.epochs >= 12, "seed {seed}, a reset at {last_s} s: {}", played.report);
+    }
+}
+
+#[test]
+fn the_death_of_a_keeper_or_of_a_leader_in_mid_round_costs_seconds() {
+    for (seed, victim) in (1..).zip(["class = 'fibre', during = 'reducing'", "during = 'proposing'"]) {
+        for deed in ["kill", "sleep"] {
+            let event =
+                format!("event = [{{ at_s = 20, do = '{deed}', {victim}, for_s = 15, every_s = 35, until_s = 100 }}]");
+            let Played { report, lines, .. } = play(seed, 130, &format!("{HOMES}\n{event}"));
+            assert!(report.epoch_s.max < 20.0 && new_rosters(&lines) == 0, "{event}: {report}");
+            assert!(report.shard_resets > Some(0), "{event}: {report}");
+        }
+    }
+}
+
+/// Its optimizer alone takes longer than a round may otherwise be about to close.
+#[test]
+fn a_lone_keeper_of_a_large_model_is_given_the_time_that_its_optimizer_needs() {
+    let text = "
+        run = { target_samples = 60, padding_mb = 6000, padding_width = 4096, padding_optimizer = 'muon', codec = 'fitted', checkpoint_every = 100 }
+        class = [{ name = 'alone', count = 1, samples_per_s = 3 }]";
+    let Played { report, lines, .. } = play(1, 1500, text);
+    assert!(report.epochs >= 2 && report.epoch_s.min > 120.0 && new_rosters(&lines) == 0, "{report}");
+    assert_eq!(report.shard_resets, Some(0));
+}
