@@ -62,6 +62,14 @@ fn deciders_that_all_miscalculate_for_a_while_go_on_afterwards() {
     }
 }
 
+#[test]
+fn a_leader_that_miscalculates_gives_its_round_up_as_soon_as_the_others_disagree() {
+    for faulty in 0..3 {
+        let report = recovers_with(&[], (3, 1), &[faulty], 20.0..60.0, false).report;
+        assert!(report.epoch_s.max < 20.0, "peer {faulty}: {report}");
+    }
+}
+
 /// Its steps are too large, are not finite, or fail. The simulator halts if one of them is ever applied.
 #[test]
 fn a_keeper_that_miscalculates_is_replaced_and_holds_no_epoch_up() {

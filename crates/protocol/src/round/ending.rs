@@ -52,6 +52,14 @@ impl Round {
         if decision::has_lost_quorum(cx, leader, plan) {
             return Some(Outcome::Regroup(roster(false)));
         }
+        // Most deciders got another state, so its own will never be chosen. But it has voted for that, and every later
+        // ballot of this round could take it up again.
+        let own = leader.draft().and_then(|draft| replica.outcome(parent, plan.id, Some(draft.root)));
+        if own.zip(leader.rehearsed(plan)).is_some_and(|(own, agreed)| own != agreed) {
+            let epoch = parent.epoch.next();
+            let roster = decision::next_roster(cx, leader, plan, &status.info, epoch, false, self.seat.as_slice());
+            return Some(Outcome::Regroup(roster));
+        }
         // Only a proposer that is free knows that no seal has been chosen, so that regrouping by choice cannot fork.
         if decider.is_free() {
             let draft = leader.draft().filter(|_| !leader.awaits_stragglers());
