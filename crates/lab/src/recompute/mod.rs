@@ -8,7 +8,7 @@ mod keepers;
 use std::collections::HashMap;
 
 use swarmstep_protocol::{Amount, Encoding, Epoch, Samples};
-use swarmstep_tensor::{Chunk, Coded, Stage, StepError};
+use swarmstep_tensor::{Chunk, Codec, Coded, Stage, StepError};
 
 use self::keepers::Keepers;
 use crate::record::{Digest, Entry, History, Line, Name, Offered, Resets, Sealed, Span};
@@ -166,6 +166,8 @@ impl Past<'_> {
                     .collect();
                 codec.sum(&parts, &starts, None, Stage::GroupSum)
             });
+            // Keepers step the mean as it is.
+            let codec = if self.stand_in.model().steps_at_owners() { Codec::F32 } else { codec };
             codec.sum(&group_sums.collect::<Vec<_>>(), &starts, Some(total.weight().divisor()), Stage::Update)
         };
         Ok((0..self.stand_in.model().gradient_chunks()).map(next_chunk).collect())
