@@ -17,12 +17,7 @@ pub const UNSAVED_PREFIX: &str = "__unsaved__.";
 
 /// Lays a buffer out after `tensors`, and adds the groups that this needs.
 pub fn append(tensors: &mut Vec<Tensor>, groups: &mut Vec<ParameterGroup>, name: &str, shape: &[u64], dtype: Dtype) {
-    let mut group_of = |optimizer| {
-        groups.iter().position(|group| group.optimizer == optimizer).unwrap_or_else(|| {
-            groups.push(ParameterGroup::new(optimizer));
-            groups.len() - 1
-        })
-    };
+    let mut group_of = |optimizer| ParameterGroup::new(optimizer).index_in(groups);
     tensors.push(Tensor::new(format!("{FLAG_PREFIX}{name}"), &[], group_of(Optimizer::Flag)));
     tensors.push(Tensor::new(name, shape, group_of(Optimizer::Average(dtype))));
 }

@@ -110,6 +110,14 @@ impl ParameterGroup {
         Self { optimizer, weight_decay: 0.0, rate_scale: 1.0 }
     }
 
+    /// Its place among `groups`, to which it is added unless an equal one is there.
+    pub fn index_in(self, groups: &mut Vec<Self>) -> usize {
+        groups.iter().position(|other| *other == self).unwrap_or_else(|| {
+            groups.push(self);
+            groups.len() - 1
+        })
+    }
+
     pub(crate) fn is_valid(&self, peak_rate: f64) -> bool {
         let is_share = |value: f64| (0.0..1.0).contains(&value);
         let is_amount = |value: f64| (0.0..f32::INFINITY).contains(&(value as f32));

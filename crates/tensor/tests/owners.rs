@@ -55,8 +55,11 @@ fn named(tensors: &[(&str, &[u64])]) -> Vec<(String, Vec<u64>)> {
 }
 
 fn small() -> Model {
-    let tensors = named(&[("wte.weight", &[40, 32]), ("up", &[64, 32]), ("down", &[32, 64]), ("bias", &[64])]);
-    Model::for_owners(tensors, SCHEDULE).with_chunk_len(1024)
+    let tensors = [("up", [64, 32], 0), ("down", [32, 64], 0), ("wte", [40, 32], 2), ("bias", [1, 64], 2)];
+    let tensors = tensors.map(|(name, shape, group)| Tensor::new(name, &shape, group));
+    let mut groups = reference_model().groups().to_vec();
+    (groups[0].weight_decay, groups[2].rate_scale) = (0.05, 0.1);
+    Model::new(tensors.into(), groups, SCHEDULE).with_chunk_len(1024)
 }
 
 fn noise(len: u64, seed: u64) -> Vec<f32> {
@@ -268,8 +271,8 @@ fn llama(width: u64, keys: u64, hidden: u64) -> Model {
     layered(&[("model.embed_tokens.weight", &[8001, width]), ("lm_head.weight", &[8001, width])], &layer, 24)
 }
 
-fn counts_by_role(model: &Model) -> [usize; 4] {
-    Role::ALL.map(|role| model.tensors().iter().filter(|tensor| tensor.group == role as usize).count())
+fn counts_by_role(model: &Model) -> [usize; 5] {
+    Role::ALL.map(|role| Role::of_each(model.tensors()).into_iter().filter(|&it| it == role).count())
 }
 
 fn longest_shard(model: &Model) -> usize {
@@ -288,8 +291,10 @@ fn each_matrix_of_gpt2_and_of_llama_is_a_shard() {
     ];
     let gpt2 = layered(&[("wte.weight", &[50257, 768]), ("wpe.weight", &[1024, 768])], &layer, 12);
     let llamas = [llama(1024, 256, 2816), llama(896, 128, 4864), llama(960, 320, 2560)];
-    for (model, roles) in llamas.into_iter().map(|it| (it, [168, 0, 2, 24])).chain([(gpt2, [0, 48, 2, 24])]) {
+    for (model, roles) in llamas.into_iter().map(|it| (it, [168, 0, 1, 1, 24])).chain([(gpt2, [0, 48, 0, 2, 24])]) {
         assert_eq!(counts_by_role(&model), roles);
+        let head = model.tensors().iter().find(|it| ["lm_head.weight", "wte.weight"].contains(&&*it.name)).unwrap();
+        assert_eq!(model.groups()[head.group].rate_scale, 64.0 / head.shape[1] as f64);
         assert!(model.chunk_len() > 100_000);
         for (shard, matrix) in model.shards().iter().zip(&model.tensors()[..roles[0] + roles[1]]) {
             assert_eq!((shard.chunks().len() * model.chunk_len()) as u64, matrix.parameters());
@@ -298,7 +303,7 @@ fn each_matrix_of_gpt2_and_of_llama_is_a_shard() {
         assert!(costs.len() < 300 && costs.iter().max().unwrap() * 40 < costs.iter().sum());
     }
     let linear = layered(&[], &[("attn.c_attn.weight", &[2304, 768]), ("mlp.c_proj.weight", &[768, 3072])], 1);
-    assert_eq!(counts_by_role(&linear), [2, 0, 0, 0]);
+    assert_eq!(counts_by_role(&linear), [2, 0, 0, 0, 0]);
 }
 
 #[test]
@@ -306,7 +311,7 @@ fn kernels_and_matrices_of_odd_sizes_make_short_shards_too() {
     let layer: [(&str, &[u64]); 3] =
         [("conv1.weight", &[512, 512, 3, 3]), ("conv2.weight", &[64, 64, 3, 3]), ("bn.weight", &[64])];
     let resnet = layered(&[("conv1.weight", &[64, 3, 7, 7]), ("fc.weight", &[1000, 512])], &layer, 8);
-    assert_eq!(counts_by_role(&resnet), [17, 0, 1, 8]);
+    assert_eq!(counts_by_role(&resnet), [17, 0, 0, 1, 8]);
     assert_eq!(longest_shard(&resnet), 512 * 512 * 9);
     assert!(longest_shard(&llama(1001, 333, 2731)) < 2 * 1001 * 2731);
 }
@@ -326,7 +331,7 @@ proptest! {
 
     #[test]
     fn shards_cover_any_model_and_every_weight_moves(
-        tensors in vec((vec(0..9u64, 0..4), 0..4usize), 1..8),
+        tensors in vec((vec(0..9u64, 0..4), 0..5usize), 1..8),
         chunk_len in 1..20usize,
     ) {
         let tensors = tensors.iter().enumerate().map(|(at, (shape, group))| Tensor::new(at.to_string(), shape, *group));
@@ -342,6 +347,6 @@ proptest! {
 
 #[test]
 fn a_model_steps_either_at_its_owners_or_at_every_peer() {
-    let groups = vec![Role::Matrix.group(), ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })];
+    let groups = vec![small().groups()[0], ParameterGroup::new(Optimizer::Sgd { momentum: 0.0 })];
     assert_eq!(Model::new(vec![Tensor::new("w", &[2, 2], 0)], groups, SCHEDULE).validate(), Err(ModelError::Mixed));
 }

@@ -36,33 +36,34 @@ pub(super) fn regroup(
     let (mut groups, mut firsts) = (Vec::new(), vec![None; tables.len()]);
     for (role, tensor) in Role::of_each(&trained).into_iter().zip(&mut trained) {
         let table = tensor.group.checked_sub(1).map(|at| &tables[at]);
-        let role = table.and_then(|table| table.rule.as_ref()).map_or(Ok(role), |rule| named_role(rule, tensor))?;
+        let role =
+            table.and_then(|table| table.rule.as_ref()).map_or(Ok(role), |rule| named_role(rule, tensor, role))?;
         if let Some(rate) = table.and_then(|table| table.lr.as_ref()) {
             let (first, is_matrix) = firsts[tensor.group - 1].get_or_insert((tensor.name.clone(), role.is_matrix()));
             if *is_matrix != role.is_matrix() {
                 return Err(Mistake::at(rate, Flaw::OneRateForTwoRules(first.clone(), tensor.name.clone())));
             }
         }
-        let group = group_for(role, optimizer, table, feedback);
-        tensor.group = groups.iter().position(|other| *other == group).unwrap_or_else(|| {
-            groups.push(group);
-            groups.len() - 1
-        });
+        tensor.group = overruled(role.group_for(tensor), optimizer, table, feedback).index_in(&mut groups);
     }
     Ok((trained, groups))
 }
 
-fn named_role(rule: &Spanned<Rule>, tensor: &Tensor) -> Result<Role, Mistake> {
+fn named_role(rule: &Spanned<Rule>, tensor: &Tensor, guessed: Role) -> Result<Role, Mistake> {
     match rule.get_ref() {
-        Rule::Adam => Ok(Role::Table),
+        Rule::Adam => Ok(if guessed.is_matrix() { Role::Table } else { guessed }),
         _ if tensor.shape.len() < 2 => Err(Mistake::at(rule, Flaw::NoMatrix(tensor.name.clone()))),
         Rule::Muon => Ok(Role::Matrix),
         Rule::MuonTransposed => Ok(Role::TransposedMatrix),
     }
 }
 
-fn group_for(role: Role, keys: &OptimizerTable, table: Option<&Group>, feedback: Feedback) -> ParameterGroup {
-    let usual = role.group();
+fn overruled(
+    usual: ParameterGroup,
+    keys: &OptimizerTable,
+    table: Option<&Group>,
+    feedback: Feedback,
+) -> ParameterGroup {
     let (optimizer, rate, weight_decay) = match usual.optimizer {
         Optimizer::Muon(muon) => {
             let momentum = given(&keys.momentum).unwrap_or(muon.momentum);

@@ -2,17 +2,20 @@
 
 use crate::{Feedback, Format, Model, Moments, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
 
-/// The rate of embeddings, heads and vectors over that of matrices. It suits weights that begin at about 0.02.
-const ADAM_RATE_SCALE: f64 = 0.1;
-const MATRIX_WEIGHT_DECAY: f64 = 0.05;
+/// The rate of an embedding that is not also the head, over that of matrices.
+const EMBEDDING_RATE_SCALE: f64 = 1.0;
+/// A head of up to this width has the rate of matrices. A wider one has less, so that its logits move no faster.
+const HEAD_WIDTH: f64 = 64.0;
+const VECTOR_RATE_SCALE: f64 = 0.1;
+const MATRIX_WEIGHT_DECAY: f64 = 0.02;
 
 /// A matrix with a shorter side than this has too few directions to even out.
 const LEAST_SIDE: u64 = 16;
 /// A matrix with this many times more rows than columns has a row for each token, whatever its name.
 const TABLE_ASPECT: u64 = 12;
-/// Usual names for the modules of embeddings and heads.
-const TABLE_MODULES: [&str; 9] =
-    ["wte", "wpe", "shared", "tokens", "positions", "head", "lm_head", "classifier", "score"];
+/// Usual names for the modules of embeddings, beside those with "embed" in them.
+const EMBEDDING_MODULES: [&str; 5] = ["wte", "wpe", "shared", "tokens", "positions"];
+const HEAD_MODULES: [&str; 5] = ["head", "lm_head", "embed_out", "classifier", "score"];
 
 impl Feedback {
     /// The default for a lookahead. With the coarsest code, an honest step is about a third of this limit.
@@ -36,7 +39,7 @@ impl Muon {
 
     /// The default.
     pub const DEFAULT: Self = Self {
-        momentum: 0.9,
+        momentum: 0.95,
         nesterov: 0.9,
         beta2: 0.95,
         iterations: 5,
@@ -61,29 +64,36 @@ pub enum Role {
     Matrix,
     /// The same, with a column for each output.
     TransposedMatrix,
-    /// An embedding or a head: a row for each token, place or class.
+    /// The tokens' embedding, in a model that has a head of the same shape apart from it.
+    Embedding,
+    /// A head or any other embedding: a row for each token, place or class.
     Table,
     /// Anything else: biases, gains and very thin matrices.
     Vector,
 }
 
 impl Role {
-    /// All of them, in the order of their groups in [`Model::for_owners`].
-    pub const ALL: [Self; 4] = [Self::Matrix, Self::TransposedMatrix, Self::Table, Self::Vector];
+    /// All of them.
+    pub const ALL: [Self; 5] = [Self::Matrix, Self::TransposedMatrix, Self::Embedding, Self::Table, Self::Vector];
 
     /// The role of each of a model's trained tensors, by its name and shape.
     pub fn of_each(tensors: &[Tensor]) -> Vec<Self> {
         // GPT-2's `Conv1D` and its imitations' `Linear` have the same names. The fused attention matrix tells them apart.
         let has_conv1d = tensors.iter().any(|it| module(it) == "c_attn" && matches!(it.shape[..], [a, b] if a < b));
+        let is_head =
+            |it: &Tensor| HEAD_MODULES.contains(&module(it)) || ["fc.weight", "output.weight"].contains(&&*it.name);
         let role = |tensor: &Tensor| {
             let ((rows, width), module) = (tensor.as_matrix(), module(tensor));
-            let is_named = module.contains("embed")
+            let is_embedding = module.contains("embed")
                 || module.split('_').any(|word| word == "emb")
-                || TABLE_MODULES.contains(&module);
-            let is_last_layer = ["fc.weight", "output.weight"].contains(&&*tensor.name);
+                || EMBEDDING_MODULES.contains(&module);
             match tensor.shape.len() {
                 _ if rows.min(width) < LEAST_SIDE => Self::Vector,
-                2 if is_named || is_last_layer || rows / width >= TABLE_ASPECT => Self::Table,
+                2 if is_head(tensor) => Self::Table,
+                2 if is_embedding && tensors.iter().any(|it| is_head(it) && it.shape == tensor.shape) => {
+                    Self::Embedding
+                }
+                2 if is_embedding || rows / width >= TABLE_ASPECT => Self::Table,
                 2 if has_conv1d && ["c_attn", "q_attn", "c_proj", "c_fc"].contains(&module) => Self::TransposedMatrix,
                 _ => Self::Matrix,
             }
@@ -96,16 +106,27 @@ impl Role {
         matches!(self, Self::Matrix | Self::TransposedMatrix)
     }
 
-    /// How tensors of this role are trained by default.
+    /// How a tensor of this role is trained by default.
+    pub fn group_for(self, tensor: &Tensor) -> ParameterGroup {
+        match self {
+            Self::Table => {
+                ParameterGroup { rate_scale: (HEAD_WIDTH / tensor.as_matrix().1 as f64).min(1.0), ..self.group() }
+            }
+            _ => self.group(),
+        }
+    }
+
+    /// The same, if the tensor is narrow.
     pub fn group(self) -> ParameterGroup {
         let muon = Optimizer::Muon(Muon { transposed: self == Self::TransposedMatrix, ..Muon::DEFAULT });
         let adam = Optimizer::OwnersAdam(OwnersAdam::DEFAULT);
-        match self {
-            Self::Matrix | Self::TransposedMatrix => {
-                ParameterGroup { weight_decay: MATRIX_WEIGHT_DECAY, ..ParameterGroup::new(muon) }
-            }
-            Self::Table | Self::Vector => ParameterGroup { rate_scale: ADAM_RATE_SCALE, ..ParameterGroup::new(adam) },
-        }
+        let (optimizer, weight_decay, rate_scale) = match self {
+            Self::Matrix | Self::TransposedMatrix => (muon, MATRIX_WEIGHT_DECAY, 1.0),
+            Self::Embedding => (adam, 0.0, EMBEDDING_RATE_SCALE),
+            Self::Table => (adam, 0.0, 1.0),
+            Self::Vector => (adam, 0.0, VECTOR_RATE_SCALE),
+        };
+        ParameterGroup { optimizer, weight_decay, rate_scale }
     }
 }
 
@@ -119,8 +140,10 @@ impl Model {
     pub fn for_owners(tensors: impl IntoIterator<Item = (String, Vec<u64>)>, schedule: Schedule) -> Self {
         let mut tensors: Vec<Tensor> =
             tensors.into_iter().map(|(name, shape)| Tensor { name, shape, group: 0 }).collect();
-        let roles = Role::of_each(&tensors);
-        tensors.iter_mut().zip(roles).for_each(|(tensor, role)| tensor.group = role as usize);
-        Self::in_shard_order(tensors, Role::ALL.map(Role::group).into(), schedule)
+        let mut groups = Vec::new();
+        for (role, tensor) in Role::of_each(&tensors).into_iter().zip(&mut tensors) {
+            tensor.group = role.group_for(tensor).index_in(&mut groups);
+        }
+        Self::in_shard_order(tensors, groups, schedule)
     }
 }
