@@ -33,19 +33,23 @@ Notes = list[dict[str, Any]]
 
 
 def describe(trial: Trial, staleness: int, rows: int) -> str:
+    adamw = f"""\
+betas = [{trial.beta1}, {trial.beta2}]
+weight_decay = {trial.weight_decay}
+cautious = {json.dumps(trial.rule == "cautious")}"""
+    codec, rule = ("fitted", 'kind = "muon"') if trial.rule == "muon" else ("f32", adamw)
     return f"""\
 name = "churn"
 weights = "weights.safetensors"
 rows = {rows}
 target_samples = {trial.rows_an_epoch}
 staleness = {staleness}
+codec = "{codec}"
 
 [optimizer]
 lr = {trial.peak_rate}
-betas = [{trial.beta1}, {trial.beta2}]
-weight_decay = {trial.weight_decay}
 lookahead = {trial.lookahead}
-cautious = {json.dumps(trial.rule == "cautious")}
+{rule}
 
 [schedule]
 warmup_epochs = {trial.warmup_epochs}
@@ -78,13 +82,22 @@ class Watch:
             sys.exit(f"no epoch after {self.epoch} for {LONGEST_STALL_S} s")
 
 
+def owners(swarm: Swarm) -> list[str]:
+    """The living trainers that made the newest update."""
+    notes = {name: swarm.notes(name) for name in sorted(swarm.trainers)}
+    newest = max((note for own in notes.values() for note in own if note.get("owners")), key=lambda note: note["epoch"])
+    return [name for name, own in notes.items() if any(note.get("key") in newest["owners"] for note in own)]
+
+
 def churn(swarm: Swarm, watch: Watch, last_epoch: int, rng: random.Random) -> Counter[str]:
-    """One fault after another until the last epoch. Each lasts until the next begins."""
+    """One fault after another until the last epoch. Each lasts until the next begins, and every other hits an owner."""
     faults = Counter[str]()
     for number, fault in enumerate(itertools.cycle(["restart", "freeze", "newcomer"])):
         if watch.epoch >= last_epoch:
             break
-        victim = rng.choice(sorted(swarm.trainers))
+        owning = owners(swarm)
+        victim = rng.choice(owning if owning and number % 2 == 0 else sorted(swarm.trainers))
+        faults["owners_frozen" if fault == "freeze" else "owners_killed"] += victim in owning
         print(f"epoch {watch.epoch}: {fault}, {victim}", flush=True)
         faults[fault] += 1
         if fault == "freeze":
@@ -156,7 +169,7 @@ def main() -> None:
     parser.add_argument("--beta1", type=float, default=0.9)
     parser.add_argument("--beta2", type=float, default=0.95)
     parser.add_argument("--lookahead", type=float, default=0.0)
-    parser.add_argument("--rule", choices=["adamw", "cautious"], default="adamw")
+    parser.add_argument("--rule", choices=["adamw", "cautious", "muon"], default="adamw")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--text", type=Path, default=text.GCIDE)
     args = parser.parse_args()

@@ -31,7 +31,8 @@ def note_seal(seal: swarmstep.Seal) -> None:
     for contribution in seal.contributions:
         for span in contribution.spans:
             rows_by_state[span.state] = rows_by_state.get(span.state, 0) + len(span.ids)
-    note(seal=seal.hash, parent=seal.parent, epoch=seal.epoch, state=seal.state, rows_by_state=rows_by_state)
+    hashes = {"seal": seal.hash, "parent": seal.parent, "state": seal.state}
+    note(**hashes, epoch=seal.epoch, rows_by_state=rows_by_state, owners=seal.owners)
 
 
 def main() -> None:
@@ -49,6 +50,7 @@ def main() -> None:
     model = GPT(PRESETS["small"])
     invitation, folder = (args.out / "invitation").read_text(), args.out / "peers" / args.name
     optimizer = swarmstep.Optimizer(model, invitation, folder=folder, listen=args.listen, peers=args.peers)
+    note(epoch=optimizer.epoch, key=optimizer.key)
     noted = None
     for rows in DataLoader(data, batch_sampler=optimizer.sampler(data, BATCH_ROWS)):
         if noted != optimizer.state_hash:

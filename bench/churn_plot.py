@@ -15,7 +15,7 @@ import torch
 from examples.gpt import text
 
 from .churn_peer import KEEP_EVERY_EPOCHS
-from .one_process import Trial, train
+from .one_process import Trial, train, train_with_muon
 
 
 def alone(out: Path, path: Path) -> dict[str, float]:
@@ -25,7 +25,11 @@ def alone(out: Path, path: Path) -> dict[str, float]:
         torch.set_num_threads(1)
         run = json.loads((out / "swarm.json").read_text())
         trial = replace(Trial(**run["trial"]), rows_an_epoch=run["mean_rows"], stale_share=run["stale_share"])
-        kept.write_text(json.dumps(dict(train(trial, path, KEEP_EVERY_EPOCHS))))
+        if trial.rule == "muon":
+            losses = train_with_muon(trial, path, KEEP_EVERY_EPOCHS, run["peers"])
+        else:
+            losses = train(trial, path, KEEP_EVERY_EPOCHS)
+        kept.write_text(json.dumps(dict(losses)))
     return json.loads(kept.read_text())
 
 
@@ -50,8 +54,9 @@ def main() -> None:
             epochs, values = list(map(int, losses)), list(losses.values())
             panel.plot(epochs, values, label=f"{label}: {values[-1]:.3f} at epoch {epochs[-1]}", **style)
         trial = run["trial"]
-        settings = f"{run['stale_share']:.0%} of rows stale, lr {trial['peak_rate']}, β₁ {trial['beta1']}"
-        panel.set(title=f"staleness {run['staleness']}\n{settings}", xlabel="epoch", ylim=(1.5, 4.2))
+        rule = "Muon, coded" if trial["rule"] == "muon" else f"β₁ {trial['beta1']}"
+        settings = f"{run['stale_share']:.0%} of rows stale, lr {trial['peak_rate']}, {rule}"
+        panel.set(title=f"staleness {run['staleness']}\n{settings}", xlabel="epoch", ylim=(1.4, 4.2))
         panel.grid(alpha=0.3)
         panel.legend(loc="upper right")
     panels[0].set_ylabel("held-out loss, nats a byte")

@@ -36,8 +36,8 @@ staleness = 1
 codec = "{codec}"
 checkpoint_every = {checkpoint_at}
 [optimizer]
-kind = "adamw"
-lr = 0.0001
+kind = "{kind}"
+lr = {lr}
 """
 
 
@@ -150,6 +150,8 @@ def main() -> None:
     parser.add_argument("--peers", type=int, default=4)
     parser.add_argument("--dialable", type=int, default=4, help="these few own every chunk, so fewer hold more each")
     parser.add_argument("--threads", type=int, default=2, help="PyTorch's, in each peer")
+    parser.add_argument("--kind", default="adamw", help="with muon, give --lr 0.02 --codec fitted too")
+    parser.add_argument("--lr", type=float, default=0.0001)
     parser.add_argument("--codec", default="rot2-4")
     parser.add_argument("--target", type=int, default=24)
     parser.add_argument("--checkpoint-at", type=int, default=16, help="late, so that the disk need hold only one")

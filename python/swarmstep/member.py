@@ -393,4 +393,5 @@ def _seal(text: str, plane: _core.Plane | None, run: Run) -> Seal:
         Contribution(peer, tuple(Span(range(start, end), state) for start, end, state in spans), loss, weight)
         for peer, spans, loss, weight in facts.pop("contributions")
     )
+    facts["owners"] = tuple(facts["owners"])
     return Seal(**facts, contributions=contributions, parameters=None if plane is None else read(plane, run.size))

@@ -31,7 +31,8 @@ def train(shared: Path, folder: Path, batch_size: int, invitation: str | None) -
         optimizer.step(loss=loss)
         for seal in optimizer.seals():
             rows_by = [(one.peer, optimizer.rows_of(one.ids)) for one in seal.contributions]
-            print(json.dumps({"seal": seal.hash, "parent": seal.parent, "state": seal.state, "rows_by": rows_by}))
+            hashes = {"seal": seal.hash, "parent": seal.parent, "state": seal.state}
+            print(json.dumps(hashes | {"rows_by": rows_by, "owners": seal.owners}))
         if optimizer.epoch != before:
             tensors = {name: parameter.detach() for name, parameter in model.named_parameters()}
             bits = hashlib.sha256(b"".join(tensor.numpy().tobytes() for tensor in tensors.values())).hexdigest()

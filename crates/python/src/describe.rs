@@ -1,5 +1,7 @@
 //! The charter and the seals as JSON, from which python/swarmstep/records.py's classes are made.
 
+use std::collections::BTreeSet;
+
 use serde_json::{Value, json};
 use swarmstep_protocol::{Charter, Checkpoint, Contribution, Loss, Seal, Staleness, Update};
 use swarmstep_tensor::{Lookahead, Model, Moments, Optimizer, ParameterGroup, Tensor};
@@ -69,6 +71,7 @@ fn group(group: &ParameterGroup) -> Option<Value> {
 }
 
 pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {
+    let vouchers = seal.update.iter().flat_map(|update| &update.vouchers);
     json!({
         "epoch": seal.epoch.0,
         "steps": seal.closed,
@@ -77,6 +80,7 @@ pub fn seal(seal: &Seal, saved: Option<Checkpoint>) -> String {
         "state": seal.state_root().to_string(),
         "contributions": seal.update.iter().flat_map(Update::contributions).map(contribution).collect::<Value>(),
         "loss": seal.update.as_ref().and_then(Update::mean_loss),
+        "owners": vouchers.map(|voucher| voucher.owner.to_string()).collect::<BTreeSet<_>>(),
         "peers": seal.roster.0.len(),
         "saved": saved.map(|saved| saved.rank.epoch.0),
     })
