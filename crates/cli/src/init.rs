@@ -61,6 +61,9 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
     if model.steps_at_owners() {
         describe_rules(out, model)?;
     }
+    if charter.clauses.job.is_some() {
+        writeln!(out, "  job       signed with the run, so volunteers only type `swarmstep train INVITATION`")?;
+    }
     writeln!(out, "  an epoch  {} samples, for one optimizer step", charter.target.0)?;
     writeln!(out, "  warm-up   {} epochs", model.schedule().warmup_steps)?;
     let skipped = model.steps_before().schedule;
@@ -116,7 +119,7 @@ fn describe(out: &mut impl Write, founded: &Founded) -> io::Result<()> {
             "  alone     a peer that starts and finds no quorum trains after a minute, on epochs that may be lost"
         )?;
     }
-    if charter.rows.is_some() && charter.clauses.fingerprint.is_none() {
+    if charter.rows.is_some() && charter.clauses.fingerprint.is_none() && !charter.clauses.preshuffled {
         writeln!(
             out,
             "Note: with no `fingerprint`, trainers compare only some of their rows, and only with each other's."

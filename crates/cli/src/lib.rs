@@ -7,6 +7,7 @@ mod audit;
 mod claim;
 mod dashboard;
 mod export;
+mod in_python;
 mod init;
 mod invite;
 mod join;
@@ -36,6 +37,8 @@ struct Arguments {
 /// What organisers and volunteers can ask for.
 #[derive(Subcommand)]
 pub enum Command {
+    /// Turn text into the token shards of a run's job
+    Shard(in_python::Command),
     /// Make a run from a TOML file: the organiser's key, the signed charter and the first peer's folder
     Init(init::Command),
     /// Make a volunteer's invitation: one string to paste, good for all of their machines
@@ -50,6 +53,14 @@ pub enum Command {
     Sign(orders::Sign),
     /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict
     Export(export::Command),
+    /// Train for a run: all it takes is the invitation
+    Train(in_python::Command),
+    /// Have `train` stop computing, while its peer keeps up with the run
+    Pause(in_python::Command),
+    /// Have `train` compute again
+    Resume(in_python::Command),
+    /// Have systemd start `train` by itself
+    Service(in_python::Command),
     /// Help a run without training: sum and serve for other peers, and hold checkpoints
     Join(join::Command),
     /// Say that a peer's or the organiser's folder was moved here, and is no backup or leftover copy
@@ -78,6 +89,11 @@ impl Command {
     pub fn execute(self) -> ExitCode {
         share_one_pool();
         exit_code(match self {
+            Self::Shard(command)
+            | Self::Train(command)
+            | Self::Pause(command)
+            | Self::Resume(command)
+            | Self::Service(command) => command.execute(),
             Self::Init(command) => command.execute(),
             Self::Invite(command) => command.execute(),
             Self::Revoke(command) => command.execute(),

@@ -47,7 +47,7 @@ pub fn text_or_file<T: std::str::FromStr<Err = TextError>>(given: &str) -> Resul
             other => other,
         })?;
         // Windows shells write UTF-16, and its editors a byte order mark. The text itself is all ASCII.
-        bytes.retain(u8::is_ascii_graphic);
+        bytes.retain(|&byte| byte != 0);
         String::from_utf8_lossy(&bytes).parse()
     })
 }

@@ -345,3 +345,21 @@ fn mistakes_with_muon_are_refused_by_their_lines() {
         assert_refused(&format!("{SHORTEST}{more}"), &with_matrices(), line, words);
     }
 }
+
+#[test]
+fn a_rate_that_would_decay_the_weights_to_nothing_is_refused_by_its_own_line() {
+    let refused =
+        |more: &str, line, words| assert_refused(&format!("{SHORTEST}{more}"), &file(&entries()), line, words);
+    refused("[optimizer]\nlr = 3e4\nweight_decay = 0.1", 5, "`lr` is too large");
+    refused(
+        "[optimizer]\nkind = 'muon'\nlr = 0.02\n[[group]]\nnames = ['layer.*']\nweight_decay = 1e4",
+        9,
+        "`weight_decay` is too large",
+    );
+    refused("[optimizer]\nlr = 3e-4\n[[group]]\nnames = ['layer.*']\nlr = 3e4", 8, "`lr` is too large");
+}
+
+#[test]
+fn a_job_needs_the_python_package() {
+    assert_refused(&format!("{SHORTEST}[job]\nscript = 'train.py'"), &file(&entries()), 5, "pip install");
+}

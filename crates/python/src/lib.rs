@@ -8,6 +8,7 @@ mod calls;
 mod describe;
 mod desk;
 mod errors;
+mod jobs;
 mod life;
 mod loan;
 mod node;
@@ -34,6 +35,7 @@ const PYTHON_STACK_BYTES: usize = 8 << 20;
 /// Carries out a command line, and gives its exit code.
 #[pyfunction]
 fn command(py: Python<'_>, arguments: Vec<OsString>) -> u8 {
+    swarmstep_organiser::prepare_jobs_with(jobs::prepare);
     let code = py.detach(|| swarmstep::run(arguments));
     (0..u8::MAX).find(|&number| ExitCode::from(number) == code).unwrap_or(u8::MAX)
 }
@@ -67,6 +69,8 @@ fn call_without_handlers(py: Python<'_>, work: Py<PyAny>) -> PyResult<()> {
 mod _core {
     #[pymodule_export]
     use super::{call_without_handlers, command, fingerprint};
+    #[pymodule_export]
+    use crate::jobs::{default_folder, parse_cap, preview};
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]

@@ -8,6 +8,9 @@ const FORMAT: u8 = 1;
 const CHECKSUM_BYTES: usize = 4;
 /// Decoding base 58 takes quadratic time. The longest names at the most places fit in this.
 const MAX_LETTERS: usize = 8192;
+/// How many stretches of a message are tried, for the same reason.
+const MAX_CANDIDATES: usize = 64;
+const NOT_BASE_58: &[u8] = b"0OIl_";
 
 /// Why a text is not the invitation or the revocation that it should be. No message repeats the text.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -31,19 +34,62 @@ pub(crate) fn write(kind: &str, value: &impl Serialize) -> String {
     format!("swarmstep_{kind}_{}", bs58::encode(bytes).into_string())
 }
 
-/// White space is ignored, since mail and chat programs break long lines.
+/// The first intact value in a text. White space and punctuation are ignored, since mail and chat programs break and
+/// quote long lines, and so are the words around it.
 pub(crate) fn read<T: DeserializeOwned>(kind: &'static str, text: &str) -> Result<T, TextError> {
     read_up_to(MAX_LETTERS, kind, text)
 }
 
 /// The same for a kind that may have so many letters.
 pub(crate) fn read_up_to<T: DeserializeOwned>(most: usize, kind: &'static str, text: &str) -> Result<T, TextError> {
-    let word: String = text.chars().filter(|letter| !letter.is_whitespace()).take(most).collect();
-    let letters = word.strip_prefix(&format!("swarmstep_{kind}_")).ok_or(TextError::NotOne(kind))?;
-    let bytes = bs58::decode(letters).into_vec().unwrap_or_default();
-    let intact = bytes.split_last_chunk::<CHECKSUM_BYTES>().filter(|(body, sum)| Hash::of(body).0.starts_with(*sum));
-    match intact.ok_or(TextError::Mistyped(kind))?.0 {
+    let (mut joined, mut word_ends) = (String::new(), Vec::new());
+    for word in text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_').filter(|word| !word.is_empty()) {
+        joined.push_str(word);
+        word_ends.push(joined.len());
+    }
+    let prefix = format!("swarmstep_{kind}_");
+    let mut starts = joined.match_indices(&prefix).map(|(at, _)| at + prefix.len()).peekable();
+    starts.peek().ok_or(TextError::NotOne(kind))?;
+    // Only the checksum can tell the value's last line from the words that follow it.
+    let candidates = starts.flat_map(|start| {
+        let letters = joined[start..].bytes().take(most).take_while(|letter| !NOT_BASE_58.contains(letter));
+        let longest = start + letters.count();
+        let shorter = word_ends.iter().rev().copied().filter(move |&end| start < end && end < longest);
+        [longest].into_iter().chain(shorter).map(move |end| start..end)
+    });
+    let intact = candidates.take(MAX_CANDIDATES).find_map(|range| without_checksum(&joined[range]));
+    match intact.ok_or(TextError::Mistyped(kind))?.as_slice() {
         [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(|_| TextError::Mistyped(kind)),
         _ => Err(TextError::Format(kind)),
+    }
+}
+
+/// What the letters stand for, if they end in its checksum.
+fn without_checksum(letters: &str) -> Option<Vec<u8>> {
+    let bytes = bs58::decode(letters).into_vec().ok()?;
+    let (body, sum) = bytes.split_last_chunk::<CHECKSUM_BYTES>()?;
+    Hash::of(body).0.starts_with(sum).then(|| body.to_vec())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_is_found_in_whatever_message_it_was_pasted_with() {
+        let value = Vec::from_iter(0..100_u8);
+        let line = write("note", &value);
+        let (head, tail) = line.split_at(70);
+        for text in [
+            format!("`{line}`"),
+            format!("```text\n{line}\n```"),
+            format!("\u{201c}{line}\u{201d}."),
+            format!("Hi Ada,\r\n\r\n{line}\r\n\r\nThanks and see you\r\nBen"),
+            format!("It begins with swarmstep_note_ as usual:\n> {head}\n> {tail}\n> Thanks"),
+        ] {
+            assert_eq!(read("note", &text), Ok(value.clone()), "{text}");
+        }
+        assert_eq!(read::<Vec<u8>>("note", &format!("Hi, {head} Thanks")), Err(TextError::Mistyped("note")));
+        assert_eq!(read::<Vec<u8>>("note", "Hi Ada"), Err(TextError::NotOne("note")));
     }
 }

@@ -62,6 +62,11 @@ impl Caps {
 }
 
 impl Limits {
+    /// A cap as a volunteer types it, in bytes or in bytes a second. 0 stands for none.
+    pub fn parse_cap(text: &str, is_speed: bool) -> Result<u64, CapsError> {
+        Ok(if is_speed { speed(text) } else { size(text) }?.0.map_or(0, NonZeroU64::get))
+    }
+
     /// Those that a peer's folder remembers.
     pub fn kept_in(folder: &Path) -> Result<Self, CapsError> {
         let path = folder.join(CAPS_FILE);

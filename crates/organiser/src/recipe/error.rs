@@ -81,6 +81,16 @@ pub enum Flaw {
          the model and write them anew with `swarmstep.save_weights`; else leave `frozen` out"
     )]
     CannotUnfreeze(String),
+    #[error("missing field `weights`: name a file of first weights, or a `model` or `config` under [job]")]
+    WeightsNotNamed,
+    #[error("{0}")]
+    Job(String),
+    #[error("a [job] needs the swarmstep command of the Python package: install it with `pip install '.[train]'`")]
+    JobNeedsPython,
+    #[error(
+        "`{0}` is too large: with this `lr`, `weight_decay` and `lookahead`, one step would decay weights to nothing"
+    )]
+    DecaysToNothing(&'static str),
     #[error(transparent)]
     Model(ModelError),
 }

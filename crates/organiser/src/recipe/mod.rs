@@ -2,6 +2,7 @@
 
 mod error;
 mod fingerprint;
+mod job;
 mod muon;
 mod published;
 mod resume;
@@ -14,12 +15,14 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use swarmstep_protocol::{Charter, Clauses, Manifest, PeerKey, Samples, Staleness};
-use swarmstep_tensor::{Chunk, Feedback, Fixed, Model, Optimizer, StepsBefore, buffers};
+use swarmstep_tensor::{Chunk, Feedback, Fixed, Model, ModelError, Optimizer, StepsBefore, buffers};
 use swarmstep_tensor::{Codec, Stage, weights::Weights};
 use toml::Spanned;
 
 pub use self::error::{Flaw, RecipeError};
 use self::error::{Mistake, checked};
+use self::job::JobTable;
+pub use self::job::{JobPreparer, prepare_jobs_with};
 use self::settings::{Group, OptimizerTable, ScheduleTable, VolunteersTable};
 use crate::{Volunteers, checkpoint_interval, codec_for};
 
@@ -49,7 +52,10 @@ pub struct Recipe {
 #[serde(deny_unknown_fields)]
 struct File {
     name: Spanned<String>,
+    #[serde(default = "job::no_weights")]
     weights: Spanned<PathBuf>,
+    #[serde(default)]
+    job: JobTable,
     // Gains: the epochs and the schedule go on where the export's run was. Off because an export is often the start of
     // another training, unless the export is from a folder whose run cannot go on. Turn it on to move a run to a new
     // charter. See journal/old-folders.md.
@@ -105,13 +111,14 @@ impl Recipe {
     }
 
     fn parse(text: &str, folder: &Path) -> Result<Self, Mistake> {
-        let file: File = toml::from_str(text).map_err(|error| Mistake {
+        let mut file: File = toml::from_str(text).map_err(|error| Mistake {
             offset: error.span().map_or(0, |span| span.start),
             flaw: Flaw::Toml(Box::new(error)),
         })?;
         checked(Some(&file.name), "name", "more than blanks", |name| !name.trim().is_empty())?;
         checked(Some(&file.target_samples), "target_samples", "at least 1", |&samples| samples > 0)?;
         let target = Samples(*file.target_samples.get_ref());
+        let job = job::prepare(&mut file, folder)?;
         let fewest = Charter::fewest_rows(target);
         if let Some(rows) = file.rows.as_ref().filter(|rows| *rows.get_ref() < fewest) {
             return Err(Mistake::at(rows, Flaw::TooFewRows { fewest }));
@@ -140,6 +147,9 @@ impl Recipe {
 
         let path = folder.join(file.weights.get_ref());
         let in_weights = |flaw| Mistake::at(&file.weights, flaw);
+        if file.weights == job::no_weights() {
+            return Err(in_weights(Flaw::WeightsNotNamed));
+        }
         let bytes = fs::read(&path).map_err(|cause| in_weights(Flaw::NoWeights { path: path.clone(), cause }))?;
         let unusable = |cause| in_weights(Flaw::Weights { path: path.clone(), cause });
         let mut weights = Weights::parse(&bytes).map_err(unusable)?;
@@ -167,7 +177,13 @@ impl Recipe {
         let start = resume::start(&file, &weights)?;
         let before = StepsBefore { schedule: start.schedule_steps, ..resumed.unwrap_or_default() };
         let model = model.with_aliases(aliases).with_steps_before(before);
-        model.validate().map_err(|cause| in_weights(Flaw::Model(cause)))?;
+        model.validate().map_err(|cause| {
+            let in_settings = match cause {
+                ModelError::Group(group) => settings::blame_decay(&file.optimizer, &file.group, group),
+                _ => None,
+            };
+            in_settings.unwrap_or_else(|| in_weights(Flaw::Model(cause)))
+        })?;
         if let Some(state) = &weights.optimizer {
             let has_rule = if start.resumes { state.check_rule(&model) } else { Ok(()) };
             state
@@ -200,6 +216,8 @@ impl Recipe {
                 outlier_factor,
                 published_weights: weights.is_published,
                 first_epoch: start.epoch,
+                preshuffled: job.as_ref().is_some_and(|job| job.has_shards),
+                job: job.map(|job| job.description),
             },
         };
         // Files of the other kinds are older than this choice, and keep their meaning.

@@ -6,7 +6,7 @@ use swarmstep_protocol::Staleness;
 use swarmstep_tensor::{Decay, Lookahead, Moments, Muon, Optimizer, ParameterGroup, Schedule};
 use toml::Spanned;
 
-use super::error::{Mistake, checked};
+use super::error::{Flaw, Mistake, checked};
 use super::muon::Rule;
 use crate::Volunteers;
 
@@ -134,6 +134,20 @@ pub(super) fn resolve(
     let warms_up = optimizer.is_muon() || optimizer.kind == Kind::AdamW && staleness == Staleness::One;
     let warmup_steps = schedule.warmup_epochs.unwrap_or(if warms_up { schedule.stale_warmup_epochs() } else { 0 });
     Ok((Schedule { peak_rate, warmup_steps, decay: schedule.decay(peak_rate)? }, resolved))
+}
+
+/// The likeliest cause of a parameter group's being invalid. Each key has been checked by itself, so what is left is
+/// the product of a rate, a decay and a lookahead, and this names its largest factor.
+pub(super) fn blame_decay(optimizer: &OptimizerTable, tables: &[Group], group: usize) -> Option<Mistake> {
+    let OptimizerTable { lr, adam_lr, weight_decay, lookahead, .. } = optimizer;
+    // Muon's groups are not numbered as the tables are.
+    let tables = tables.iter().enumerate().filter(|(at, _)| optimizer.is_muon() || at + 1 == group);
+    [("lr", lr), ("adam_lr", adam_lr), ("weight_decay", weight_decay), ("lookahead", lookahead)]
+        .into_iter()
+        .chain(tables.flat_map(|(_, table)| [("lr", &table.lr), ("weight_decay", &table.weight_decay)]))
+        .filter_map(|(key, value)| Some((key, value.as_ref()?)))
+        .max_by(|(_, one), (_, other)| one.get_ref().total_cmp(other.get_ref()))
+        .map(|(key, value)| Mistake::at(value, Flaw::DecaysToNothing(key)))
 }
 
 impl OptimizerTable {

@@ -48,7 +48,8 @@ pub struct Rows {
     count: u64,
     target: Samples,
     staleness: Staleness,
-    shuffle: Shuffle,
+    /// None if the rows were shuffled before they were stored.
+    shuffle: Option<Shuffle>,
     rng: ChaCha8Rng,
     /// The next id to draw.
     cursor: u64,
@@ -67,6 +68,8 @@ struct Stint {
     tag: Epoch,
     lane: Lane,
     used: Vec<Range<u64>>,
+    /// How many samples it has drawn, used or not.
+    drawn: u64,
     /// Samples that were left out because the lane had no more.
     repeats: u64,
     /// Whether a contribution has been cut, so that leaving the lane no longer puts it at risk.
@@ -86,7 +89,8 @@ impl Rows {
             return Err(RowsError::NotTheRuns { rows: count, expected });
         }
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (cursor, shuffle) = (rng.random_range(0..count), Shuffle::new(charter.id(), count));
+        let cursor = rng.random_range(0..count);
+        let shuffle = (!charter.clauses.preshuffled).then(|| Shuffle::new(charter.id(), count));
         let stint = Stint::new(Epoch(0), Lane::whole(count));
         Ok(Self {
             count,
@@ -110,7 +114,7 @@ impl Rows {
 
     /// The row that a sample id stands for, on every peer of the run.
     pub fn row(&self, id: u64) -> Option<u64> {
-        (id < self.count).then(|| self.shuffle.at(id))
+        (id < self.count).then(|| self.shuffle.as_ref().map_or(id, |shuffle| shuffle.at(id)))
     }
 
     /// The peer has been handed a batch with this tag.
@@ -153,6 +157,8 @@ impl Rows {
             return Err(RowsError::Batch { count, rows: self.count });
         }
         self.judge_gaps()?;
+        self.leave_unreadable_lane();
+        self.stint.drawn += count;
         let lane = if count <= self.stint.lane.len { self.stint.lane } else { Lane::whole(self.count) };
         if self.stint.has_left_lane {
             // A jump may have led to rows that it has used.
@@ -173,6 +179,17 @@ impl Rows {
         self.cursor = end % self.count;
         let pieces = [start..end.min(self.count), 0..end.saturating_sub(self.count)];
         Ok(pieces.into_iter().filter(|ids| !ids.is_empty()).collect())
+    }
+
+    /// Neighbouring rows share a shard, so a whole lane may be in shards that cannot be had. A peer that has been
+    /// through its lane and used nothing looks elsewhere, as it may be the only trainer.
+    fn leave_unreadable_lane(&mut self) {
+        let (stint, whole) = (&mut self.stint, Lane::whole(self.count));
+        let is_unreadable = stint.used.is_empty() && stint.drawn >= stint.lane.len + self.target.0;
+        if self.shuffle.is_none() && is_unreadable && stint.lane != whole {
+            (stint.lane, stint.has_left_lane) = (whole, true);
+            self.jump();
+        }
     }
 
     /// Refuses gaps that come so closely that an epoch of such samples could not be sealed.
@@ -220,6 +237,6 @@ impl Rows {
 
 impl Stint {
     fn new(tag: Epoch, lane: Lane) -> Self {
-        Self { tag, lane, used: Vec::new(), repeats: 0, offered: false, has_left_lane: false }
+        Self { tag, lane, used: Vec::new(), drawn: 0, repeats: 0, offered: false, has_left_lane: false }
     }
 }

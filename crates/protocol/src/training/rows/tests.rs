@@ -37,6 +37,18 @@ fn neighbouring_ids_are_rows_from_all_over() {
 }
 
 #[test]
+fn preshuffled_rows_are_read_in_order_and_a_lane_with_none_to_read_is_left() {
+    let mut charter = Charter::clone(&CHARTER);
+    charter.clauses.preshuffled = true;
+    let mut rows = Rows::new(&charter, 1000, 0).unwrap();
+    assert!((0..1000).all(|id| rows.row(id) == Some(id)));
+    rows.begin(Epoch(1), &seating(2, 0));
+    let drawn: Vec<u64> = (0..2000).map(|_| rows.draw(1).unwrap()[0].start).collect();
+    assert!(drawn[..500].iter().all(|&id| id < 500));
+    assert_eq!(BTreeSet::from_iter(drawn).len(), 1000);
+}
+
+#[test]
 fn a_row_counts_once_under_a_tag_and_again_under_the_next() {
     let mut rows = Rows::new(&CHARTER, 1000, 0).unwrap();
     rows.begin(Epoch(1), &seating(2, 0));

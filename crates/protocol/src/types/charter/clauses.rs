@@ -23,6 +23,11 @@ pub struct Clauses {
     pub outlier_factor: Option<f64>,
     /// Whether its peers keep [records](crate::rendezvous) in the public DHT, and look for each other there.
     pub rendezvous: bool,
+    /// What `swarmstep train` is to run. Only python/swarmstep/jobs looks into it.
+    pub job: Option<String>,
+    /// Whether the rows were shuffled before they were stored. A sample's id is then its row, so that a peer reads
+    /// neighbouring rows, and needs few of a data set's shards at a time.
+    pub preshuffled: bool,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -35,6 +40,8 @@ enum Clause {
     FirstEpoch(Epoch),
     OutlierFactor(f64),
     Rendezvous,
+    Job(String),
+    Preshuffled,
 }
 
 /// The first two variants are how folder formats 3 and 4 encode an optional fingerprint.
@@ -64,8 +71,17 @@ impl Clauses {
 
 impl From<Clauses> for Stored {
     fn from(clauses: Clauses) -> Self {
-        let Clauses { fingerprint, steward, published_weights, clip_norm, first_epoch, outlier_factor, rendezvous } =
-            clauses;
+        let Clauses {
+            fingerprint,
+            steward,
+            published_weights,
+            clip_norm,
+            first_epoch,
+            outlier_factor,
+            rendezvous,
+            job,
+            preshuffled,
+        } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));
         list.extend(steward.map(Clause::Steward));
@@ -74,6 +90,8 @@ impl From<Clauses> for Stored {
         list.extend((first_epoch > Epoch(0)).then_some(Clause::FirstEpoch(first_epoch)));
         list.extend(outlier_factor.map(Clause::OutlierFactor));
         list.extend(rendezvous.then_some(Clause::Rendezvous));
+        list.extend(job.map(Clause::Job));
+        list.extend(preshuffled.then_some(Clause::Preshuffled));
         match list.as_slice() {
             [] => Self::Nothing,
             [Clause::Fingerprint(text)] => Self::Fingerprint(text.clone()),
@@ -99,6 +117,8 @@ impl From<Stored> for Clauses {
                 Clause::FirstEpoch(epoch) => clauses.first_epoch = epoch,
                 Clause::OutlierFactor(factor) => clauses.outlier_factor = Some(factor),
                 Clause::Rendezvous => clauses.rendezvous = true,
+                Clause::Job(text) => clauses.job = Some(text),
+                Clause::Preshuffled => clauses.preshuffled = true,
             }
         }
         clauses

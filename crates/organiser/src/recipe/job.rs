@@ -1,0 +1,74 @@
+//! The `[job]` table, which says what `swarmstep train` is to run. Only the Python package can build a model, so it
+//! checks the keys and writes the first weights: see python/swarmstep/jobs/prepare.py.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use toml::Spanned;
+
+use super::File;
+use super::error::{Flaw, Mistake, checked};
+
+pub(super) type JobTable = BTreeMap<String, Spanned<Value>>;
+
+/// Answers a request to prepare a job. Both are JSON.
+pub type JobPreparer = fn(request: &str) -> Result<String, String>;
+
+static PREPARER: OnceLock<JobPreparer> = OnceLock::new();
+
+/// Lets this process read files that have a `[job]`.
+pub fn prepare_jobs_with(preparer: JobPreparer) {
+    PREPARER.get_or_init(|| preparer);
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Answer {
+    Prepared { description: String, rows: Option<u64> },
+    Refused { key: String, problem: String },
+}
+
+pub(super) struct Job {
+    /// For the charter.
+    pub description: String,
+    pub has_shards: bool,
+    /// Holds the first weights, if the file names none.
+    _scratch: TempDir,
+}
+
+/// What `weights` is in a file that leaves them to its job.
+pub(super) fn no_weights() -> Spanned<PathBuf> {
+    Spanned::new(0..0, PathBuf::new())
+}
+
+/// Prepares the file's job, if it has one, and fills in the `weights` and `rows` that follow from it.
+pub(super) fn prepare(file: &mut File, folder: &Path) -> Result<Option<Job>, Mistake> {
+    let Some(first) = file.job.values().map(Spanned::span).min_by_key(|span| span.start) else { return Ok(None) };
+    let span_of = |key: &str| file.job.get(key).map_or(first.clone(), Spanned::span);
+    let refusal = |key: &str, problem: String| Mistake { offset: span_of(key).start, flaw: Flaw::Job(problem) };
+    let preparer = PREPARER.get().ok_or(Mistake { offset: first.start, flaw: Flaw::JobNeedsPython })?;
+
+    let scratch = tempfile::tempdir().map_err(|cause| refusal("", format!("no temporary folder: {cause}")))?;
+    let weights = scratch.path().join("weights.safetensors");
+    let wanted = (file.weights == no_weights()).then(|| weights.to_string_lossy());
+    let request = json!({ "table": file.job, "folder": folder.to_string_lossy(), "weights": wanted });
+    let answer = preparer(&request.to_string()).map_err(|problem| refusal("", problem))?;
+    let (description, rows) = match serde_json::from_str(&answer).map_err(|cause| refusal("", cause.to_string()))? {
+        Answer::Prepared { description, rows } => (description, rows),
+        Answer::Refused { key, problem } => return Err(refusal(&key, problem)),
+    };
+    if weights.exists() {
+        file.weights = Spanned::new(span_of("model"), weights);
+    }
+    if let Some(rows) = rows {
+        let rule = "left out, since the job's shards say what the rows are";
+        checked(file.rows.as_ref(), "rows", rule, |&given| given == rows)?;
+        checked(file.fingerprint.as_ref(), "fingerprint", rule, |_| false)?;
+        file.rows = Some(Spanned::new(span_of("shards"), rows));
+    }
+    Ok(Some(Job { description, has_shards: rows.is_some(), _scratch: scratch }))
+}

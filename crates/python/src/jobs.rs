@@ -1,0 +1,79 @@
+//! What python/swarmstep/jobs needs: a look at a run before joining it, and a call from `swarmstep init`.
+
+use std::io::{self, Write};
+use std::path::{self, PathBuf};
+
+use pyo3::exceptions::PyValueError;
+use pyo3::prelude::*;
+use serde_json::json;
+use swarmstep::Limits;
+use swarmstep_node::{Config, Node, disk, find_invitation, look_up};
+use swarmstep_organiser::{Estimate, USUAL_OWNERS, memory_bytes};
+use swarmstep_tensor::Hash;
+
+use crate::{errors, patience};
+
+/// As JSON: the run's job, who signed it, and what taking part costs. The charter's signature has been checked.
+/// Nothing is written, and no peer is started.
+#[pyfunction]
+pub fn preview(
+    py: Python<'_>,
+    invitation: Option<&str>,
+    folder: Option<PathBuf>,
+    listen: Option<&str>,
+    peers: Vec<String>,
+) -> PyResult<String> {
+    let invitation = find_invitation(invitation).map_err(|error| errors::of_join(&error))?;
+    let folder = folder.map_or_else(|| disk::default_folder(invitation.as_ref()), Ok).map_err(errors::of_folder)?;
+    let mut config = Config::new(path::absolute(folder)?, invitation);
+    config.listen = listen.map(str::parse).transpose().map_err(bad_value)?.unwrap_or(config.listen);
+    let peers = peers.iter().map(|peer| peer.parse().map_err(bad_value)).collect::<PyResult<Vec<_>>>()?;
+    let caps = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;
+    // Looking for the run may use the DHT already.
+    if let Some(notice) = swarmstep_node::rendezvous::notice(&config) {
+        let _ = writeln!(io::stderr(), "{notice}");
+    }
+    patience::in_background(py, move || {
+        config.bootstrap = look_up(&peers).map_err(bad_value)?;
+        let charter = Node::charter(&mut config).map_err(|error| errors::of_start(&error))?;
+        let run = config.charter.as_ref().expect("the settings keep the charter").run();
+        let estimate = Estimate::of(&charter.model, charter.codec);
+        let preview = json!({
+            "name": charter.name,
+            "run": run.id.to_string(),
+            "organiser": Hash(run.organiser.0).to_string(),
+            "job": charter.clauses.job,
+            "folder": config.folder.to_string_lossy(),
+            "parameters": charter.model.trained_values() + charter.model.fixed_values(),
+            "target": charter.target.0,
+            "state_bytes": estimate.state_bytes,
+            "memory_bytes": memory_bytes(&charter, USUAL_OWNERS),
+            "epoch_bytes": estimate.mean_bytes(),
+            "monthly_bytes": estimate.monthly(estimate.mean_bytes()),
+            "max_monthly_bytes": caps.max_monthly_bytes,
+        });
+        Ok(preview.to_string())
+    })?
+}
+
+/// The folder of the one run that this user has joined.
+#[pyfunction]
+pub fn default_folder() -> PyResult<PathBuf> {
+    disk::default_folder(None).map_err(errors::of_folder)
+}
+
+/// A cap as `swarmstep join` takes it, in bytes or in bytes a second. 0 stands for none.
+#[pyfunction]
+pub fn parse_cap(text: &str, is_speed: bool) -> PyResult<u64> {
+    Limits::parse_cap(text, is_speed).map_err(bad_value)
+}
+
+/// A [`swarmstep_organiser::JobPreparer`].
+pub fn prepare(request: &str) -> Result<String, String> {
+    Python::attach(|py| py.import("swarmstep.jobs.prepare")?.call_method1("answer", (request,))?.extract::<String>())
+        .map_err(|error: PyErr| error.to_string())
+}
+
+fn bad_value(error: impl std::fmt::Display) -> PyErr {
+    PyValueError::new_err(error.to_string())
+}
