@@ -29,6 +29,10 @@ class DataSetError(SwarmstepError):
     """The data set is too small for distinct rows, is not the run's, or its batches are being miscounted."""
 
 
+class JobError(SwarmstepError):
+    """A run's job cannot be prepared, or cannot be trained on this machine."""
+
+
 class LinkTooSlowError(SwarmstepError):
     """The link cannot carry one update an epoch, so the peer has left."""
 

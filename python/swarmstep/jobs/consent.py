@@ -1,0 +1,99 @@
+"""Shows a volunteer what a run will do on their machine, and asks once."""
+
+import json
+import tempfile
+from argparse import ArgumentTypeError
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from ..errors import JobError
+from . import options
+from .description import Job, Script
+from .terminal import ask, can_ask, say, size
+
+CONSENT_FILE = "consent.json"
+
+
+@dataclass(frozen=True)
+class Preview:
+    """A run as its signed charter describes it. See crates/python/src/jobs.rs."""
+
+    name: str
+    run: str
+    organiser: str
+    job: str | None
+    folder: str
+    parameters: int
+    target: int
+    state_bytes: int
+    memory_bytes: int
+    """The peer's, beside what training takes."""
+    epoch_bytes: int
+    monthly_bytes: int
+    max_monthly_bytes: int | None
+    """The cap that the folder remembers."""
+
+
+def describe(preview: Preview, job: Job) -> None:
+    say(f'The run "{preview.name}" ({preview.run:.8}) is signed by the organiser who made your invitation,')
+    say(f"whose key is {preview.organiser}.")
+    if isinstance(job, Script):
+        say(f"  It runs the organiser's own program, {job.name}, which can do anything on this machine that you can.")
+        say(f"  The program's SHA-256 is {job.digest}.")
+    else:
+        index, kind = job.index, job.config.get("model_type")
+        say(f"  It trains a {kind} language model of {preview.parameters:,} parameters. None of their code is run.")
+        say(f"  Its text is read {size(index.shard_bytes(0))} at a time, from {' or '.join(job.sources)}.")
+    say(f"  Joining downloads {size(preview.state_bytes)}. Each epoch then moves about {size(preview.epoch_bytes)}.")
+    say(f"  Around the clock that can be {size(preview.monthly_bytes)} a month, and more on a fast link.")
+    say(f"  Its files go in {preview.folder}.")
+
+
+def obtain(preview: Preview, job: Job, yes: bool, allowed_script: str | None, cap: int | None) -> int:
+    """Raises unless the volunteer agrees, or has before. Gives the monthly cap in bytes, which is 0 for none."""
+    path = Path(preview.folder, CONSENT_FILE)
+    agreed_cap = _agreed_cap(path, preview.run)
+    if cap is None:
+        cap = preview.max_monthly_bytes or agreed_cap
+    if agreed_cap is None:
+        if not (allowed_script == job.digest if isinstance(job, Script) else yes):
+            _ask_to_join(job)
+        if cap is None:
+            cap = _ask_for_cap()
+    assert cap is not None
+    if cap != agreed_cap:
+        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # The cap is here too, since the folder remembers it only once its peer has started.
+        path.write_text(json.dumps({"run": preview.run, "max_monthly_bytes": cap}))
+    return cap
+
+
+def _agreed_cap(path: Path, run: str) -> int | None:
+    """The run's id is the hash of its charter, so consent to it is consent to this very job."""
+    with suppress(OSError, KeyError, TypeError, ValueError):
+        if (kept := json.loads(path.read_text()))["run"] == run:
+            return int(kept["max_monthly_bytes"])
+    return None
+
+
+def _ask_to_join(job: Job) -> None:
+    if isinstance(job, Script):
+        with tempfile.NamedTemporaryFile(prefix="swarmstep-", suffix=".py.txt", delete=False) as copy:
+            copy.write(job.text.encode())
+        say(f"Read the program first: a copy is in {copy.name}")
+    if not can_ask():
+        flag = f"--allow-script {job.digest}" if isinstance(job, Script) else "--yes"
+        raise JobError(f"there is no terminal to ask at: to agree, give {flag}, and a cap with --max-monthly")
+    if ask("Take part? [y/N]").lower() not in ("y", "yes"):
+        raise JobError("you did not agree, so nothing was run")
+
+
+def _ask_for_cap() -> int:
+    if not can_ask():
+        raise JobError("there is no terminal to ask at: give --max-monthly a size, such as 500GB, or the word none")
+    while True:
+        try:
+            return options.cap(ask("How much data may it move in a month? Type a size, such as 500GB, or none:"))
+        except ArgumentTypeError as error:
+            say(f"Please {error}.")

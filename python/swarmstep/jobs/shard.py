@@ -1,0 +1,104 @@
+"""`swarmstep shard`: turns text into shuffled rows of tokens, in files that volunteers fetch one at a time."""
+
+import argparse
+import codecs
+import hashlib
+import json
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import asdict
+from itertools import islice
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import JobError
+from . import extras, options, texts
+from .description import INDEX_FILE, Index, shard_name, token_bytes
+from .terminal import first_line, say, size
+
+_PIECES_AT_ONCE = 64
+
+
+class Tokenizer(NamedTuple):
+    encode: Callable[[list[str]], Sequence[Sequence[int]]]
+    separator: list[int]
+    """What follows each document."""
+
+
+def main(words: list[str]) -> None:
+    parser = argparse.ArgumentParser("swarmstep shard", description="Turn text into the token shards of a run's job.")
+    add = parser.add_argument
+    add("text", nargs="+", type=Path, help='text files, .jsonl files with a "text" in each line, or folders of them')
+    add("--tokenizer", required=True, help="a transformers model's name or folder, or the word bytes")
+    add("--out", required=True, type=Path, metavar="DIR", help="a new folder for the shards")
+    add("--length", type=options.count, default=512, metavar="TOKENS", help="of each row [default: 512]")
+    add("--shard-size", type=options.room, default="2MB", metavar="SIZE", help="[default: 2MB]")
+    add("--encoding", type=_encoding, help="of files with no byte order mark, such as cp1252 [default: UTF-8 or 16]")
+    given = parser.parse_args(words)
+    if given.length < 2:
+        parser.error("a row needs at least two tokens")
+    if given.out.exists() and any(given.out.iterdir()):
+        raise JobError(f"{given.out} is not empty, and a run may need what is in it: give --out a new folder")
+
+    files, tokenizer = texts.files(given.text), _tokenizer(given.tokenizer)
+    given.out.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryFile(dir=given.out) as scratch:
+        pieces = (piece for file in files for piece in texts.pieces(file, given.encoding))
+        tokens, largest = _tokenize(pieces, tokenizer, scratch)
+        if tokens < given.length:
+            raise JobError(f"the text has {tokens} tokens, which is less than one row of {given.length}")
+        rows = np.memmap(scratch, np.uint32, "r", shape=(tokens // given.length, given.length))
+        per_shard = max(1, given.shard_size // (given.length * token_bytes(largest)))
+        hashes = list(_write_shards(rows, per_shard, token_bytes(largest), given.out))
+        index = Index(given.tokenizer, largest, given.length, len(rows), per_shard, hashes)
+    # Last, so that a folder with an index is whole.
+    (given.out / INDEX_FILE).write_text(json.dumps(asdict(index), indent=1) + "\n")
+    total = size(index.rows * index.row_bytes)
+    say(f"Wrote {index.rows:,} rows of {given.length} tokens to {given.out}: {len(hashes):,} shards, {total} in all.")
+    say("Name the folder as `shards` under [job], copy it to a web server, and give its URL there in `sources`.")
+
+
+def _encoding(name: str) -> str:
+    try:
+        return codecs.lookup(name).name
+    except LookupError as error:
+        raise argparse.ArgumentTypeError(str(error)) from None
+
+
+def _tokenizer(name: str) -> Tokenizer:
+    if name == "bytes":
+        return Tokenizer(lambda pieces: [piece.encode() for piece in pieces], list(b"\n"))
+    extras.require("transformers")
+    from transformers import AutoTokenizer
+
+    try:
+        loaded = AutoTokenizer.from_pretrained(name, trust_remote_code=False)
+    except Exception as error:  # The hub's client and the tokenizers have no common kind of error.
+        raise JobError(f"cannot load the tokenizer {name}: {first_line(error)}") from error
+    separator = [] if loaded.eos_token_id is None else [loaded.eos_token_id]
+    return Tokenizer(lambda pieces: loaded(pieces, add_special_tokens=False, verbose=False)["input_ids"], separator)
+
+
+def _tokenize(pieces: Iterator[tuple[str, bool]], tokenizer: Tokenizer, out: IO[bytes]) -> tuple[int, int]:
+    """Writes the tokens, and gives their number and the largest."""
+    count = largest = 0
+    while some := list(islice(pieces, _PIECES_AT_ONCE)):
+        for ids, (_, ends) in zip(tokenizer.encode([text for text, _ in some]), some, strict=True):
+            tokens = np.array([*ids, *(tokenizer.separator if ends else [])], np.uint32)
+            out.write(tokens.tobytes())
+            count, largest = count + len(tokens), int(tokens.max(initial=largest))
+    out.flush()
+    return count, largest
+
+
+def _write_shards(rows: NDArray[np.uint32], per_shard: int, width: int, folder: Path) -> Iterator[str]:
+    """Peers read neighbouring rows, so the shuffle is made here, once and over all of them."""
+    order = np.random.default_rng(0).permutation(len(rows))
+    for start in range(0, len(rows), per_shard):
+        data = rows[order[start : start + per_shard]].astype(f"<u{width}").tobytes()
+        digest = hashlib.sha256(data).hexdigest()
+        (folder / shard_name(digest)).write_bytes(data)
+        yield digest

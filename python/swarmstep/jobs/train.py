@@ -1,0 +1,115 @@
+"""`swarmstep train`: shows a run's job, asks, and trains."""
+
+import argparse
+import functools
+import json
+import math
+import os
+import sys
+import time
+from collections.abc import Callable
+from importlib.util import module_from_spec, spec_from_file_location
+from pathlib import Path
+
+from .. import _core
+from ..errors import JobError, MonthlyCapError
+from . import consent, description, extras, options, pauses
+from .cache import Shards
+from .consent import Preview
+from .description import LanguageModel, Script
+from .terminal import say
+
+_SCRIPT_MODULE = "organisers_script"
+_MONTH_POLL_S = 60
+
+
+def make_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser("swarmstep train", description="Train for a run: all it takes is the invitation.")
+    add = parser.add_argument
+    add("invitation", nargs="?", help="or a file that holds it [default: $SWARMSTEP_INVITATION, or the folder's]")
+    add("--dir", help="the peer's folder [default: one for the run, among your application data]")
+    add("--yes", action="store_true", help="agree without being asked, unless the job is the organiser's own script")
+    add("--allow-script", metavar="SHA256", help="agree to run the organiser's script, if it has this hash")
+    add("--max-monthly", type=options.cap, metavar="SIZE", help="data sent and received, such as 500GB, or none")
+    add("--max-upload", type=options.speed, metavar="SPEED", help="such as 10Mbit/s or 2MB/s, or none")
+    add("--history", type=options.cap, metavar="SIZE", help="the disk for older checkpoints, or none [default: 16GB]")
+    add = parser.add_argument_group("for a language model").add_argument
+    add("--hours", type=pauses.hours, metavar="FROM-TO", help="compute only then, such as 22-7, in local time")
+    add("--device", help="such as cpu or cuda:1 [default: the best that there is]")
+    add("--batch-size", type=options.count, metavar="ROWS", help="[default: it finds one that fits]")
+    add("--shards", action="append", metavar="PLACE", help="a folder or URL to try before the run's own")
+    add("--cache", type=options.cap, default="2GB", metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
+    add("--until-epoch", type=options.count, metavar="EPOCH", help="leave once the run is there [default: never]")
+    add = parser.add_argument_group("the network, as for `swarmstep join`").add_argument
+    add("--listen", metavar="IP:PORT")
+    add("--public-address", metavar="IP:PORT")
+    add("--peer", action="append", default=[], metavar="HOST:PORT")
+    add("--no-upnp", action="store_true")
+    return parser
+
+
+def main(words: list[str]) -> None:
+    parser = make_parser()
+    given = parser.parse_args(words)
+    say("Looking for the run...")
+    try:
+        preview = Preview(**json.loads(_core.preview(given.invitation, given.dir, given.listen, given.peer)))
+    except ValueError as error:
+        parser.error(f"--listen or --peer: {error}")
+    if preview.job is None:
+        raise JobError(
+            f'the run "{preview.name}" does not say what to train: ask its organiser for their training script, or '
+            "help without training, with `swarmstep join`"
+        )
+    job = description.read(preview.job)
+    if isinstance(job, LanguageModel):
+        extras.require(*extras.FOR_MODELS)
+    elif given.hours or given.device or given.batch_size or given.shards or given.until_epoch:
+        raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
+    consent.describe(preview, job)
+    settings = {
+        "max_monthly_bytes": consent.obtain(preview, job, given.yes, given.allow_script, given.max_monthly),
+        "max_upload_bytes_per_s": given.max_upload,
+        "history_bytes": given.history,
+        "folder": preview.folder,
+        "listen": given.listen,
+        "public_address": given.public_address,
+        "peers": given.peer,
+        "upnp": not given.no_upnp,
+    }
+    train = _script(job, Path(preview.folder)) if isinstance(job, Script) else _language_model(preview, job, given)
+    while True:
+        try:
+            train(given.invitation, **settings)
+            return
+        except MonthlyCapError:
+            say("This month's data is used up. Waiting for the next month; or start again with a higher --max-monthly.")
+        month = time.gmtime().tm_mon
+        while time.gmtime().tm_mon == month:
+            time.sleep(_MONTH_POLL_S)
+
+
+def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namespace) -> Callable[..., None]:
+    # The config is in the charter and the weights are in the swarm. So nothing in a config can have anything fetched.
+    os.environ.update(HF_HUB_OFFLINE="1", USE_HUB_KERNELS="0")
+    os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
+    from .loop import Trainer
+
+    folder = Path(preview.folder)
+    shards = Shards(job.index, [*(given.shards or []), *job.sources], folder / "shards", given.cache)
+    trainer = Trainer(preview, job, shards, given.device, given.batch_size)
+    return functools.partial(trainer.train, pauses.Pauses(folder, given.hours), given.until_epoch or math.inf)
+
+
+def _script(script: Script, folder: Path) -> Callable[..., None]:
+    """Runs the charter's own text. The file is for tracebacks, and for a loader's workers to import."""
+    path = folder / "job" / f"{_SCRIPT_MODULE}.py"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(script.text.encode())
+    sys.path.append(str(path.parent))
+    spec = spec_from_file_location(_SCRIPT_MODULE, path)
+    assert spec is not None
+    module = sys.modules[_SCRIPT_MODULE] = module_from_spec(spec)
+    exec(compile(script.text, path, "exec"), vars(module))
+    train: Callable[..., None] = module.train
+    return train

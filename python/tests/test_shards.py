@@ -1,0 +1,103 @@
+"""Text becomes shards, and a peer reads its rows from them."""
+
+import gzip
+import json
+import threading
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from swarmstep.errors import JobError
+from swarmstep.jobs import cache, shard, texts
+from swarmstep.jobs.cache import Shards
+from swarmstep.jobs.description import Index
+
+LINES = [f"é{number:05}\n" for number in range(100)]
+"""Each is one row of eight bytes."""
+TEXT = "".join(LINES)
+
+
+def make(folder, data=None, *more, name="text.txt"):
+    folder.mkdir(exist_ok=True)
+    (folder / name).write_bytes(TEXT.encode() if data is None else data)
+    shard.main(
+        [str(folder / name), "--tokenizer=bytes", "--length=8", "--shard-size=160B", f"--out={folder}/out", *more]
+    )
+    return Index(**json.loads((folder / "out/index.json").read_text()))
+
+
+@pytest.fixture
+def server(tmp_path):
+    """Serves the shards on loopback. Gives its URL, and the paths that it has been asked for."""
+    asked = []
+
+    class Handler(SimpleHTTPRequestHandler):
+        def log_request(self, *_):
+            asked.append(self.path)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), partial(Handler, directory=tmp_path / "out")) as http:
+        threading.Thread(target=http.serve_forever, args=[0.01]).start()
+        yield f"http://127.0.0.1:{http.server_port}/", asked
+        http.shutdown()
+
+
+def test_the_shards_hold_every_row_once_in_a_shuffled_order(tmp_path):
+    shards = Shards(index := make(tmp_path), [str(tmp_path / "out")], tmp_path / "cache", 1000)
+    lines = [bytes(row).decode() for row in shards.rows(range(index.rows)).tolist()]
+    assert lines != LINES and sorted(lines) == LINES and len(index.hashes) == 10
+    assert not (tmp_path / "cache").exists()
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16", "utf-16-le", "utf-16-be", "utf-32"])
+def test_text_gives_the_same_shards_however_it_was_saved(tmp_path, encoding):
+    saved = TEXT.replace("\n", "\r\n").encode(encoding)
+    assert make(tmp_path / "a") == make(tmp_path / "b", saved) == make(tmp_path / "c", gzip.compress(saved))
+
+
+def test_text_in_an_older_encoding_is_refused_unless_that_is_named(tmp_path):
+    with pytest.raises(JobError, match=r"text\.txt is not text in utf-8"):
+        make(tmp_path / "a", TEXT.encode("cp1252"))
+    assert make(tmp_path / "a", TEXT.encode("cp1252"), "--encoding=cp1252") == make(tmp_path / "b")
+    with pytest.raises(JobError, match="is not empty"):
+        make(tmp_path / "a")
+
+
+def test_a_long_file_is_cut_between_words_and_each_line_of_jsonl_is_a_document(tmp_path):
+    (long := tmp_path / "long.txt").write_text("seventeen " * 20_000)
+    pieces, ends = zip(*texts.pieces(long), strict=True)
+    assert "".join(pieces) == long.read_text() and len(pieces) > 3 and ends.index(True) == len(ends) - 1
+    assert {word for piece in pieces for word in piece.split()} == {"seventeen"}
+    (lines := tmp_path / "a.jsonl").write_text('{"text": "one"}\n\n{"text": "two"}\n{"body": "three"}\n', "utf-16")
+    documents = texts.pieces(lines)
+    assert [next(documents), next(documents)] == [("one", True), ("two", True)]
+    with pytest.raises(JobError, match="line 4"):
+        next(documents)
+
+
+def test_each_shard_is_downloaded_once_and_the_cache_keeps_within_its_limit(tmp_path, server):
+    (url, asked), index, folder = server, make(tmp_path), tmp_path / "cache"
+    shards = Shards(index, [url], folder, 500)
+    for row in range(index.rows):
+        assert shards.rows([row]) is not None
+        assert sum(file.stat().st_size for file in folder.iterdir()) <= 500
+    assert len(asked) == 10
+    last = shards.rows([99]).tolist()
+    assert Shards(index, [url], folder, 500).rows([99]).tolist() == last and len(asked) == 10
+    (folder / index.file_name(9)).write_bytes(bytes(160))
+    assert Shards(index, [url], folder, 500).rows([99]).tolist() == last and len(asked) == 11
+
+
+def test_a_missing_or_damaged_shard_costs_only_its_rows_and_is_tried_again(tmp_path, server, monkeypatch, capsys):
+    (url, asked), index = server, make(tmp_path)
+    missing, damaged, short = (tmp_path / "out" / index.file_name(number) for number in (1, 2, 3))
+    whole = missing.read_bytes()
+    missing.unlink()
+    damaged.write_bytes(whole)
+    short.write_bytes(short.read_bytes()[:-1])
+    monkeypatch.setattr(cache.time, "monotonic", lambda: 0.0)
+    shards = Shards(index, [str(tmp_path / "nowhere"), url], tmp_path / "cache", 10_000)
+    assert [row for row in range(index.rows) if shards.rows([row]) is None] == list(range(10, 40))
+    assert len(asked) == 10 and capsys.readouterr().err.count("Leaving out the rows") == 1
+    missing.write_bytes(whole)
+    monkeypatch.setattr(cache.time, "monotonic", lambda: 10.0)
+    assert shards.rows([10]) is not None
