@@ -1,0 +1,41 @@
+# One command for a volunteer
+
+**The problem.** Tried as a new user, training took a script from the organiser and the whole data set. Somebody who cannot
+program could not train at all.
+
+**Where the job lives.** In the charter, as one clause of JSON that only Python reads. The invitation names the charter's
+hash, and every member already serves the charter, so the job is signed and delivered with no new message. Agreeing to a
+run's id is agreeing to its job. The other design, a hash in the charter and a bundle that peers serve, would allow jobs
+of over 8 MB and of many files. It was not built, since it needs a transfer of its own.
+
+**Who reads `[job]`.** Rust parses `run.toml`, and calls back into Python for what needs `transformers`. So there is one
+parser, and Python's refusals name a line too. Rewriting the file in Python first would have lost the lines, and Python
+3.10 has no TOML reader.
+
+**Few shards at a time.** A sample's id was a position in a shuffle of all rows. Take 5,000 shards of 2 MB, each of 1,953
+rows of 512 tokens, and a peer that computes 64 rows an epoch. These figures are arithmetic:
+
+| design | a peer's download, an epoch | |
+| --- | --- | --- |
+| keep the shuffle | 64 shards, or 128 MB | until it has cached everything |
+| shuffle the shards, and the rows within each | 66 kB, and 2 MB more if its lane has moved | a lone peer trains on one book for 30 epochs |
+| shuffle when the shards are written, and take ids as rows (chosen) | the same | the organiser needs spare disk, once |
+
+[Lanes](distinct-rows.md) move when the roster changes, so under churn a peer may fetch a shard in every epoch. That is why
+a shard is 2 MB, and not the usual hundreds. The next shard is not fetched ahead, so the device waits for it.
+
+**A stall that this design brings.** A lane can lie wholly in one missing shard. A peer left its lane only after it had
+used its rows up, so a lone trainer would have skipped for ever. Now it also leaves after drawing the whole lane and using
+none of it. That was found by reading, and applies only to runs with shards.
+
+**A wrong guess.** `trust_remote_code=False` and `use_safetensors=True` looked like all that is needed to run nothing. But a
+config can itself name a kernel on the hub (`attn_implementation`), a quantizer, or a file of weights. Such keys are now
+dropped at any depth, on both sides. A list of keys can fall behind `transformers`, so the volunteer's process also turns
+the hub's client off.
+
+**The batch size** comes from what one row's forward pass saves, and not from trying sizes until one fails, since a host
+that runs out of memory is killed and gets no error. The factor of three for the backward pass is a guess, and no graphics
+card has been tried. A card that does run out halves its batch.
+
+**Not done.** A pass over the data still misses rows and repeats others, because a peer enters a moved lane at a random
+place. Curing that needs the seals to carry how far each stretch of rows has been used.
