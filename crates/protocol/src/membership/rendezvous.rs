@@ -27,6 +27,16 @@ const ACTIVE_PEERS: usize = 32;
 /// How many others an announcement names, in case its writer is the next to go.
 const MATES: usize = 3;
 
+/// How a peer's round is doing.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Company {
+    Lively,
+    /// The round has gone quiet, or the peer is making a new one with others.
+    Stalled,
+    /// It has no round, and has found nobody.
+    Nobody,
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Dialable {
     #[default]
@@ -43,6 +53,8 @@ pub(crate) struct Rendezvous {
     hidden_since: Option<Time>,
     dialable: Dialable,
     ask_at: Time,
+    /// Whether it left its last turn to ask to others.
+    has_passed: bool,
     patrolled: Option<Time>,
     /// Its last turn to announce, whether or not it took it. `None` if the announcement failed.
     announced: Option<(Time, Announcement)>,
@@ -50,13 +62,13 @@ pub(crate) struct Rendezvous {
 }
 
 impl Rendezvous {
-    /// `plan` is that of the round, which `works` or not, or else of the tip.
-    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, works: bool) {
+    /// `plan` is that of the round, or else of the tip.
+    pub fn advance(&mut self, cx: &mut Context, plan: &Plan, company: Company) {
         if !cx.charter.clauses.rendezvous {
             return;
         }
         // Of any two islands, one lacks a quorum. A peer that is alone may be a quorum that nobody can dial.
-        let is_in_touch = works && plan.roster.0.len() > 1 && cx.anchors.have_quorum_in(plan);
+        let is_in_touch = company == Company::Lively && plan.roster.0.len() > 1 && cx.anchors.have_quorum_in(plan);
         self.apart_since = (!is_in_touch).then(|| self.apart_since.unwrap_or(cx.now));
         self.hidden_since = (is_in_touch && cx.me.address.is_none()).then(|| self.hidden_since.unwrap_or(cx.now));
         if cx.me.address.is_some() {
@@ -69,9 +81,10 @@ impl Rendezvous {
             self.patrol(cx, plan);
         } else if apart_for < ASK_AFTER {
             return;
-        } else if cx.now >= self.ask_at {
+        } else if cx.now >= self.ask_at || self.has_passed && company == Company::Nobody {
             self.ask_at = next_turn(cx, apart_for);
-            if takes_turn(cx, plan.roster.0.len()) {
+            self.has_passed = company != Company::Nobody && !takes_turn(cx, plan.roster.0.len());
+            if !self.has_passed {
                 cx.act(Action::AskRendezvous);
             }
         }

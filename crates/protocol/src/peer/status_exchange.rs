@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::Peer;
+use crate::membership::rendezvous::Company;
 use crate::round::LIVELY_FOR;
 use crate::runtime::witnesses::Witnesses;
 use crate::types::anchor::Tier;
@@ -113,8 +114,12 @@ impl Peer {
     pub(super) fn look_around(&mut self) {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
         self.lobby.share(&mut self.cx, &plan);
-        let works = self.turnout().is_some_and(|turnout| turnout.lively);
-        self.rendezvous.advance(&mut self.cx, &plan, works);
+        let company = match self.turnout() {
+            Some(turnout) if turnout.lively => Company::Lively,
+            None if !self.lobby.has_callers() => Company::Nobody,
+            _ => Company::Stalled,
+        };
+        self.rendezvous.advance(&mut self.cx, &plan, company);
         if let Some(turnout) = self.turnout() {
             // Its round may have died, perhaps while it slept. Members that have restarted are at the roster's addresses
             // under new ids, so they hear nothing that it sends, and may be waiting for its state.

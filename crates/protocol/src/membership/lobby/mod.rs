@@ -151,6 +151,10 @@ impl Lobby {
         }
     }
 
+    pub fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
     /// How long `peer` should wait before it enlists here.
     pub fn turn_of(&self, now: Time, peer: PeerId) -> Duration {
         self.callers.get(&peer).map_or(Duration::ZERO, |caller| caller.its_turn - now)
