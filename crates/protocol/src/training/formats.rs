@@ -11,7 +11,7 @@ use swarmstep_tensor::{Bits, Format, Stage};
 use crate::types::charter::Charter;
 use crate::types::ids::{BytesPerSecond, Samples};
 use crate::types::progress::Outlook;
-use crate::types::time::{Time, ms};
+use crate::types::time::ms;
 
 /// A typical link plans for nothing coarser than this, however long it takes.
 const TYPICAL_FORMAT: Format = Format::Rot(Bits::One);
@@ -26,31 +26,6 @@ const FEW_SAMPLES: f64 = 0.5;
 /// How late a contribution may be that the forecast does not count on.
 const UNPLANNED_SLACK: Duration = ms(300);
 
-/// How long the last two epochs took from the seal before to their close.
-#[derive(Default)]
-pub(crate) struct OpenTimes {
-    opened_at: Option<Time>,
-    last: [Option<Duration>; 2],
-}
-
-impl OpenTimes {
-    pub fn open(&mut self, now: Time) {
-        self.close(now);
-        self.opened_at = Some(now);
-    }
-
-    pub fn close(&mut self, now: Time) {
-        if let Some(opened_at) = self.opened_at.take() {
-            self.last = [Some(now - opened_at), self.last[0]];
-        }
-    }
-
-    /// The shorter, since a fault can draw any one epoch out.
-    pub fn usual(&self) -> Duration {
-        self.last.into_iter().flatten().min().unwrap_or_default()
-    }
-}
-
 /// What a peer knows when it plans its next contribution.
 pub(crate) struct Situation<F> {
     /// How long its uplink takes for so many bytes.
@@ -58,7 +33,7 @@ pub(crate) struct Situation<F> {
     /// Zero if it has not been measured yet. `None` if this peer has nobody to send to.
     pub speed: Option<BytesPerSecond>,
     pub median_speed: BytesPerSecond,
-    /// See [`OpenTimes::usual`].
+    /// See [`OpenTimes::usual`](super::open_times::OpenTimes::usual).
     pub open_for: Duration,
     /// Its share of the target, if it has been told one.
     pub share: Option<Samples>,

@@ -8,6 +8,7 @@
 pub(crate) mod drops;
 pub(crate) mod fingerprints;
 pub(crate) mod formats;
+mod open_times;
 pub(crate) mod quota;
 pub(crate) mod rows;
 
@@ -19,7 +20,8 @@ use swarmstep_tensor::{Format, Hash, Stage};
 
 use self::drops::{DropReason, Drops, Unsealed};
 use self::fingerprints::{Fingerprints, Ids};
-use self::formats::{OpenTimes, is_in_reach};
+use self::formats::is_in_reach;
+use self::open_times::OpenTimes;
 use self::quota::{Shares, limit, quota};
 use crate::runtime::context::Context;
 use crate::types::charter::Staleness;
@@ -401,6 +403,7 @@ impl Training {
         let cut = self.cut_samples();
         // A top-up that nobody has asked for ends where this peer has the target by itself.
         let completes_target = cut < cx.charter.target && cut + accumulated >= cx.charter.target && !self.holds_back();
+        let last_call = last_call || !has_cut && self.cuts_early(cx, task);
         let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
             || open && self.is_full(cx, self.epoch)
             || task.outlook == Outlook::Unknown && completes_target;
@@ -420,6 +423,14 @@ impl Training {
         let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
         self.hand_out(cx, task, wanted, in_reach);
+    }
+
+    /// Whether the next batch would end after [`OpenTimes::cut_by`]. Only small updates reach everybody so soon that a
+    /// peer which cuts early has a state to go on with.
+    fn cuts_early(&self, cx: &Context, task: &Task) -> bool {
+        let can_go_on = task.format.is_some() && cx.charter.staleness == Staleness::One;
+        let times = self.open_times.cut_by(task.upload).zip(self.next_batch_in(cx));
+        can_go_on && times.is_some_and(|(cut_by, next)| cx.now + next >= cut_by)
     }
 
     /// Starts a batch, for this epoch if it is `wanted` and `in_reach`, else for the next if staleness allows.
