@@ -57,7 +57,7 @@ impl Replica {
         let is_state_first = !cx.one_state && !self.is_ready() && since.len() <= kept_updates;
         let target = self.target.as_ref().filter(|_| self.carry.is_none());
         if let Some(target) = target.filter(|_| is_state_first) {
-            exchange.want(cx, target.state_root(), &target.state, true);
+            exchange.want_state(cx, target, true);
         }
         // Where its donors are too busy, even a trickle of updates takes their time from it. One more seal must not cost any.
         let is_state_alone = is_state_first
@@ -76,11 +76,11 @@ impl Replica {
             }
         }
         if let Some(Held { seal, state, .. }) = self.offered() {
-            exchange.want(cx, seal.state_root(), &seal.state, false);
+            exchange.want_state(cx, seal, false);
             exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
         }
         if let Some(target) = target.filter(|_| !is_state_first) {
-            exchange.want(cx, target.state_root(), &target.state, true);
+            exchange.want_state(cx, target, true);
         }
         needed.extend(target.map(|target| target.state_root()));
         if cx.one_state && !self.is_ready() {

@@ -101,7 +101,7 @@ impl Replica {
             cx.refuse(None, Refusal::WrongStep);
             self.target = Some(to.clone());
         }
-        exchange.want(cx, to.state_root(), &to.state, true);
+        exchange.want_state(cx, &to, true);
         exchange.seed(cx, to.state_root(), (0..).zip(&output));
         cx.wake_soon();
     }

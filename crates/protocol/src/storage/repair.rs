@@ -78,7 +78,7 @@ impl Copies {
         loaded: Option<&(Seal, Arc<[Payload]>)>,
     ) {
         let Some((recruits, (seal, state))) = self.passing.remove(&rank).zip(loaded) else { return };
-        exchange.want(cx, seal.state_root(), &seal.state, false);
+        exchange.want_state(cx, seal, false);
         exchange.seed(cx, seal.state_root(), (0..).zip(state.iter()));
         self.serve(cx, seal, recruits);
     }
@@ -278,7 +278,7 @@ impl Checkpoints {
     fn fetch_from(&mut self, cx: &mut Context, exchange: &mut Exchange, donor: PeerId, rank: Rank) {
         let Some(fetch) = self.copies.fetching.get_mut(&rank) else { return };
         let (root, arrived) = (fetch.seal.state_root(), fetch.paused.take().unwrap_or_default());
-        exchange.want(cx, root, &fetch.seal.state, true);
+        exchange.want_state(cx, &fetch.seal, true);
         exchange.seed(cx, root, (0..).zip(&arrived).filter_map(|(index, chunk)| Some((index, chunk.as_ref()?))));
         exchange.introduce(cx, root, [donor.into()]);
         fetch.donor = Some((donor, cx.now));
@@ -306,7 +306,7 @@ impl Checkpoints {
                 continue;
             }
             if fetch.paused.is_none() {
-                exchange.want(cx, root, &fetch.seal.state, true);
+                exchange.want_state(cx, &fetch.seal, true);
                 // With no quorum nothing newer will be saved. A peer with a seat among three must still keep up.
                 let has_duties = self.holder(cx.me.id).is_some() && !self.is_short_of_holders();
                 if is_anchored(cx, &name) && cx.anchors.age(cx.now).is_none() && !has_duties {

@@ -62,6 +62,7 @@ pub(super) struct Blob {
     /// Whether no neighbour is owed any news, now or later.
     all_told: bool,
     pub catching_up: bool,
+    pub is_state: bool,
     /// If it is a state that may be carried through a step, where each chunk's band comes in the order of fetching.
     turns: Vec<u32>,
     /// Whether its chunks go to the disk as they arrive, or have gone there.
@@ -100,6 +101,7 @@ impl Blob {
             neighbours: BTreeMap::new(),
             all_told: false,
             catching_up: false,
+            is_state: false,
             turns: Vec::new(),
             shelves: false,
             restraint: Restraint::new(now),
@@ -165,8 +167,7 @@ impl Blob {
 
     /// Moves an update that is kept only for stragglers to the disk.
     pub fn make_room(&mut self, cx: &mut Context) {
-        let update = self.whole.as_ref().filter(|whole| whole.len() == cx.charter.model.gradient_chunks() as usize);
-        if let Some(update) = update.filter(|_| !self.shelves) {
+        if let Some(update) = self.whole.as_ref().filter(|_| !self.is_state && !self.shelves) {
             cx.act(Action::Shelve(update.to_vec()));
             self.shelves = true;
         }

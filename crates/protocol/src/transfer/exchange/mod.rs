@@ -58,6 +58,17 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    /// As [`want`](Self::want), for a seal's state. One that is only the weights has as many chunks as an update.
+    pub fn want_state(&mut self, cx: &Context, seal: &Seal, catching_up: bool) {
+        if self.want(cx, seal.state_root(), &seal.state, catching_up) {
+            let blob = self.blobs.get_mut(&seal.state_root()).expect("it is wanted");
+            blob.is_state = true;
+            if cx.one_state && catching_up {
+                blob.fetch_by_bands(cx);
+            }
+        }
+    }
+
     /// Says that this peer needs, or has and keeps, the chunks of `manifest`. To be repeated on every tick. True the
     /// first time, when the caller should [`introduce`](Self::introduce) some sources.
     pub fn want(&mut self, cx: &Context, root: Hash, manifest: &Manifest, catching_up: bool) -> bool {
@@ -66,9 +77,6 @@ impl Exchange {
         if new {
             let mut blob = Blob::new(root, manifest.clone(), cx.now);
             self.blobs.values().for_each(|before| blob.restraint.learn_from(&before.restraint));
-            if cx.one_state && catching_up && manifest.0.len() > cx.charter.model.gradient_chunks() as usize {
-                blob.fetch_by_bands(cx);
-            }
             self.blobs.insert(root, blob);
         }
         let blob = self.blobs.get_mut(&root).expect("it is there now");
