@@ -51,6 +51,9 @@ use crate::wire::start::Start;
 
 /// The time that a contribution needs besides its upload: to be gathered, and to be reported.
 const CUT_MARGIN: Duration = ms(150);
+/// Where uploads are fitted to the time that there is, they keep the links full, and a forecast is about this old when it
+/// arrives. Those who cut last would otherwise keep everybody waiting for so long.
+const FORECAST_DELAY: Duration = ms(750);
 /// A voter that is asked to leave stays for no longer than this to vote its successors in, and any peer to
 /// hand over its last update.
 const RESIGNING_LIMIT: Duration = ms(4000);
@@ -388,7 +391,7 @@ impl Peer {
             speed: (!round.mates.is_empty()).then(|| self.uplink.advertised()),
             median_speed: round.plan.median_uplink,
             open_for: self.training.open_times.usual(),
-            share: round.share(),
+            share: self.training.last_share(),
             seats: round.plan.roster.0.len(),
         };
         formats::planned(&self.cx.charter, &situation)
@@ -396,7 +399,9 @@ impl Peer {
 
     /// How long a contribution cut now would take to reach its owners.
     fn upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
-        self.uplink.time_for(self.cx.charter.upload_bytes(format)) + round.backlog(&self.cx, &self.uplink) + CUT_MARGIN
+        let sending = self.uplink.time_for(self.cx.charter.upload_bytes(format));
+        let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
+        sending + round.backlog(&self.cx, &self.uplink) + margin
     }
 
     fn train(&mut self) {

@@ -18,7 +18,7 @@ const TYPICAL_FORMAT: Format = Format::Rot(Bits::One);
 /// A link is typical from this share of the roster's median speed up.
 const TYPICAL_SPEED: f64 = 0.7;
 /// The share of the time from a seal to the next close that a slower link plans to upload for.
-const UPLOAD_SHARE: f64 = 0.85;
+const UPLOAD_SHARE: f64 = 0.9;
 /// An upload that takes no longer is not worth making smaller.
 const SHORT_UPLOAD: Duration = ms(2000);
 /// A peer with less than this part of the mean share of the samples sends fewer bytes, in proportion.

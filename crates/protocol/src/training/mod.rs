@@ -202,6 +202,11 @@ impl Training {
         spent.for_each(|(accumulator, _)| cx.act(Action::Discard(accumulator)));
     }
 
+    /// The part of the target that this peer was last dealt.
+    pub fn last_share(&self) -> Option<Samples> {
+        Some(self.shares.dealt).filter(|share| share.0 > 0)
+    }
+
     pub fn offers(&self) -> &[Offer] {
         &self.offers
     }
@@ -422,7 +427,7 @@ impl Training {
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.
         let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
-        self.hand_out(cx, task, wanted, in_reach);
+        self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
     }
 
     /// Whether the next batch would end after [`OpenTimes::cut_by`]. Only small updates reach everybody so soon that a
@@ -431,6 +436,13 @@ impl Training {
         let can_go_on = task.format.is_some() && cx.charter.staleness == Staleness::One;
         let times = self.open_times.cut_by(task.upload).zip(self.next_batch_in(cx));
         can_go_on && times.is_some_and(|(cut_by, next)| cx.now + next >= cut_by)
+    }
+
+    /// Whether a batch that begins now would miss this epoch, as that of a machine which does one an epoch often would.
+    fn would_end_late(&self, cx: &Context, task: &Task) -> bool {
+        let Some((_, period)) = self.rhythm.filter(|_| task.format.is_some()) else { return false };
+        let within = task.outlook.within().or_else(|| self.open_times.usual_close_in(cx.now));
+        within.is_some_and(|within| !is_in_reach(task.upload, within.saturating_sub(period)) && period > SILENCE)
     }
 
     /// Starts a batch, for this epoch if it is `wanted` and `in_reach`, else for the next if staleness allows.

@@ -31,6 +31,11 @@ impl OpenTimes {
         self.last.into_iter().flatten().min().unwrap_or_default()
     }
 
+    /// How long this epoch stays open if it is like the last, unless that is over.
+    pub fn usual_close_in(&self, now: Time) -> Option<Duration> {
+        self.usual().checked_sub(now - self.opened_at?).filter(|left| !left.is_zero())
+    }
+
     /// When to cut for an upload that takes most of an epoch, whatever the forecast says.
     ///
     /// The first forecast comes a second or two after the seal, and then waits for the uploads that have yet to begin, so
@@ -38,7 +43,7 @@ impl OpenTimes {
     /// Short uploads are left to the forecast, which makes the epoch's size come out right. See journal/short-rounds.md.
     pub fn cut_by(&self, upload: Duration) -> Option<Time> {
         let usual = self.usual();
-        let is_long = (usual / 2..usual).contains(&upload) && upload > 2 * LEAD;
+        let is_long = (usual / 2..usual + LEAD).contains(&upload) && upload > 2 * LEAD;
         self.opened_at.filter(|_| is_long).map(|at| at + usual.saturating_sub(upload + LEAD))
     }
 }
@@ -55,7 +60,7 @@ mod tests {
         times.close(Time(ms(15_000)));
         times.close(Time(ms(17_000)));
         times.open(Time(ms(20_000)));
-        let cuts = [2000, 10_000, 13_000, 15_000].map(|upload| times.cut_by(ms(upload)));
+        let cuts = [2000, 10_000, 13_000, 16_000].map(|upload| times.cut_by(ms(upload)));
         assert_eq!(cuts, [None, Some(Time(ms(22_500))), Some(Time(ms(20_000))), None]);
     }
 }
