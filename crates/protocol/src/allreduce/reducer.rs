@@ -173,7 +173,8 @@ impl Reducer {
     /// lacks any of it. Gives the failing of each owner that is replaced in mid-round.
     pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
         let chunks = cx.charter.model.gradient_chunks();
-        self.staff_by(cx, candidates, |candidates, before| Layout::deal(chunks, candidates, before))
+        let deal = if cx.charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
+        self.staff_by(cx, candidates, |candidates, before| deal(chunks, candidates, before))
     }
 
     /// The same with another way to deal. That is given the layout before, if parts may be under way by it.

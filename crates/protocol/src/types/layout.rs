@@ -10,6 +10,8 @@ use super::ids::{BytesPerSecond, Seat};
 
 /// An owner holds its slice of every input until the epoch is sealed, so memory caps its share where others can help.
 const MAX_SHARE: f64 = 1.0 / 6.0;
+/// Parts in a fitted codec are small. With this, three or four fast owners leave the slow ones little of a sum to send.
+const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
 
 /// The owner of each chunk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +38,16 @@ impl Layout {
     /// Deals `chunks` among `candidates`, of whom there must be one. A chunk stays with its owner in `before` if that
     /// one is still a candidate, so only a dead owner's chunks are ever sent again.
     pub fn deal(chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
-        let weights = weights(candidates);
+        Self::deal_up_to(MAX_SHARE, chunks, candidates, before)
+    }
+
+    /// The same, where contributions are in a fitted codec.
+    pub fn deal_small_parts(chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
+        Self::deal_up_to(MAX_SHARE_OF_SMALL_PARTS, chunks, candidates, before)
+    }
+
+    fn deal_up_to(max_share: f64, chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
+        let weights = weights(candidates, max_share);
         let place = |seat: Seat| candidates.iter().position(|candidate| candidate.0 == seat);
         let kept: Vec<Option<usize>> = (0..chunks).map(|chunk| place(before?.owner(chunk))).collect();
         let mut loads = vec![0.0; candidates.len()];
@@ -75,7 +86,7 @@ impl Layout {
 }
 
 /// Each candidate's uplink, capped. One that is far slower than the rest gets nothing: it would only add a tail.
-fn weights(candidates: &[(Seat, BytesPerSecond)]) -> Vec<f64> {
+fn weights(candidates: &[(Seat, BytesPerSecond)], max_share: f64) -> Vec<f64> {
     let mut measured: Vec<u32> = candidates.iter().map(|(_, uplink)| uplink.0).filter(|&uplink| uplink > 0).collect();
     measured.sort_unstable();
     let median = measured.get(measured.len() / 2).map_or(1.0, |&median| f64::from(median));
@@ -87,7 +98,7 @@ fn weights(candidates: &[(Seat, BytesPerSecond)]) -> Vec<f64> {
     let mut weights: Vec<f64> = candidates.iter().map(weight).collect();
     let total: f64 = weights.iter().sum();
     weights.iter_mut().filter(|weight| **weight < (median / 2.0).min(total / 50.0)).for_each(|weight| *weight = 0.0);
-    let share = MAX_SHARE.max(1.5 / weights.iter().filter(|&&weight| weight > 0.0).count() as f64);
+    let share = max_share.max(1.5 / weights.iter().filter(|&&weight| weight > 0.0).count() as f64);
     // Capping the largest lowers the total and so the cap. A few passes come close enough.
     for _ in 0..8 {
         let cap = share * weights.iter().sum::<f64>();

@@ -194,8 +194,9 @@ impl Charter {
     }
 
     /// How much of one sum's parts an owner keeps in memory beside a large state. The rest goes to the disk.
+    /// A state that is only the weights leaves room for more.
     pub fn most_part_bytes(&self) -> u64 {
-        self.state_bytes() / 16
+        self.state_bytes() / if self.model.steps_at_owners() { 4 } else { 16 }
     }
 
     /// What a chunk counts for in a send queue: a gradient's full chunk, or its own size if that is more.
