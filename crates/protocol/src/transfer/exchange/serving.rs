@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use swarmstep_tensor::{Format, Hash, Stage};
+use swarmstep_tensor::{Format, Hash};
 
 use super::Exchange;
 use crate::runtime::context::Context;
@@ -19,7 +19,7 @@ const QUEUE_TIME: Duration = ms(150);
 const MAX_DECIDERS_ORDERS: usize = 128;
 /// However urgent they claim to be, no more of one asker's wait. An honest one has far fewer with any one donor.
 const MAX_ORDERS_PER_ASKER: usize = 256;
-/// While a round needs the whole uplink, peers that are catching up get one byte in so many.
+/// While a round needs the whole uplink, peers that are catching up get one chunk in so many.
 const CATCH_UP_TURN: u64 = 8;
 /// With a large state they get this many bytes for each that goes to the round's trainers, as a fraction. A download
 /// that drags on needs more updates, so to serve it slowly costs more in all. The seal waits for the trainers.
@@ -127,8 +127,9 @@ impl Exchange {
 
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
-        // A state's chunk has the bytes of many coded parts.
-        let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
+        // In a fitted codec, a state's chunk has the bytes of thirty parts.
+        let bytes = |format| cx.charter.full_chunk_bytes(format);
+        let parts = cx.charter.upload_formats().next().map_or(1, |finest| bytes(Format::F32) / bytes(finest));
         self.turn += 1;
         self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }
