@@ -363,3 +363,12 @@ fn a_rate_that_would_decay_the_weights_to_nothing_is_refused_by_its_own_line() {
 fn a_job_needs_the_python_package() {
     assert_refused(&format!("{SHORTEST}[job]\nscript = 'train.py'"), &file(&entries()), 5, "pip install");
 }
+
+#[test]
+fn older_releases_are_told_that_a_charter_with_muon_is_of_a_newer_format() {
+    let needs = |kind| {
+        let text = format!("{SHORTEST}steward = false\n[optimizer]\nkind = '{kind}'");
+        load_with(&text, &file(&entries()[..4])).unwrap().charter.needs_format_5()
+    };
+    assert_eq!(["adamw", "muon"].map(needs), [false, true]);
+}

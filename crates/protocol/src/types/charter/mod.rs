@@ -86,7 +86,10 @@ impl Charter {
 
     /// Whether a folder with this charter is one that only format 5 can read.
     pub fn needs_format_5(&self) -> bool {
-        self.clauses.need_format_5() || self.upload_formats().next().is_some() || self.model.averaged().next().is_some()
+        self.clauses.need_format_5()
+            || self.upload_formats().next().is_some()
+            || self.model.averaged().next().is_some()
+            || self.model.steps_at_owners()
     }
 
     /// The size of the smallest data set in which an epoch of `target` samples can be given distinct rows. Peers
