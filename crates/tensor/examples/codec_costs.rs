@@ -20,7 +20,9 @@ const REPEATS: usize = 15;
 fn main() -> Result<(), Box<dyn Error>> {
     let mut names: Vec<String> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1"].map(String::from).into();
+        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1", "fitted", "fitted-1of32"]
+            .map(String::from)
+            .into();
     }
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let setting = |name, usual| std::env::var(name).map_or(Ok(usual), |text| text.parse::<f64>());
@@ -49,7 +51,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 fn measure(codec: Codec, chunks: &[Chunk], starts: &[u32]) {
-    let encode = || chunks.iter().map(|chunk| codec.encode(chunk, starts, 1)).collect::<Vec<_>>();
+    let seed = |peer| if matches!(codec, Codec::Fitted { .. }) { peer } else { 1 };
+    let encode = || (0..).zip(chunks).map(|(peer, chunk)| codec.encode(chunk, starts, seed(peer))).collect::<Vec<_>>();
     let contributions = encode();
     print_row(codec, Stage::Contribution, median_ns(encode) / PARTS as f64, &contributions[0], &chunks[0]);
     let group_sums: Vec<_> =

@@ -1,8 +1,10 @@
 //! Codecs: how a run's gradients and updates are made smaller for the way.
 //!
-//! Every codec is unbiased and remembers nothing, so no part of one epoch's gradient is carried into the next. What
-//! looks random is drawn from a seed, so all functions here are pure. As long as [`Coded::peak`] is finite they give
-//! the same bits on every CPU: SIMD only does side by side what the source does value by value.
+//! Gradients are coded without bias or memory, so no part of one epoch's is carried into the next. Only an owner's step
+//! is [coded otherwise](Coded::nearest).
+//!
+//! What looks random is drawn from a seed, so all functions here are pure. As long as [`Coded::peak`] is finite they
+//! give the same bits on every CPU: SIMD only does side by side what the source does value by value.
 
 mod bf16;
 mod block;
@@ -107,8 +109,8 @@ impl Codec {
 
     /// Encodes one chunk of a contribution.
     ///
-    /// `seed` must differ from epoch to epoch and from chunk to chunk, or the same error comes back each time. It
-    /// should be the same for all contributors, which makes their sum several times cheaper.
+    /// `seed` must differ from epoch to epoch and from chunk to chunk, or the same error comes back each time. If
+    /// contributors share it, their sum is several times cheaper, but their errors agree where their gradients do.
     ///
     /// Zeros stay zero. A small row is kept free of its neighbours' noise if [`row_starts`](crate::Model::row_starts)
     /// says where it is.

@@ -14,7 +14,14 @@ const TILE_BLOCKS: usize = 16;
 #[repr(align(64))]
 struct Tile([Block; TILE_BLOCKS]);
 
-/// The same for one block.
+impl Tile {
+    #[inline(always)]
+    fn zeros() -> Self {
+        Self([[0.0; BLOCK_LEN]; TILE_BLOCKS])
+    }
+}
+
+/// Aligned likewise, for one block.
 #[repr(align(64))]
 struct Aligned(Block);
 
@@ -55,7 +62,7 @@ impl<'a> Total<'a> {
                 None => batches.push(Batch { rotation_seed, terms: vec![term] }),
             }
         }
-        Self { batches, divisor: divide_by, value_count, next_block: 0, tile: Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS]) }
+        Self { batches, divisor: divide_by, value_count, next_block: 0, tile: Tile::zeros() }
     }
 
     /// The next few blocks, the last of all padded with zeros, and the index of the first.
@@ -69,8 +76,9 @@ impl<'a> Total<'a> {
         self.next_block += TILE_BLOCKS;
         let blocks = &mut self.tile.0[..len.div_ceil(BLOCK_LEN)];
         self.batches[0].write(simd, first_block, blocks);
+        let mut other = None;
         for batch in &mut self.batches[1..] {
-            let mut other = Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS]);
+            let other = other.get_or_insert_with(Tile::zeros);
             batch.write(simd, first_block, &mut other.0[..blocks.len()]);
             add(other.0.as_flattened(), blocks);
         }
@@ -117,7 +125,7 @@ impl Batch<'_> {
                             rotate_back(simd, own, block_seed(seed, index));
                         }
                         gains.apply(simd, own);
-                        let tile = with_gains.get_or_insert_with(|| Box::new(Tile([[0.0; BLOCK_LEN]; TILE_BLOCKS])));
+                        let tile = with_gains.get_or_insert_with(|| Box::new(Tile::zeros()));
                         add(own, &mut tile.0[at..=at]);
                     }
                 }

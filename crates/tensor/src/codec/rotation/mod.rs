@@ -3,6 +3,10 @@
 //! One round is not enough. It turns a block with two spikes into four distinct values, of which one bit keeps only
 //! the larger spike, whatever the signs. Two rounds still leave such a block a bias of 1%. See journal/codecs.md.
 
+mod wide;
+
+use std::ops::{Add, Sub};
+
 use fearless_simd::prelude::*;
 use fearless_simd::{f32x8, u8x32};
 
@@ -21,6 +25,9 @@ const _: () = assert!(BLOCK_LEN.isqrt().pow(2) == BLOCK_LEN && ROWS == 32);
 /// Rotates `block * factor`.
 #[inline(always)]
 pub(super) fn rotate<S: Simd>(simd: S, block: &mut Block, block_seed: u64, factor: f32) {
+    if wide::suits::<S>() {
+        return wide::rotate(simd, block, block_seed, factor);
+    }
     for round in 0..ROUNDS {
         flip(simd, block, signs(simd, block_seed, round), if round == 0 { factor / GAIN } else { 1.0 / GAIN });
         hadamard(simd, block);
@@ -30,6 +37,9 @@ pub(super) fn rotate<S: Simd>(simd: S, block: &mut Block, block_seed: u64, facto
 /// Undoes [`rotate`]. No value on the way is more than [`GAIN`] times the block's length.
 #[inline(always)]
 pub(super) fn rotate_back<S: Simd>(simd: S, block: &mut Block, block_seed: u64) {
+    if wide::suits::<S>() {
+        return wide::rotate_back(simd, block, block_seed);
+    }
     for round in (0..ROUNDS).rev() {
         hadamard(simd, block);
         flip(simd, block, signs(simd, block_seed, round), 1.0 / GAIN);
@@ -80,7 +90,10 @@ fn hadamard<S: Simd>(simd: S, block: &mut Block) {
 
 /// Replaces each pair of rows that are `distance` apart by its sum and its difference.
 #[inline(always)]
-fn butterflies<S: Simd, const N: usize>(rows: &mut [f32x8<S>; N], distance: usize) {
+fn butterflies<Row: Copy + Add<Output = Row> + Sub<Output = Row>, const N: usize>(
+    rows: &mut [Row; N],
+    distance: usize,
+) {
     for low in 0..N {
         if low & distance == 0 {
             let high = low | distance;
