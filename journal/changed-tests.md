@@ -531,3 +531,5 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `forgeries_from_a_rostered_peer_are_refused...` plays five times its seeds (Forge with five times the seeds) | Yes: it demands that some forgery spoils a receipt, and with the new fields none of its twelve seeds did. Sixty give 22 | Yes: the same seeds and assertions, and more seeds | Not reviewed |
 | `test_an_update_is_the_mean_weighted...` allows batches that missed their epoch (Have a guest say that the voters wait) | Yes: it was written beside the change that counts those as dropped. It is newer than 5a969e5 | Any other reason still fails it | Not reviewed |
 | `a_peer_whose_link_cannot_carry_an_update…` sets `datagrams: None`; the two tests of `lab_run/hosts.rs` begin their search for ports by their process id; `upnp_forwards` and `forget_after` cover UDP (Carry connections over QUIC) | The first slows only TCP, which QUIC would go round. The second pair took the same ports when they started together | Yes: the same cases and assertions. The UPnP tests now also demand as many UDP forwards as TCP ones | Not reviewed |
+| `noise_stays_in_its_block_and_zero_blocks_stay_zero` allows 30 in place of 10 for codecs below one bit | It runs over every codec, and the new ones add up to 8.6 times a block's own variance | The same 10 for every older codec. Noise from the loud block would be 1e20 | |
+| The simulator's audit compares an update's divisor with its weight, where it used its samples | A noisy format lowers a contribution's weight | The same wherever no format is named, and otherwise exact to half a sample | |

@@ -97,7 +97,8 @@ class Contribution:
     spans: tuple[Span, ...]
     loss: float | None
     weight: float
-    """What it weighs in the epoch's mean: the sum of its batches' weights, which by default are their samples."""
+    """What it weighs in the epoch's mean: the sum of its batches' weights, which by default are their samples.
+    A `fitted` codec divides that by 1 plus the variance that the contribution's format adds."""
 
     @property
     def ids(self) -> list[int]:

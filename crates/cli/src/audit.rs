@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use clap::Args;
 use serde_json::{Value, json};
 use swarmstep_node::audit::{Audit, AuditError, Entry, Gap, Standing};
-use swarmstep_protocol::{PeerKey, Samples};
+use swarmstep_protocol::{Contribution, PeerKey, Samples, Update};
 
 use crate::Failure;
 
@@ -42,6 +42,15 @@ impl Command {
     }
 }
 
+fn describe(contribution: &Contribution) -> Value {
+    json!({
+        "peer": contribution.contributor.to_string(),
+        "samples": contribution.samples().0,
+        "format": contribution.format.map(|format| format.to_string()),
+        "weight": contribution.counted().weight().get(),
+    })
+}
+
 fn to_json(audit: &Audit) -> Value {
     let by_peer = |samples: BTreeMap<PeerKey, Samples>| -> Value {
         samples.into_iter().map(|(peer, samples)| (peer.to_string(), samples.0)).collect()
@@ -52,14 +61,19 @@ fn to_json(audit: &Audit) -> Value {
             Standing::Abandoned => "abandoned",
             Standing::Unknown => "unknown",
         };
-        json!({
+        let mut described = json!({
             "epoch": entry.seal.epoch.0,
             "seal": entry.seal.hash().to_string(),
             "parent": entry.seal.parent.to_string(),
             "skip": entry.seal.update.is_none(),
             "standing": standing,
             "samples": by_peer(entry.samples()),
-        })
+        });
+        if audit.charter.upload_formats().next().is_some() {
+            described["contributions"] =
+                entry.seal.update.iter().flat_map(Update::contributions).map(describe).collect();
+        }
+        described
     };
     let gap = |gap: &Gap| json!({ "after": gap.after.0, "before": gap.before.0, "closed": gap.closed });
     json!({

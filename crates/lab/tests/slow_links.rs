@@ -77,3 +77,36 @@ fn a_lone_peer_gives_one_slow_newcomer_no_more_than_a_moment_of_each_epoch() {
     // In virtual time. One update takes the newcomer 10 s, so no epoch has waited for that.
     assert!(report.passed() && report.epoch_s.max < 10.0, "{report}");
 }
+
+#[test]
+fn links_too_slow_for_one_bit_are_counted_in_coarser_formats_while_owners_die() {
+    let text = r#"
+        seed = 1
+        duration_s = 150
+        run = { target_samples = 1400, padding_mb = 64, padding_width = 256, padding_optimizer = "muon", codec = "fitted", checkpoint_every = 10 }
+        class = [
+            { name = "strong", count = 8, samples_per_s = 3.0, up_mbit = 100, down_mbit = 200, latency_ms = 10 },
+            { name = "usual", count = 20, samples_per_s = 3.0, up_mbit = 4, down_mbit = 30, latency_ms = 25, reachable = false },
+            { name = "thin", count = 8, samples_per_s = 3.0, up_mbit = 0.8, down_mbit = 10, latency_ms = 60, reachable = false },
+        ]
+        event = [{ at_s = 70, do = "kill", count = 2, class = "strong", during = "averaging" }]
+        "#;
+    let played = sim::play(&Scenario::parse(text, &[]).unwrap(), &Options::default());
+    assert!(played.report.passed() && played.halt.is_none(), "{}", played.report);
+    let mut sealed = std::collections::BTreeSet::new();
+    for line in &played.lines {
+        if let Entry::Sealed(seal) = &line.entry {
+            sealed.extend(seal.groups.iter().flatten());
+        }
+    }
+    let counted = |class: &str, is_coarse: bool| {
+        let of_class =
+            played.lines.iter().filter(|line| line.peer.as_ref().is_some_and(|peer| peer.starts_with(class)));
+        let offers =
+            of_class.filter_map(|line| if let Entry::Offered(offer) = &line.entry { Some(offer) } else { None });
+        let late = offers.filter(|offer| (4..=8).contains(&offer.epoch) && sealed.contains(&offer.id));
+        late.filter(|offer| matches!(offer.format, Some(swarmstep_tensor::Format::OneOf(_))) == is_coarse).count()
+    };
+    let found = [counted("thin", true), counted("usual", false)];
+    assert!(2 * found[0] > 5 * 8 && 2 * found[1] > 5 * 20, "{found:?}\n{}", played.report);
+}

@@ -91,5 +91,5 @@ fn contribution(contribution: &Contribution) -> Value {
     let Contribution { contributor, spans, loss, .. } = contribution;
     let spans: Value =
         spans.iter().map(|span| json!([span.samples.start, span.samples.end, span.state.to_string()])).collect();
-    json!([contributor.to_string(), spans, loss.map(Loss::get), contribution.weight().get()])
+    json!([contributor.to_string(), spans, loss.map(Loss::get), contribution.counted().weight().get()])
 }

@@ -18,7 +18,7 @@ struct Rates {
 }
 
 impl Rates {
-    /// As the tensor crate's `codec_costs` example measures them.
+    /// As the tensor crate's `codec_costs` example measures them, without 512-bit vectors.
     fn of(format: Format) -> Self {
         let (encode_ns, add_ns, decode_ns) = match format {
             Format::F32 => (0.0, 1.0, 0.0),
