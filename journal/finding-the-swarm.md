@@ -36,6 +36,29 @@ At first a peer asked only once its round was given up, 16 s after the move, and
 Now a peer asks as soon as its round has been quiet for 6.5 s, and searches for 25 s before it goes on alone. Then none of those 30 seeds failed. The two changes were not measured apart.
 The cost is that a peer that really is the last one trains up to 19 s later.
 
+## Another: that a few can ask for all
+
+To spare the DHT, only about 32 peers of a roster took each turn to ask. After everybody had moved, 15 of 60 peers behind NATs drew no turn in time, and nobody can dial those.
+Both real runs of that version broke promise 4 by a second or two, for one peer. Now a peer that has found nobody always asks. By itself that took seed 5202 from 59 s to 31.
+
+## founders-gone
+
+`swarmstep lab sim` and `lab run` on `scenarios/founders-gone.toml`. The times are seconds from the event until every online peer has told one and the same new seal.
+The last five rows are of 6eb1724a's rules. The real runs shared 32 cores with other work, at loads that passed 130, and 240 in the last. The lab said of each that the machine set the pace.
+
+| | 30 newcomers | all 71 move | 15 return | all 86 move | epochs an hour | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| simulated with no rendezvous, seed 4101 | never | | | never | 166 | 0, and 130 excuses |
+| real, first version | 14 | 42 | 15 | 62 | 327 | 1 |
+| real, asking sooner | 13 | 54 | 17 | 63 | 326 | 1 |
+| real, and with QUIC | 42 | 39 | 60 | 42 | 201 | 2 |
+| simulated, seed 5202 | 18 | 30 | 15 | 31 | 334 | 0 |
+| simulated, new seed 6301 | 14 | 29 | 9 | 25 | 346 | 0 |
+| 6302 | 20 | 36 | 14 | 30 | 355 | 0 |
+| 6303 | 24 | 32 | 18 | 27 | 361 | 0 |
+
+No real run has passed yet. In the last, the two who were blamed had found the swarm in 3 s without the DHT, and then waited for an anchor until 60.0 s. Why that was late was not traced.
+
 ## What is untried
 
 The public DHT: its delays, how long it keeps a record, and the traffic. IPv6. A router whose outside port is not the peer's own, for which the guess is wrong. The simulator charges no bytes for lookups.
