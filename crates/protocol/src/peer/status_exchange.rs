@@ -115,7 +115,8 @@ impl Peer {
         let plan = self.round.as_ref().map_or(self.replica.tip().plan(), |round| &round.plan).clone();
         self.lobby.share(&mut self.cx, &plan);
         let company = match self.turnout() {
-            Some(turnout) if turnout.lively => Company::Lively,
+            // A leader hears itself, even when it has lost everybody else.
+            Some(turnout) if turnout.lively && turnout.heads > 1 => Company::Lively,
             None if !self.lobby.has_callers() => Company::Nobody,
             _ => Company::Stalled,
         };
