@@ -36,6 +36,9 @@ At first a peer asked only once its round was given up, 16 s after the move, and
 Now a peer asks as soon as its round has been quiet for 6.5 s, and searches for 25 s before it goes on alone. Then none of those 30 seeds failed. The two changes were not measured apart.
 The cost is that a peer that really is the last one trains up to 19 s later.
 
+One of 100 more seeds failed. The round's leader heard itself, took its round for lively for 20 s, and then three lookups in a row missed the one fresh record.
+A round of one no longer counts as company. That seed now passes, and so do the first 30 and 30 new ones.
+
 ## Another: that a few can ask for all
 
 To spare the DHT, only about 32 peers of a roster took each turn to ask. After everybody had moved, 15 of 60 peers behind NATs drew no turn in time, and nobody can dial those.
@@ -44,7 +47,7 @@ Both real runs of that version broke promise 4 by a second or two, for one peer.
 ## founders-gone
 
 `swarmstep lab sim` and `lab run` on `scenarios/founders-gone.toml`. The times are seconds from the event until every online peer has told one and the same new seal.
-The last five rows are of 6eb1724a's rules. The real runs shared 32 cores with other work, at loads that passed 130, and 240 in the last. The lab said of each that the machine set the pace.
+From the fourth row on, a peer that has found nobody always asks. The real runs shared 32 cores with other work, at loads that passed 130, and 240 in the last. The lab said of each that the machine set the pace.
 
 | | 30 newcomers | all 71 move | 15 return | all 86 move | epochs an hour | violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -56,6 +59,9 @@ The last five rows are of 6eb1724a's rules. The real runs shared 32 cores with o
 | simulated, new seed 6301 | 14 | 29 | 9 | 25 | 346 | 0 |
 | 6302 | 20 | 36 | 14 | 30 | 355 | 0 |
 | 6303 | 24 | 32 | 18 | 27 | 361 | 0 |
+| simulated, with the leader's fix, new seed 7401 | 22 | 56 | 12 | 28 | 341 | 0 |
+| 7402 | 17 | 26 | 10 | 29 | 341 | 0 |
+| 7403 | 22 | 33 | 10 | 34 | 350 | 0 |
 
 No real run has passed yet. In the last, the two who were blamed had found the swarm in 3 s without the DHT, and then waited for an anchor until 60.0 s. Why that was late was not traced.
 
