@@ -45,6 +45,20 @@ fn the_death_of_a_keeper_or_of_a_leader_in_mid_round_costs_seconds() {
     }
 }
 
+/// The swarm of the like test in round_endings.rs. Undisturbed, an epoch takes 16 s. One peer in six is away at any moment.
+#[test]
+fn epochs_close_on_time_though_keepers_keep_dropping_out() {
+    let text = "
+        run = { target_samples = 12288, padding_mb = 50, padding_width = 512, padding_optimizer = 'muon', codec = 'fitted', checkpoint_every = 10 }
+        class = [{ name = 'fibre', count = 30, samples_per_s = 3, up_mbit = 300, down_mbit = 500, latency_ms = 10 },
+                 { name = 'cable', count = 90, samples_per_s = 3, up_mbit = 35, down_mbit = 300, latency_ms = 25 },
+                 { name = 'hidden', count = 180, samples_per_s = 3, up_mbit = 35, latency_ms = 25, reachable = false }]
+        event = [{ at_s = 1, do = 'sleep', count = 5, for_s = 6, every_s = 1 },
+                 { at_s = 1, do = 'partition', count = 1, for_s = 20, every_s = 1 }]";
+    let report = play(1, 80, text).report;
+    assert!(report.epoch_s.max < 60.0, "{report}");
+}
+
 /// Its optimizer alone takes longer than a round may otherwise be about to close.
 #[test]
 fn a_lone_keeper_of_a_large_model_is_given_the_time_that_its_optimizer_needs() {

@@ -9,7 +9,7 @@ use super::allowance::Allowance;
 use super::leading::{MAX_ENTRIES, Tenure, Told};
 use super::outliers::Outliers;
 use super::reducer::{REPORT_PATIENCE, Reducer};
-use super::round_leader::Dropouts;
+use super::round_leader::{Dropouts, few_in_group};
 use crate::runtime::context::Context;
 use crate::training::quota;
 use crate::training::quota::Size;
@@ -32,8 +32,6 @@ use crate::wire::note::{Note, Refusal};
 const MAX_COMPLAINTS: usize = 64;
 /// An owner that cannot feed the second round for this long is replaced, as the fault may be its own.
 const FEEDING_PATIENCE: Duration = ms(6000);
-/// How many own a group's chunks under [`Churn::FewOwners`].
-const FEW_OWNERS: usize = 3;
 /// While churn is high, a set gets this long, and the time to send its sum, before a larger one is named.
 const NAMING_GAP: Duration = ms(1500);
 
@@ -199,7 +197,15 @@ impl GroupLeader {
         // To dismiss an owner would have every member send those chunks again, and some members have gone.
         let owners = self.reducer.fixed_owners();
         let kept = candidates.iter().filter(|(seat, _)| owners.contains(seat)).count();
-        self.reducer.set_churn(word.dropouts.churn, kept.max(FEW_OWNERS));
+        let few = match word.dropouts.churn {
+            Churn::Low | Churn::High => candidates.len(),
+            Churn::FewOwners => {
+                let uplinks = candidates.iter().map(|&(seat, uplink)| uplink.max(plan.info(seat).uplink));
+                let members = plan.groups[self.group as usize].seats.len() as u64;
+                few_in_group(uplinks, members * cx.charter.bytes(Stage::Contribution))
+            }
+        };
+        self.reducer.set_churn(word.dropouts.churn, kept.max(few));
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);

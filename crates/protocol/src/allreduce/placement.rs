@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use swarmstep_tensor::{Shard, Stage};
 
@@ -105,6 +106,27 @@ impl Placement {
         self.fill(&idle, &order, &mut places);
         let owners = self.shards.iter().zip(places.into_iter().flatten());
         owners.flat_map(|(shard, place)| shard.chunks().map(move |_| candidates[place].seat)).collect()
+    }
+
+    /// Leaves only as many candidates as can do all the work `within` some time, and at least `fewest`. Those who keep
+    /// shards now come first.
+    pub fn keep_few(
+        &self,
+        candidates: &mut Vec<Candidate>,
+        under_way: Option<&Layout>,
+        fewest: usize,
+        within: Duration,
+    ) {
+        let keepers = under_way.map_or_else(|| self.last.iter().flatten().copied().collect(), Layout::owners);
+        candidates.sort_by_key(|candidate| Reverse((keepers.contains(&candidate.seat), candidate.uplink)));
+        let (mut needed, mut share) = (0, 0.0);
+        for idle in self.idle_loads(candidates) {
+            needed += usize::from(share < 1.0 || needed < fewest);
+            share += within.as_secs_f64() / self.shards.iter().map(|shard| idle.with(shard)).sum::<f64>();
+        }
+        // Speeds jitter, and a keeper that is dismissed loses its states.
+        let present = candidates.iter().filter(|candidate| keepers.contains(&candidate.seat)).count();
+        candidates.truncate(if present < 2 * needed { needed.max(present) } else { needed });
     }
 
     fn idle_loads(&self, candidates: &[Candidate]) -> Vec<Load> {

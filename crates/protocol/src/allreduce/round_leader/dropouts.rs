@@ -1,8 +1,9 @@
 //! Noticing that owners keep dropping out, and what the round leader then aims for.
 //!
 //! A sum needs all its owners at one moment, and it takes seconds to replace one. Where one is lost every few seconds,
-//! that moment never comes. So a round with high [`Churn`] has as few owners as its links allow, asks for more samples
-//! than it needs, and holds no absence against an owner that is back.
+//! that moment never comes. So a round with high [`Churn`] asks for more samples than it needs, and holds no absence
+//! against an owner that is back. If that is not enough, it has as few owners as its links allow. Each of those has
+//! many times the work, so that is only for rounds that are set back again and again (journal/keepers.md).
 
 use std::time::Duration;
 
@@ -18,8 +19,12 @@ use crate::wire::message::Churn;
 const APART: std::ops::Range<Duration> = ms(500)..ms(20_000);
 /// It is low again after this long without a dropout.
 const CALM_AFTER: Duration = ms(30_000);
-/// Few owners will do if they can send the update to every group and decider in this long.
-const SENDING_TIME: Duration = ms(8000);
+/// The work is left to few owners once this many have dropped out of one round, each for a cause of its own.
+const SETBACKS: u32 = 5;
+/// Few owners will do if their links can carry a sum's bytes in this long.
+pub(super) const SENDING_TIME: Duration = ms(8000);
+/// They are never fewer than this.
+pub(super) const FEWEST_OWNERS: usize = 3;
 /// The aim is a quarter over the target, and a quarter more each time that this has passed since the target was offered.
 const RAISE_EVERY: Duration = ms(8000);
 
@@ -29,11 +34,13 @@ pub(crate) struct Dropouts {
     pub churn: Churn,
     /// Who last dropped out, and when.
     last: Option<(PeerKey, Time)>,
+    /// How many have under this leader, in this round.
+    setbacks: u32,
 }
 
 impl Dropouts {
     pub fn as_told(now: Time, churn: Churn, last: Option<(PeerKey, Millis)>) -> Self {
-        Self { churn, last: last.map(|(peer, ago)| (peer, now - ago.get())) }
+        Self { churn, last: last.map(|(peer, ago)| (peer, now - ago.get())), setbacks: 0 }
     }
 
     /// Who last dropped out and how long ago, if that still matters.
@@ -46,6 +53,7 @@ impl Dropouts {
         if self.last.is_some_and(|(last, at)| last == peer || now - at < APART.start) {
             return;
         }
+        self.setbacks += 1;
         let is_second = self.last.replace((peer, now)).is_some_and(|(_, at)| APART.contains(&(now - at)));
         if is_second && self.churn == Churn::Low {
             self.churn = Churn::High;
@@ -56,7 +64,7 @@ impl Dropouts {
     pub fn advance(&mut self, cx: &Context, plan: &Plan, uplinks: impl Iterator<Item = BytesPerSecond>) {
         if self.recent(cx.now).is_none() {
             self.churn = Churn::Low;
-        } else if self.churn == Churn::High {
+        } else if self.churn == Churn::High && self.setbacks >= SETBACKS {
             let copies = (plan.groups.len() + plan.deciders.len()) as u64;
             if sendable(uplinks, few_owners(plan)) >= copies * cx.charter.bytes(Stage::Update) {
                 self.churn = Churn::FewOwners;
@@ -75,7 +83,20 @@ fn sendable(uplinks: impl Iterator<Item = BytesPerSecond>, few: usize) -> u64 {
 
 /// How many own in the second round under [`Churn::FewOwners`].
 pub(super) fn few_owners(plan: &Plan) -> usize {
-    (plan.groups.len() / 6).max(3)
+    (plan.groups.len() / 6).max(FEWEST_OWNERS)
+}
+
+/// How many of a group's candidates own under [`Churn::FewOwners`], if its members send them so many bytes.
+pub(crate) fn few_in_group(uplinks: impl Iterator<Item = BytesPerSecond>, bytes: u64) -> usize {
+    let mut shares: Vec<u64> = uplinks.map(|uplink| uplink.bytes_in(SENDING_TIME)).collect();
+    shares.sort_unstable();
+    let (mut count, mut left) = (0, bytes);
+    while left > 0
+        && let Some(share) = shares.pop()
+    {
+        (count, left) = (count + 1, left.saturating_sub(share));
+    }
+    count.max(FEWEST_OWNERS)
 }
 
 /// How many samples to ask for, up to twice the target, in a round that has been offered the target for so long.
@@ -90,6 +111,7 @@ pub(super) fn aim(target: Samples, churn: Churn, offered_for: Duration) -> Sampl
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixtures::{context, peer, roster};
 
     #[test]
     fn churn_is_high_after_two_dropouts_that_are_neither_together_nor_far_apart() {
@@ -113,6 +135,25 @@ mod tests {
         };
         assert_eq!([on_dropout(0, one), on_dropout(5000, one)], [(Churn::Low, true); 2]);
         assert_eq!([on_dropout(6000, other), on_dropout(25_000, other)], [(Churn::High, true), (Churn::High, false)]);
+    }
+
+    #[test]
+    fn only_a_round_that_keeps_losing_owners_leaves_its_work_to_a_few() {
+        let (mut cx, plan, mut dropouts) =
+            (context(peer(0)), Plan::new(Default::default(), 0, roster(9)), Dropouts::default());
+        let churn = [1, 2, 3, 4, 5].map(|nth| {
+            cx.now = cx.now + ms(2000);
+            dropouts.on_dropout(cx.now, peer(nth).key);
+            dropouts.advance(&cx, &plan, [BytesPerSecond(1000); 9].into_iter());
+            dropouts.churn
+        });
+        assert_eq!(churn, [Churn::Low, Churn::High, Churn::High, Churn::High, Churn::FewOwners]);
+    }
+
+    #[test]
+    fn a_group_keeps_as_many_owners_as_its_bytes_need() {
+        let owners = |bytes| few_in_group([BytesPerSecond(100); 16].into_iter(), bytes);
+        assert_eq!([owners(1), owners(8000), owners(1 << 30)], [3, 10, 16]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use super::dropouts::{FEWEST_OWNERS, SENDING_TIME};
 use crate::allreduce::eviction::Candidates;
 use crate::allreduce::placement::{Candidate, Placement};
 use crate::allreduce::reducer::Reducer;
@@ -13,7 +14,7 @@ use crate::types::ids::{BytesPerSecond, Seat};
 use crate::types::layout::Layout;
 use crate::types::plan::Plan;
 use crate::types::receipt::Set;
-use crate::wire::message::KeeperReport;
+use crate::wire::message::{Churn, KeeperReport};
 
 /// A keeper is given twice the time that it last needed, but at least and at most this many times a fast core's.
 const PATIENCE_OVER_COST: (f32, f32) = (4.0, 100.0);
@@ -45,14 +46,18 @@ impl Keepers {
         self.reports.get(&seat)?.slowness
     }
 
-    pub fn deal(&self, plan: &Plan, candidates: &Candidates, under_way: Option<&Layout>) -> Layout {
+    pub fn deal(&self, plan: &Plan, churn: Churn, candidates: &Candidates, under_way: Option<&Layout>) -> Layout {
         // A link that seems slow only now, or seemed so only at the last seal, is no reason to move a shard.
         let describe = |&(seat, uplink): &(Seat, BytesPerSecond)| Candidate {
             seat,
             uplink: uplink.max(plan.info(seat).uplink),
             slowness: self.slowness(seat),
         };
-        self.placement.deal(&Vec::from_iter(candidates.iter().map(describe)), under_way)
+        let mut candidates = Vec::from_iter(candidates.iter().map(describe));
+        if churn == Churn::FewOwners {
+            self.placement.keep_few(&mut candidates, under_way, FEWEST_OWNERS, SENDING_TIME);
+        }
+        self.placement.deal(&candidates, under_way)
     }
 
     /// How long a keeper may take over the optimizer.

@@ -28,7 +28,7 @@ use swarmstep_tensor::Hash;
 use self::copies::Copies;
 pub(crate) use self::deadline::Deadline;
 pub(crate) use self::delay_budget::DelayBudget;
-pub(crate) use self::dropouts::Dropouts;
+pub(crate) use self::dropouts::{Dropouts, few_in_group};
 use self::entries::Entries;
 use self::forecast::Forecast;
 use self::keepers::Keepers;
@@ -215,10 +215,10 @@ impl RoundLeader {
                 self.dropouts.on_dropout(cx.now, peer.key);
             }
         }
-        // To leave the work to a few would cost all the other keepers their states.
-        let dispensable = if self.keepers.is_some() { &[] } else { &owners[..] };
-        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, dispensable));
-        self.sum.reducer.set_churn(self.dropouts.churn, dropouts::few_owners(plan));
+        self.dropouts.advance(cx, plan, self.entries.uplinks_of(plan, &owners));
+        // The few keepers are chosen as the shards are dealt.
+        let few = if self.keepers.is_some() { owners.len() } else { dropouts::few_owners(plan) };
+        self.sum.reducer.set_churn(self.dropouts.churn, few);
         self.register.expire(cx);
         self.copies.advance(cx, &self.register);
         // Once this peer has the whole draft, or most deciders have, the owners are no longer needed.
@@ -288,7 +288,10 @@ impl RoundLeader {
             candidates.extend(self.tenure.stand_in(cx, able));
         }
         let failings = match keepers {
-            Some(keepers) => self.sum.reducer.staff_by(cx, candidates, |able, before| keepers.deal(plan, able, before)),
+            Some(keepers) => self
+                .sum
+                .reducer
+                .staff_by(cx, candidates, |able, before| keepers.deal(plan, self.dropouts.churn, able, before)),
             None => self.sum.reducer.staff(cx, candidates),
         };
         for failing in failings {
