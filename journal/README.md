@@ -76,6 +76,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | entry | about |
 | --- | --- |
 | [memory](memory.md) | what the largest peer holds at its peak, and where CPU goes |
+| [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |

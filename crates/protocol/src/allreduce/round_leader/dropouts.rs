@@ -1,9 +1,8 @@
 //! Noticing that owners keep dropping out, and what the round leader then aims for.
 //!
 //! A sum needs all its owners at one moment, and it takes seconds to replace one. Where one is lost every few seconds,
-//! that moment never comes. So a round with high [`Churn`] asks for more samples than it needs, and holds no absence
-//! against an owner that is back. If that is not enough, it has as few owners as its links allow. Each of those has
-//! many times the work, so that is only for rounds that are set back again and again (journal/keepers.md).
+//! that moment never comes. So a round with high [`Churn`] has as few owners as its links allow, asks for more samples
+//! than it needs, and holds no absence against an owner that is back.
 
 use std::time::Duration;
 
@@ -19,7 +18,8 @@ use crate::wire::message::Churn;
 const APART: std::ops::Range<Duration> = ms(500)..ms(20_000);
 /// It is low again after this long without a dropout.
 const CALM_AFTER: Duration = ms(30_000);
-/// The work is left to few owners once this many have dropped out of one round, each for a cause of its own.
+/// Keepers that are dismissed lose their states, so none is until this many have dropped out of one round, each for a
+/// cause of its own (journal/keepers.md).
 const SETBACKS: u32 = 5;
 /// Few owners will do if their links can carry a sum's bytes in this long.
 pub(super) const SENDING_TIME: Duration = ms(8000);
@@ -64,7 +64,7 @@ impl Dropouts {
     pub fn advance(&mut self, cx: &Context, plan: &Plan, uplinks: impl Iterator<Item = BytesPerSecond>) {
         if self.recent(cx.now).is_none() {
             self.churn = Churn::Low;
-        } else if self.churn == Churn::High && self.setbacks >= SETBACKS {
+        } else if self.churn == Churn::High && (cx.shards.is_empty() || self.setbacks >= SETBACKS) {
             let copies = (plan.groups.len() + plan.deciders.len()) as u64;
             if sendable(uplinks, few_owners(plan)) >= copies * cx.charter.bytes(Stage::Update) {
                 self.churn = Churn::FewOwners;
@@ -138,9 +138,10 @@ mod tests {
     }
 
     #[test]
-    fn only_a_round_that_keeps_losing_owners_leaves_its_work_to_a_few() {
+    fn only_a_round_that_keeps_losing_keepers_leaves_its_work_to_a_few() {
         let (mut cx, plan, mut dropouts) =
             (context(peer(0)), Plan::new(Default::default(), 0, roster(9)), Dropouts::default());
+        cx.shards = cx.charter.model.shards().into();
         let churn = [1, 2, 3, 4, 5].map(|nth| {
             cx.now = cx.now + ms(2000);
             dropouts.on_dropout(cx.now, peer(nth).key);
