@@ -36,7 +36,7 @@ Simulated, one run each, at 3738cf1e and just after. lexicon-400m with `--online
 
 | frozen while | its epoch | shards reset, of 194 |
 | --- | --- | --- |
-| nobody (four epochs) | 19.5 to 20.1 s | 0 |
+| nobody (four epochs) | 19.7 to 20.0 s | 0 |
 | reducing | 21.3 s | 6 |
 | proposing, for a group or for the round | 19.5 s | 6 |
 | voting | 23.3 s | 8 |
