@@ -70,6 +70,11 @@ I also guessed that keepers should never be thinned out, since that resets shard
 With few keepers after five dropouts it closed three, the longest in 52 s, and reset 231 shards. So under such churn Muon has little momentum. Two dropouts are not enough for that, as they are in other runs:
 among 64 keepers who stay two hours, two leave within 20 s about five times an hour.
 
+## Storms
+
+The seeds from 1,000,000,000 on have keepers. The first 100 pass. With `--wrong-steps`, 49 of the next 50 do, and **1000000106 fails**. Its state is a single chunk, which no older run's was.
+The simulator varies only which chunk a faulty machine spoils, so the sole decider gets the same wrong state twice, and seals it. That is the stated limit of promise 3e. The fault was left as it is.
+
 ## What the simulator does not show
 
 A symbolic step's hash depends on the keeper's state, but the symbolic weights depend only on the contributions. That replicas apply the very step that was sealed is shown by the recomputation of real peers.
