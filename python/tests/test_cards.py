@@ -3,7 +3,7 @@
 import copy
 import warnings
 from contextlib import nullcontext
-from itertools import takewhile
+from itertools import islice, takewhile
 
 import pytest
 import torch
@@ -192,20 +192,20 @@ def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(off
 
 
 def test_so_is_one_that_a_new_state_would_overwrite_while_its_sum_stays_open(office, card):
-    """An edit makes the gradient of `marker` other than zero."""
+    """An edit makes the gradient of `marker` other than zero. Until then each step has a whole epoch's rows, so that
+    the epoch which the loop waits for needs no top-up."""
     model = nn.ParameterDict({"edited": torch.zeros(1), "marker": torch.zeros(1)})
     office.init(model, rows=4096, staleness=1, target_samples=64, codec="f32")
     optimizer = office.first(model.to(card.place))
     batches, has_edited = iter(optimizer.sampler(range(4096), 1)), False
     with pytest.warns(UserWarning, match="they are restored"):
         while not has_edited or optimizer.epoch < has_edited + 2:
-            next(batches)
-            if not has_edited and optimizer.tag == optimizer.epoch + 2:
+            if not has_edited and optimizer.epoch >= edits.FIRST_STEPS and optimizer.tag == optimizer.epoch + 2:
                 model["edited"].data.fill_(1)
                 has_edited = optimizer.tag
                 wait_until(lambda: optimizer.status()["epoch"] > optimizer.epoch)
             (model["edited"] * model["marker"]).sum().backward()
-            optimizer.step()
+            optimizer.step(batches=len(list(islice(batches, 1 if has_edited else 64))))
     assert model["marker"].item() == 0
 
 
@@ -253,7 +253,9 @@ def test_an_interrupt_between_telling_the_node_and_adding_leaves_no_sample_witho
 
 
 def test_a_sum_is_handed_over_while_the_loop_is_elsewhere(office, card):
-    loop = Loop(office, card, staleness=1)
-    while loop.optimizer.tag == 1:
-        loop.step()
-    wait_until(lambda: loop.optimizer.status()["epoch"] == 1)
+    office.init(Net(), rows=len(TEXT), staleness=1)
+    optimizer = office.first(model := Net().to(card.place))
+    rows = next(iter(optimizer.sampler(TEXT, optimizer.run.target)))
+    model(TEXT[rows].to(card.place), LABELS[rows].to(card.place)).backward()
+    optimizer.step()
+    wait_until(lambda: optimizer.status()["epoch"] == 1)
