@@ -42,7 +42,24 @@ What is given up: an edit through `.data` that spans a step, and is undone exact
 
 The checksum is a dot product of the values' bits with odd 64-bit factors. A plain sum of the bits would miss a change of two signs. It is the same on every device, or `model.to("cuda")` would look like an edit.
 
+## Measured
+
+No card could be had, so there are only figures for a CPU. They are from `python -m bench.step`, with `--row-bytes 2 --steps 5` at 400M, on a development build.
+The machine had 32 cores and a load of 80 to 190, so they are rough. Each is one run's median. PyTorch had one thread, and the Rust kernels take up to four.
+
+| ms | one add | `step()` before | `step()` now |
+| --- | --- | --- | --- |
+| `small` | 0.08 to 0.13 | 2.3, 1.8, 2.2 | 2.2, 2.4, 2.1 |
+| 100M (before: on an idle machine) | 32, 41 | 163 | 86 |
+| 100M with LoRA (likewise) | 0.16 | 74 | 6.2 |
+| 400M | 137 to 283 | 789, 1,090, 1,548 | 492, 272 |
+| 400M with LoRA | 0.55 | 425 | 18 |
+
+A full step is 2.0 to 2.3 adds of its own run, and the goal was 1.5. Zeroing the gradients is 0.9 of an add by itself. LoRA's gain is all from comparing less often, and what is left there is Python's time for each tensor.
+The changes were not timed apart otherwise. At 400M the process peaked at 8.9 GB before and after, with no epoch closed.
+
 ## Not done
 
+- On a CPU, zeroing could be fused into the add.
 - Loading beside the next batch would take another 1.6 GB of the card, for about 1%.
 - A pinned copy of the whole sum would free the card's sooner, for 1.6 GB of the host's 12. Four pieces of 16 MB are used instead.

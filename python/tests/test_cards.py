@@ -4,6 +4,7 @@ import copy
 import warnings
 from contextlib import nullcontext
 from itertools import islice, takewhile
+from unittest.mock import Mock
 
 import pytest
 import torch
@@ -194,17 +195,20 @@ def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(off
 def test_so_is_one_that_a_new_state_would_overwrite_while_its_sum_stays_open(office, card):
     """An edit makes the gradient of `marker` other than zero. Until then each step has a whole epoch's rows, so that
     the epoch which the loop waits for needs no top-up."""
-    model = nn.ParameterDict({"edited": torch.zeros(1), "marker": torch.zeros(1)})
+    model = nn.ParameterDict({name: torch.zeros(1) for name in ("edited", "marker", "moving")})
     office.init(model, rows=4096, staleness=1, target_samples=64, codec="f32")
     optimizer = office.first(model.to(card.place))
     batches, has_edited = iter(optimizer.sampler(range(4096), 1)), False
+    # The sum is not fetched, and so not compared, until that state is loaded.
+    node, edited_at = optimizer._node, None
+    optimizer._sums._node = Mock(wraps=node, wait_for_cut=lambda: node.wait_for_cut() and optimizer.epoch != edited_at)
     with pytest.warns(UserWarning, match="they are restored"):
         while not has_edited or optimizer.epoch < has_edited + 2:
             if not has_edited and optimizer.epoch >= edits.FIRST_STEPS and optimizer.tag == optimizer.epoch + 2:
-                model["edited"].data.fill_(1)
-                has_edited = optimizer.tag
                 wait_until(lambda: optimizer.status()["epoch"] > optimizer.epoch)
-            (model["edited"] * model["marker"]).sum().backward()
+                model["edited"].data.fill_(1)
+                has_edited, edited_at = optimizer.tag, optimizer.epoch
+            (model["edited"] * model["marker"] + model["moving"]).sum().backward()
             optimizer.step(batches=len(list(islice(batches, 1 if has_edited else 64))))
     assert model["marker"].item() == 0
 
