@@ -37,5 +37,20 @@ the hub's client off.
 that runs out of memory is killed and gets no error. The factor of three for the backward pass is a guess, and no graphics
 card has been tried. A card that does run out halves its batch.
 
+**Tried on distilgpt2,** once. Three volunteers on one machine's processor each ran `swarmstep train`, for 30 epochs of 16
+rows of 64 tokens of Python's standard library. The run had AdamW at 1e-4 with linear decay, staleness 0, and the codec that
+`init` chose, `rot2-4`. The 25 shards were on a web server on loopback, and all three together made five downloads. They
+counted 159, 161 and 162 samples.
+
+| | loss on 96 rows of other files |
+| --- | --- |
+| before | 3.463 |
+| the swarm | 2.638 |
+| one process, three seeds | 2.618, 2.595, 2.607 |
+
+So the swarm is 1.2% above their mean, which misses the aim of 1%. The comparison has a flaw that favours the one process:
+its decay began a step later, which gave it 7% more learning rate in all. A repeat without that did not finish, so how much
+of the gap is the schedule's, the codec's or chance is not known.
+
 **Not done.** A pass over the data still misses rows and repeats others, because a peer enters a moved lane at a random
 place. Curing that needs the seals to carry how far each stretch of rows has been used.

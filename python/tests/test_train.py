@@ -97,10 +97,22 @@ def test_three_volunteers_who_each_type_one_command_train_a_language_model(offic
     wait_until(
         lambda: (json.loads(command("status", "--json", "--dir", materials / "ada"))["epoch"] or 0) > paused_at + 5
     )
-    later = [seal for seal in first.seals() if seal.epoch > paused_at + 3]
+    first.seals()
+    later = []
+    wait_until(lambda: later.extend(first.seals()) or len(later) >= 5)
     assert len({one.peer for seal in later for one in seal.contributions}) <= 2
     seals.clear()
     command("resume", "--dir", materials / "ada")
+    wait_until(lambda: have_all_counted(1))
+
+    volunteers["ben"].kill()
+    volunteers["ben"].wait()
+    with (materials / "ben.log").open("w") as log:
+        again = [COMMAND, "train", f"--dir={materials / 'ben'}", *ON_LOOPBACK]
+        volunteers["ben"] = office.spawn(*again, stdin=subprocess.DEVNULL, stderr=log)
+    wait_until(lambda: "batch size" in said("ben"))
+    first.seals()
+    seals.clear()
     wait_until(lambda: have_all_counted(1))
 
     command("export", materials / "model.safetensors", "--dir", office.first_folder, "--newest")
