@@ -26,8 +26,10 @@ const LEAST_PACKETS_PER_S: u64 = 100;
 const UNBATCHED_BYTES: u64 = 16 << 10;
 /// A loss is taken for congestion if the round trip is this much longer than with no queue.
 const LONG_QUEUE: Duration = Duration::from_millis(40);
+/// That takes a longer queue for so long after a loss that met none, since most of the path's losses are then random.
+const LOSSY_PATH: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(60));
 const CUT: f64 = 0.7;
-/// After its first cut, a window that meets no long queue grows by this much of itself in a round trip.
+/// A window doubles in a round trip, or grows by this much of itself if it is near what the path can take.
 const REGROWTH: f64 = 1.0 / 16.0;
 /// The share that is lost is averaged over about this many packets.
 const LOSS_MEMORY_PACKETS: f64 = 128.0;
@@ -71,6 +73,8 @@ impl ControllerFactory for Controllers {
             mtu: mtu.into(),
             own_window: FIRST_WINDOW_BYTES as f64,
             cut_at: None,
+            was_unwarned: false,
+            lossy_until: now,
             in_flight: 0,
             acked_bytes: 0,
             least: [None; 2],
@@ -88,6 +92,9 @@ struct Sharer {
     mtu: u64,
     own_window: f64,
     cut_at: Option<Instant>,
+    /// Whether that cut came with no long queue to warn of it.
+    was_unwarned: bool,
+    lossy_until: Instant,
     in_flight: u64,
     acked_bytes: u64,
     /// The least round trip in this period, and in the last.
@@ -112,8 +119,8 @@ impl Sharer {
         self.budget().window(self.base())
     }
 
-    fn meets_long_queue(&self) -> bool {
-        self.round_trip > self.base() + LONG_QUEUE
+    fn queue(&self) -> Duration {
+        self.round_trip.saturating_sub(self.base())
     }
 
     fn least_window(&self) -> u64 {
@@ -122,10 +129,10 @@ impl Sharer {
 
     fn grow(&mut self, acked_bytes: u64) {
         let a_packet = self.mtu as f64 / self.own_window;
-        let growth = match self.cut_at {
-            _ if self.meets_long_queue() => a_packet,
-            None => 1.0,
-            Some(_) => a_packet.max(REGROWTH),
+        let growth = match self.queue() {
+            queue if queue > LONG_QUEUE => a_packet,
+            queue if queue > LONG_QUEUE / 2 || self.was_unwarned => a_packet.max(REGROWTH),
+            _ => 1.0,
         };
         self.own_window += growth * acked_bytes as f64;
     }
@@ -177,9 +184,13 @@ impl Controller for Sharer {
     fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, is_marked: bool, _: u64, _: u64) {
         self.budget().on_gap(sent);
         let is_news = self.cut_at.is_none_or(|cut_at| sent > cut_at);
-        if is_news && (is_marked || self.loss > HEAVY_LOSS || self.meets_long_queue()) {
+        if self.queue() < LONG_QUEUE / 2 {
+            self.lossy_until = now + LOSSY_PATH.1;
+        }
+        let met_queue = self.queue() > if now < self.lossy_until { LOSSY_PATH.0 } else { LONG_QUEUE };
+        if is_news && (is_marked || self.loss > HEAVY_LOSS || met_queue) {
             self.own_window = (CUT * self.window() as f64).max(self.least_window() as f64);
-            self.cut_at = Some(now);
+            (self.cut_at, self.was_unwarned) = (Some(now), !met_queue);
         }
     }
 
