@@ -325,7 +325,7 @@ impl Visit {
                 }
                 while let Some(action) = visitor.poll() {
                     match action {
-                        Action::Send { to, message, .. } => network.send(to, message.encode(), None, message.traffic()),
+                        Action::Send { to, message, .. } => network.send(to, message.encode(), None, message.traffic(), message.lane()),
                         Action::Greet(address) => network.greet(address),
                         Action::AskRendezvous => rendezvous.ask(),
                         Action::Hangup(peer) => network.hang_up(peer),

@@ -27,7 +27,7 @@ impl Driver {
             Action::Send { to, message, payload } => {
                 self.count(message.traffic());
                 match payload.as_ref().map(|payload| page(payload).read()).transpose() {
-                    Ok(chunk) => self.network.send(to, message.encode(), chunk, message.traffic()),
+                    Ok(chunk) => self.network.send(to, message.encode(), chunk, message.traffic(), message.lane()),
                     Err(error) => {
                         warn!("cannot send a chunk from the disk: {error}");
                         self.network.hang_up(to.id);

@@ -7,12 +7,12 @@
 //! If the new link's life has been running for longer, it takes the other's place, and that one is told when it dials again.
 
 use libp2p::swarm::ConnectionId;
-use swarmstep_protocol::{PeerId, Signature, Signer, Traffic, Verifier};
+use swarmstep_protocol::{PeerId, Signature, Signer, Verifier};
 use swarmstep_tensor::Hash;
 use tracing::warn;
 
 use super::Network;
-use super::frame::{Frame, Hello, Signal};
+use super::frame::{Hello, Signal};
 use super::link::{Link, Pause};
 use crate::JoinError;
 
@@ -64,7 +64,7 @@ impl Network {
             has_rival = true;
             if rival.probed_seconds.is_none() {
                 rival.probed_seconds = Some(0);
-                let _ = rival.send((Frame::Signal(Signal::Probe { other }), Traffic::Control));
+                let _ = rival.send(Signal::Probe { other }.into());
             }
         }
         if !has_rival {
@@ -89,13 +89,13 @@ impl Network {
         let is_older = |link: &Link| link.doubt.as_ref().is_some_and(|doubt| doubt.hello.up_ms > up_ms);
         let original = self.sessions.links.values().find(|it| it.key == from.key && is_copy(it) && is_older(it));
         if let Some(link) = original {
-            let _ = link.send((Frame::Signal(Signal::Alive { other, up_ms, signature }), Traffic::Control));
+            let _ = link.send(Signal::Alive { other, up_ms, signature }.into());
             self.sessions.hang_up(from);
             return self.review_doubts();
         }
         let copies = self.sessions.links.extract_if(.., |_, link| link.key == from.key && is_copy(link));
         for (id, link) in copies.collect::<Vec<_>>() {
-            let _ = link.send((Frame::Signal(Signal::Alive { other, up_ms, signature }), Traffic::Control));
+            let _ = link.send(Signal::Alive { other, up_ms, signature }.into());
             self.part_with(id, link);
         }
         if other == self.incarnation

@@ -14,7 +14,7 @@ use swarmstep_tensor::{Coded, CodedBuffer, Format, Hash, WrongLength};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames, the signals or the streams.
-const TRANSPORT_VERSION: u32 = 1;
+const TRANSPORT_VERSION: u32 = 2;
 /// The transport's version and the protocol's, as the one number that is compared at admission: 1020 is 1 and 20.
 pub(crate) const VERSION: u32 = 1000 * TRANSPORT_VERSION + swarmstep_protocol::VERSION;
 

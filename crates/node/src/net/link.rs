@@ -6,18 +6,20 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::AsyncWriteExt;
 use futures::channel::oneshot;
+use futures::io::ReadHalf;
+use futures::{AsyncReadExt, FutureExt, TryFutureExt};
 use libp2p::Stream;
 use libp2p::swarm::ConnectionId;
-use swarmstep_protocol::{PeerId, PeerKey, Traffic};
-use tokio::sync::{Notify, mpsc};
+use swarmstep_protocol::{PeerId, PeerKey};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::allowance::{Allowance, Allowances, Share};
 use super::copies::Doubt;
 use super::frame::{Frame, FrameError, Hello, Reader, Signal};
+use super::lanes::{self, Outbox, Parcel, Writer};
 use super::streams::{Lease, Opened};
 use crate::Counters;
 use crate::tuning::{HANDSHAKE_TIMEOUT, HEARD_EVERY};
@@ -77,15 +79,9 @@ impl LinkError {
     }
 }
 
-/// A frame to send, and what its bytes count as.
-pub(super) type Parcel = (Frame, Traffic);
-
 /// The allowance of the other end's invitation, and the link's place in it. A peer that was dialled shows its invitation
 /// only with its first bytes.
 type Claim = Arc<OnceLock<(Allowance, Share)>>;
-
-/// A parcel in an outbox, with the room that it takes there.
-type Queued = (Parcel, Option<[Share; 2]>);
 
 /// The other end, or another machine of its invitation, has fallen too far behind.
 pub(super) struct Overflow;
@@ -105,7 +101,7 @@ pub(super) struct Link {
     pub probed_seconds: Option<u32>,
     pub age_seconds: u32,
     pub lease: Lease,
-    outbox: Option<mpsc::UnboundedSender<Queued>>,
+    outbox: Option<Outbox>,
     /// What bounds the outbox.
     claim: Claim,
     task: AbortHandle,
@@ -119,9 +115,9 @@ impl Link {
             None => Arc::default(),
         };
         let Opened { connection, peer, listener, inbound, outbound, lease, released, .. } = opened;
-        let (outbox, parcels) = mpsc::unbounded_channel();
-        let task =
-            Task { connection, hello, dialled: listener.is_none(), shared: shared.clone(), key, claim: claim.clone() };
+        let (outbox, writer) = lanes::outbox();
+        outbox.put(Signal::Hello(hello).into(), None);
+        let task = Task { connection, dialled: listener.is_none(), shared: shared.clone(), key, claim: claim.clone() };
         Some(Self {
             key,
             libp2p_peer: peer,
@@ -134,7 +130,7 @@ impl Link {
             lease,
             outbox: Some(outbox),
             claim,
-            task: tokio::spawn(task.run(inbound, outbound, released, parcels)).abort_handle(),
+            task: tokio::spawn(task.run(inbound, outbound, released, writer)).abort_handle(),
         })
     }
 
@@ -151,15 +147,14 @@ impl Link {
     pub(super) fn send(&self, parcel: Parcel) -> Result<(), Overflow> {
         // Before the other end's hello it can have asked for nothing, and only this peer's own few signals are sent.
         let allowance = self.claim.get().filter(|_| self.hello.is_some());
-        let room = allowance.map(|(allowance, _)| allowance.unsent(&parcel.0).ok_or(Overflow)).transpose()?;
-        // If the writer has stopped, the report that says so is on its way.
+        let room = allowance.map(|(allowance, _)| allowance.unsent(&parcel.frame).ok_or(Overflow)).transpose()?;
         if let Some(outbox) = &self.outbox {
-            let _ = outbox.send((parcel, room));
+            outbox.put(parcel, room);
         }
         Ok(())
     }
 
-    /// Lets the outbox drain and then ends the stream, which the other end answers by closing.
+    /// Lets the outbox drain and then ends the streams, which the other end answers by closing.
     pub(super) fn finish(&mut self) {
         self.outbox = None;
     }
@@ -173,7 +168,6 @@ impl Drop for Link {
 
 struct Task {
     connection: ConnectionId,
-    hello: Hello,
     dialled: bool,
     shared: Shared,
     key: PeerKey,
@@ -183,16 +177,22 @@ struct Task {
 type Opening = oneshot::Receiver<Stream>;
 
 impl Task {
-    async fn run(
-        self,
-        inbound: Opening,
-        outbound: Opening,
-        released: oneshot::Receiver<Infallible>,
-        parcels: mpsc::UnboundedReceiver<Queued>,
-    ) {
+    async fn run(self, inbound: Opening, outbound: Opening, released: oneshot::Receiver<Infallible>, writer: Writer) {
         let greeted = Notify::new();
+        // Each end writes its prompt lane on the stream that it has opened, and its bulk lane back along the other's.
+        let ((give_bulk_in, bulk_in), (give_bulk_out, bulk_out)) = (oneshot::channel(), oneshot::channel());
+        let prompt_in = inbound.map_err(aborted).map_ok(|stream| {
+            let (prompt_in, bulk_out) = stream.split();
+            let _ = give_bulk_out.send(bulk_out);
+            prompt_in
+        });
+        let write = async {
+            let (bulk_in, prompt_out) = outbound.await.map_err(aborted)?.split();
+            let _ = give_bulk_in.send(bulk_in);
+            writer.run(prompt_out, bulk_out.map_err(aborted), &self.shared.counters).await
+        };
         let reading = async {
-            let Err(error) = self.read(inbound, &greeted).await;
+            let Err(error) = self.read(prompt_in, bulk_in, &greeted).await;
             error
         };
         let writing = async {
@@ -201,7 +201,7 @@ impl Task {
             if self.dialled {
                 greeted.notified().await;
             }
-            let Err(error) = self.write(outbound, parcels).await else { return std::future::pending().await };
+            let Err(error) = write.await else { return std::future::pending().await };
             sleep(LINGER).await;
             error.into()
         };
@@ -215,7 +215,59 @@ impl Task {
         self.report(Report::Ended(error)).await;
     }
 
-    async fn read(&self, inbound: Opening, greeted: &Notify) -> Result<Infallible, LinkError> {
+    async fn read(
+        &self,
+        prompt: impl Future<Output = io::Result<ReadHalf<Stream>>>,
+        bulk: oneshot::Receiver<ReadHalf<Stream>>,
+        greeted: &Notify,
+    ) -> Result<Infallible, LinkError> {
+        let opening = async {
+            let mut reader = self.reader(prompt.await?);
+            if self.claim.get().is_none() {
+                let _ = self.claim.set(self.shared.allowances.claim(&self.key).ok_or(LinkError::NoRoom)?);
+            }
+            match self.next_frame(&mut reader).await?.0 {
+                Frame::Signal(Signal::Hello(hello)) => Ok((reader, hello)),
+                _ => Err(LinkError::NoHello),
+            }
+        };
+        let (reader, hello) = timeout(HANDSHAKE_TIMEOUT, opening).await.map_err(|_| LinkError::Timeout)??;
+        greeted.notify_one();
+        let (pause, paused) = oneshot::channel();
+        self.report(Report::Hello(hello, pause)).await;
+        let _ = paused.await;
+        // When one lane ends, the other may still hold last words.
+        let ended = |Err(error): Result<Infallible, LinkError>| if error.is_refusal() { Err(error) } else { Ok(error) };
+        let (count, counted) = watch::channel(1);
+        Err(tokio::try_join!(self.read_prompt(reader, count).map(ended), self.read_bulk(bulk, counted).map(ended))?.0)
+    }
+
+    async fn read_prompt(
+        &self,
+        mut reader: Reader<ReadHalf<Stream>, impl FnMut()>,
+        count: watch::Sender<u64>,
+    ) -> Result<Infallible, LinkError> {
+        loop {
+            let (frame, room) = self.next_frame(&mut reader).await?;
+            self.report(Report::Frame(frame, room)).await;
+            count.send_modify(|count| *count += 1);
+        }
+    }
+
+    async fn read_bulk(
+        &self,
+        stream: oneshot::Receiver<ReadHalf<Stream>>,
+        mut prompt_count: watch::Receiver<u64>,
+    ) -> Result<Infallible, LinkError> {
+        let mut reader = self.reader(stream.await.map_err(aborted)?);
+        loop {
+            lanes::await_turn(&mut reader.stream, &mut prompt_count).await?;
+            let (frame, room) = self.next_frame(&mut reader).await?;
+            self.report(Report::Frame(frame, room)).await;
+        }
+    }
+
+    fn reader(&self, stream: ReadHalf<Stream>) -> Reader<ReadHalf<Stream>, impl FnMut()> {
         let mut heard_at = Instant::now();
         let on_progress = move || {
             if heard_at.elapsed() >= HEARD_EVERY {
@@ -223,48 +275,17 @@ impl Task {
                 let _ = self.shared.reports.try_send((self.connection, Report::Heard));
             }
         };
-        let opening = async {
-            let stream = inbound.await.map_err(aborted)?;
-            if self.claim.get().is_none() {
-                let _ = self.claim.set(self.shared.allowances.claim(&self.key).ok_or(LinkError::NoRoom)?);
-            }
-            let mut reader = Reader { stream, max_chunk_values: self.shared.max_chunk_values, on_progress };
-            match self.next_frame(&mut reader).await?.0 {
-                Frame::Signal(Signal::Hello(hello)) => Ok((reader, hello)),
-                _ => Err(LinkError::NoHello),
-            }
-        };
-        let (mut reader, hello) = timeout(HANDSHAKE_TIMEOUT, opening).await.map_err(|_| LinkError::Timeout)??;
-        greeted.notify_one();
-        let (pause, paused) = oneshot::channel();
-        self.report(Report::Hello(hello, pause)).await;
-        let _ = paused.await;
-        loop {
-            let (frame, room) = self.next_frame(&mut reader).await?;
-            self.report(Report::Frame(frame, room)).await;
-        }
+        Reader { stream, max_chunk_values: self.shared.max_chunk_values, on_progress }
     }
 
     async fn next_frame(
         &self,
-        reader: &mut Reader<Stream, impl FnMut()>,
+        reader: &mut Reader<ReadHalf<Stream>, impl FnMut()>,
     ) -> Result<(Frame, Option<Share>), FrameError> {
         let header = reader.header().await?;
         let (allowance, _) = self.claim.get().expect("it is made before the first frame");
         let room = allowance.received(header.body_bytes).await;
         Ok((reader.rest(header).await?, room))
-    }
-
-    async fn write(&self, outbound: Opening, mut parcels: mpsc::UnboundedReceiver<Queued>) -> io::Result<()> {
-        let mut stream = outbound.await.map_err(aborted)?;
-        let bytes = Frame::Signal(Signal::Hello(self.hello)).write(&mut stream).await?;
-        self.shared.counters.count_sent(Traffic::Control, bytes);
-        loop {
-            stream.flush().await?;
-            let Some(((frame, traffic), _room)) = parcels.recv().await else { return stream.close().await };
-            let bytes = frame.write(&mut stream).await?;
-            self.shared.counters.count_sent(traffic, bytes);
-        }
     }
 
     async fn report(&self, report: Report) {

@@ -7,13 +7,13 @@ use std::net::SocketAddr;
 use futures::FutureExt;
 use libp2p::swarm::ConnectionId;
 use rand::seq::IteratorRandom;
-use swarmstep_protocol::{PeerKey, Traffic};
+use swarmstep_protocol::PeerKey;
 use swarmstep_tensor::Hash;
 use swarmstep_trust::{MAX_PLACES, Place, Revocation};
 use tokio::task::JoinHandle;
 use tracing::warn;
 
-use super::frame::{Frame, Signal};
+use super::frame::Signal;
 use super::link::Link;
 use super::{NetEvent, Network, VERSION};
 use crate::admission::Directory;
@@ -159,7 +159,7 @@ impl Network {
             for (id, link) in links {
                 link.peer().inspect(|peer| self.sessions.hang_up(*peer));
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, None);
-                let _ = link.send((Frame::Signal(Signal::Revocation(proof)), Traffic::Control));
+                let _ = link.send(Signal::Revocation(proof).into());
                 self.part_with(id, link);
             }
         }

@@ -8,6 +8,7 @@ mod frame;
 mod handshakes;
 mod housemates;
 mod intake;
+mod lanes;
 mod link;
 mod members;
 mod muxer;
@@ -36,7 +37,7 @@ use futures::future::{OptionFuture, join};
 use libp2p::core::transport::ListenerId;
 use libp2p::swarm::{ConnectionId, SwarmEvent};
 use libp2p::{Swarm, TransportError};
-use swarmstep_protocol::{Contact, PeerId, Traffic};
+use swarmstep_protocol::{Contact, Lane, PeerId, Traffic};
 use swarmstep_tensor::{Coded, Hash};
 use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval, timeout};
@@ -47,6 +48,7 @@ pub(crate) use self::event::NetEvent;
 use self::frame::Frame;
 pub(crate) use self::frame::VERSION;
 use self::housemates::Shortcuts;
+use self::lanes::Parcel;
 use self::link::Report;
 use self::members::Members;
 use self::own_address::OwnAddress;
@@ -195,8 +197,8 @@ impl Network {
         witnesses.into_iter().for_each(|witness| _ = self.dial(witness));
     }
 
-    pub(crate) fn send(&mut self, to: Contact, body: Vec<u8>, chunk: Option<Coded>, traffic: Traffic) {
-        if let Some(address) = self.sessions.send(to, (Frame::Message { body, chunk }, traffic)) {
+    pub(crate) fn send(&mut self, to: Contact, body: Vec<u8>, chunk: Option<Coded>, traffic: Traffic, lane: Lane) {
+        if let Some(address) = self.sessions.send(to, Parcel { frame: Frame::Message { body, chunk }, traffic, lane }) {
             self.dial(address);
         }
     }

@@ -17,8 +17,7 @@ use libp2p_mplex::Multiplex;
 use super::short_frames::{MAX_FRAME_BYTES, ShortFrames};
 use crate::tuning::MAX_STREAMS;
 
-/// With more than this waiting on any stream, the socket is not read. A stream that is only written to never reads the
-/// two that confirm its protocol.
+/// With more than this waiting on any stream, the socket is not read.
 const MAX_UNREAD_FRAMES: usize = 4;
 
 pub(super) fn config() -> Config {

@@ -1,6 +1,6 @@
 //! Which link carries the messages for which peer, and when a peer counts as lost.
 //!
-//! Each side sends all its messages over one link, so they arrive in order. If both dialled at once those may be two
+//! Each side sends all its messages over one link, which keeps their order. If both dialled at once those may be two
 //! links, and both are kept: closing one would lose what is under way on it. When either ends the session ends, and
 //! the peer is lost. Links in no session are spare: Kademlia's, or a call back's. They end unannounced.
 
@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
 
 use libp2p::swarm::ConnectionId;
-use swarmstep_protocol::{Contact, PeerId, Traffic};
+use swarmstep_protocol::{Contact, PeerId};
 use tracing::{debug, warn};
 
 use super::event::NetEvent;
-use super::frame::{Frame, Signal};
-use super::link::{Link, Parcel};
+use super::frame::Signal;
+use super::lanes::Parcel;
+use super::link::Link;
 use super::stack::SPARE_CONNECTION_SECONDS;
 use crate::tuning::{GREETING_SECONDS, IDLE_SECONDS};
 
@@ -82,7 +83,7 @@ impl Sessions {
         };
         let waiting = self.waiting.entry(to.id).or_insert(Waiting { address, parcels: Vec::new(), weight_bytes: 0 });
         waiting.address = address;
-        waiting.weight_bytes += parcel.0.weight_bytes();
+        waiting.weight_bytes += parcel.frame.weight_bytes();
         waiting.parcels.push(parcel);
         if waiting.weight_bytes > self.max_queued_bytes {
             warn!(peer = ?to.id, "too many messages are waiting for a dial");
@@ -105,7 +106,7 @@ impl Sessions {
     }
 
     pub(super) fn signal(&mut self, link: ConnectionId, signal: Signal) {
-        self.put(link, (Frame::Signal(signal), Traffic::Control));
+        self.put(link, signal.into());
     }
 
     fn put(&mut self, id: ConnectionId, parcel: Parcel) {

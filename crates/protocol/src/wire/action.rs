@@ -28,8 +28,8 @@ pub struct AccumulatorId(pub u64);
 /// One thing for the driver to do. Actions are begun in the order given.
 #[derive(Debug)]
 pub enum Action {
-    /// Send a message, dialling first if need be. Messages to one peer arrive in order, or
-    /// [`Lost`](crate::Event::Lost) is raised. Never addressed to this peer itself.
+    /// Send a message, dialling first if need be. Messages to one peer arrive in order, but for what their
+    /// [lanes](Message::lane) allow, or [`Lost`](crate::Event::Lost) is raised. Never addressed to this peer itself.
     Send {
         /// To whom.
         to: Contact,

@@ -78,6 +78,12 @@ impl Adapter<'_> {
     pub(super) fn write(&mut self, now: Duration, end: StreamId, letter: Letter) {
         self.ends[end.slot].touch(now);
         self.port.load.tensor_bytes += letter.tensor_bytes();
-        self.port.write(self.paths, now, end.slot, letter.wire_bytes(), Frame::Letter(Box::new(letter)));
+        self.port.write(
+            self.paths,
+            now,
+            end.slot,
+            (letter.wire_bytes(), letter.message.lane()),
+            Frame::Letter(Box::new(letter)),
+        );
     }
 }

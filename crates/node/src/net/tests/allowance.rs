@@ -28,7 +28,9 @@ async fn lost_to_a_burst(names: [&str; 3], count: u64, body_bytes: usize, chunk:
     peer.ask(move |network| {
         for &to in &receivers {
             let frame = || (vec![0; body_bytes], chunk.clone().map(Into::into));
-            (0..count).map(|_| frame()).for_each(|(body, chunk)| network.send(to, body, chunk, Traffic::Control));
+            (0..count)
+                .map(|_| frame())
+                .for_each(|(body, chunk)| network.send(to, body, chunk, Traffic::Control, Lane::Prompt));
         }
         receivers.iter().map(|to| network.sessions.events.contains(&Lost(to.id))).collect()
     })
@@ -59,7 +61,8 @@ async fn only_two_of_the_longest_messages_are_read_at_once_from_one_invitation()
     }
     for machine in &machines {
         let to = peer.without_address();
-        machine.order(move |network| network.send(to, vec![0; MAX_MESSAGE_BYTES], None, Traffic::Control));
+        machine
+            .order(move |network| network.send(to, vec![0; MAX_MESSAGE_BYTES], None, Traffic::Control, Lane::Prompt));
     }
     let mut heard = BTreeMap::<PeerId, u32>::new();
     while heard.values().all(|&times| times < 10) {

@@ -57,15 +57,42 @@ async fn a_chunk_arrives_whole_is_counted_and_can_be_answered_without_an_address
 async fn peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order() {
     for _ in 0..10 {
         let (mut a, mut b) = (Host::new().await, Host::new().await);
+        let a_id = a.id;
         for number in 0..200 {
             let chunk = (number % 20 == 0).then(full_chunk);
             a.send(b.contact(), number, chunk.clone());
             b.send(a.contact(), number, chunk);
         }
-        for number in 0..200 {
-            a.expect(b.id, number).await;
-            b.expect(a.id, number).await;
+        for (sender, receiver) in [(b.id, &mut a), (a_id, &mut b)] {
+            let mut awaited: Vec<u32> = (0..200).collect();
+            while !awaited.is_empty() {
+                let Received { from, body, .. } = receiver.news().await else { panic!("the session ended") };
+                let place = awaited.iter().position(|number| body == number.to_le_bytes()).unwrap();
+                let has_chunk = |number: &u32| number.is_multiple_of(20);
+                let may_overtake = !has_chunk(&awaited.remove(place)) && awaited[..place].iter().all(has_chunk);
+                assert!(from == sender && (place == 0 || may_overtake));
+            }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_message_overtakes_chunks_and_a_chunk_overtakes_no_message() {
+    for datagrams in [Some(crate::transport::udp()), None] {
+        let (a, mut b) = (Host::with(Settings { datagrams, ..public() }).await, Host::with(public()).await);
+        let (to, chunk) = (b.contact(), Coded::from(full_chunk()));
+        a.order(move |network| {
+            network.send(to, vec![0; 16 * CHUNK_VALUES], None, Traffic::Control, Lane::Prompt);
+            (0..400).for_each(|_| network.send(to, vec![1], Some(chunk.clone()), Traffic::Gradient, Lane::Bulk));
+            network.send(to, vec![2], None, Traffic::Control, Lane::Prompt);
+        });
+        let mut kinds = Vec::new();
+        while let Received { body, .. } = b.news().await
+            && body != [2]
+        {
+            kinds.push(body[0]);
+        }
+        assert!(kinds[0] == 0 && kinds.len() < 200, "{kinds:?}");
     }
 }
 

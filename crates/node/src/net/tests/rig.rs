@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use swarmstep_protocol::{Charter, Contact, Manifest, PeerId, Samples, Staleness, Traffic};
+use swarmstep_protocol::{Charter, Contact, Lane, Manifest, PeerId, Samples, Staleness, Traffic};
 use swarmstep_tensor::{Chunk, Codec, Hash, Model};
 use swarmstep_trust::{Invitation, Organiser};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -151,8 +151,9 @@ impl Host {
     }
 
     pub fn send(&self, to: Contact, number: u32, chunk: Option<Chunk>) {
+        let lane = if chunk.is_some() { Lane::Bulk } else { Lane::Prompt };
         self.order(move |network| {
-            network.send(to, number.to_le_bytes().into(), chunk.map(Into::into), Traffic::Gradient)
+            network.send(to, number.to_le_bytes().into(), chunk.map(Into::into), Traffic::Gradient, lane)
         });
     }
 

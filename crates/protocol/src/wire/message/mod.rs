@@ -85,6 +85,15 @@ pub enum Message {
     Pong(#[serde(deserialize_with = "bounded::list::<PING_BYTES, _, _, _>")] Vec<u8>),
 }
 
+/// Which of a connection's two queues a message waits in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// It may overtake bulk that was sent before it, and nothing else.
+    Prompt,
+    /// It overtakes nothing.
+    Bulk,
+}
+
 /// What a message's bytes are spent on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Traffic {
@@ -115,6 +124,11 @@ impl Message {
     /// Delivers a warrant to a peer that has its handover. Anybody may send it, and each peer passes it on.
     pub fn warrant(warrant: Warrant) -> Self {
         Self::Anchoring(Box::new(AnchorMessage::Warrant(warrant)))
+    }
+
+    /// What it may overtake. All envelopes go together, since a detour counts on their order.
+    pub fn lane(&self) -> Lane {
+        if matches!(self, Self::Chunk(..) | Self::Envelope(_)) { Lane::Bulk } else { Lane::Prompt }
     }
 
     /// What its bytes, and its payload's, are spent on.

@@ -4,6 +4,8 @@ mod port;
 
 use std::time::Duration;
 
+use swarmstep_protocol::Lane;
+
 pub use port::{Arrival, Port, Slot};
 
 use super::paths::{Paths, Way};
@@ -63,8 +65,9 @@ impl<F> Wire<F> {
         &mut self.ports[id.machine()]
     }
 
+    /// The frame goes behind all others.
     pub fn write(&mut self, now: Duration, id: StreamId, bytes: u64, frame: F) {
-        self.ports[id.machine()].write(&self.paths, now, id.slot, bytes, frame);
+        self.ports[id.machine()].write(&self.paths, now, id.slot, (bytes, Lane::Bulk), frame);
     }
 
     /// Takes what a port has posted to the others, and says by when each of those must look at it.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flow::Router;
 use slotmap::SlotMap;
+use swarmstep_protocol::Lane;
 
 use super::StreamId;
 use crate::report::PeerLoad;
@@ -69,6 +70,8 @@ struct End<F> {
     read: u64,
     /// When the last segment that had to be repaired will arrive. None arrives before it.
     repaired_at: Duration,
+    /// Where the last prompt frame that it wrote ends.
+    prompt_end: u64,
     severed: bool,
 }
 
@@ -131,6 +134,7 @@ impl<F> Port<F> {
             acknowledged: 0,
             read: 0,
             repaired_at: Duration::ZERO,
+            prompt_end: 0,
             severed: false,
         };
         StreamId { port, slot: self.ends.insert_with_key(end) }
@@ -140,11 +144,18 @@ impl<F> Port<F> {
         self.ends[slot].other = other;
     }
 
-    pub fn write(&mut self, paths: &Paths, now: Duration, slot: Slot, bytes: u64, frame: F) {
+    /// A prompt frame goes ahead of all bulk that has not left, even in the middle of a frame.
+    pub fn write(&mut self, paths: &Paths, now: Duration, slot: Slot, (bytes, lane): (u64, Lane), frame: F) {
         self.load.bytes += bytes;
-        let stream = self.stream(slot, Way::Up);
-        stream.ready += bytes.max(1);
-        stream.frames.push_back((stream.ready, frame));
+        let (End { streams: [stream, _], prompt_end, .. }, bytes) = (&mut self.ends[slot], bytes.max(1));
+        let start = if lane == Lane::Prompt { (*prompt_end).clamp(stream.sent, stream.ready) } else { stream.ready };
+        let place = stream.frames.partition_point(|(end, _)| *end <= start);
+        stream.frames.range_mut(place..).for_each(|(end, _)| *end += bytes);
+        stream.frames.insert(place, (start + bytes, frame));
+        stream.ready += bytes;
+        if lane == Lane::Prompt {
+            *prompt_end = start + bytes;
+        }
         self.advance(paths, now, slot, Way::Up);
     }
 
