@@ -534,3 +534,4 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `noise_stays_in_its_block_and_zero_blocks_stay_zero` allows 30 in place of 10 for codecs below one bit | It runs over every codec, and the new ones add up to 8.6 times a block's own variance | The same 10 for every older codec. Noise from the loud block would be 1e20 | |
 | The simulator's audit compares an update's divisor with its weight, where it used its samples | A noisy format lowers a contribution's weight | The same wherever no format is named, and otherwise exact to half a sample | |
 | In `test_cards.py`, `…a_new_state_would_overwrite…` and `…while_the_loop_is_elsewhere` hand in a whole epoch's rows in one step. The first also moves a parameter, and holds the sum back until the load | After a stall the node cuts early (seen: 49 of 64 rows), and the tests then waited for an epoch that needed their own top-up. The first also never loaded, as its gradients were all zero | The same assertions. Without the comparison before a load, the first now fails 4 times of 4, and passed before | |
+| `peers_that_dial_each_other_at_once_lose_nothing_and_keep_the_order` (Give messages a stream of their own) | It demanded one order for messages and chunks, which is no longer promised | **Weaker by the new contract, and no more:** a message may pass earlier chunks. Every other order, and that each arrives once, is still demanded | Not reviewed |

@@ -32,6 +32,8 @@ pub const FIRST_CODED_SEED: u64 = 1_000_000;
 pub const FIRST_STRAINED_SEED: u64 = 10_000_000;
 /// From this seed on, swarms are drawn in the same way, and their owners run the optimizer.
 pub const FIRST_KEEPERS_SEED: u64 = 1_000_000_000;
+/// From this seed on, messages overtake chunks in three storms of four.
+pub const FIRST_OVERTAKING_SEED: u64 = 7_000_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
@@ -48,6 +50,7 @@ impl Case {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let draw_swarm = if seed < FIRST_STRAINED_SEED { swarm::draw } else { swarm::draw_strained };
         let mut scenario = draw_swarm(seed, &mut rng);
+        scenario.overtaking = seed >= FIRST_OVERTAKING_SEED && !seed.is_multiple_of(4);
         let storm = storm::draw(&mut scenario, &mut rng);
         let mut options = Options {
             mischief: storm.mischief,

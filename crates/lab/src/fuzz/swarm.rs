@@ -59,8 +59,15 @@ fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
         staleness: rng.random_range(0..=1),
         steward: true,
     };
-    let mut scenario =
-        Scenario { seed, duration_s: 1.0, rendezvous: false, run, classes: Vec::new(), events: Vec::new() };
+    let mut scenario = Scenario {
+        seed,
+        duration_s: 1.0,
+        rendezvous: false,
+        overtaking: false,
+        run,
+        classes: Vec::new(),
+        events: Vec::new(),
+    };
     let dialable_mbit_min = (size as f64 * state_mbit(&scenario) / SERVE_ALL_S).ceil();
 
     let (mut left, kinds) = (size, rng.random_range(1..=4));

@@ -76,7 +76,8 @@ impl<'a> World<'a> {
         let founder = &mut machines[Enrolled::founder(&voting).index];
         founder.disk.votes = Some(VoteFile::founders());
         let (charter, initial_state) = charter(scenario, founder.key);
-        let net = Network::new(&enrolled, &keys, charter.model.state_values() * size_of::<f32>() as u64);
+        let mut net = Network::new(&enrolled, &keys, charter.model.state_values() * size_of::<f32>() as u64);
+        net.allow_overtaking(scenario.overtaking);
         let addresses = enrolled.iter().filter(|peer| peer.bootstrap).map(|peer| net.address(peer.index)).collect();
         let mut merger = Merger::default();
         merger.push(Line { t: 0.0, entry: Entry::start(&charter), peer: None });

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use swarmstep_protocol::{Contact, Event};
+use swarmstep_protocol::{Contact, Event, Lane};
 
 use super::connection::{Frame, OwnEnds};
 use super::host::{Due, Host, Letter};
@@ -77,13 +77,8 @@ impl Adapter<'_> {
 
     pub(super) fn write(&mut self, now: Duration, end: StreamId, letter: Letter) {
         self.ends[end.slot].touch(now);
+        let lane = if self.paths.overtaking { letter.message.lane() } else { Lane::Bulk };
         self.port.load.tensor_bytes += letter.tensor_bytes();
-        self.port.write(
-            self.paths,
-            now,
-            end.slot,
-            (letter.wire_bytes(), letter.message.lane()),
-            Frame::Letter(Box::new(letter)),
-        );
+        self.port.write(self.paths, now, end.slot, (letter.wire_bytes(), lane), Frame::Letter(Box::new(letter)));
     }
 }

@@ -66,6 +66,10 @@ impl Network {
         }
     }
 
+    pub fn allow_overtaking(&mut self, overtaking: bool) {
+        self.wire.paths.overtaking = overtaking;
+    }
+
     pub fn address(&self, machine: usize) -> SocketAddr {
         self.hosts[machine].address
     }

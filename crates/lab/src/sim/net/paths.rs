@@ -33,6 +33,8 @@ pub struct Paths {
     pub frozen: Vec<bool>,
     /// Nothing that one machine sends reaches another in less than this.
     pub lookahead: Duration,
+    /// Whether messages overtake chunks.
+    pub overtaking: bool,
     links: Vec<Access>,
 }
 
@@ -48,6 +50,7 @@ impl Paths {
             partitions: Partitions::default(),
             frozen: vec![false; links.len()],
             lookahead: links.iter().map(|link| 2 * latency(link)).fold(LOOKAHEAD_MAX, Duration::min),
+            overtaking: false,
             links: links.iter().map(access).collect(),
         }
     }

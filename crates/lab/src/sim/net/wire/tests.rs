@@ -112,3 +112,13 @@ fn what_is_lost_is_sent_again_and_nothing_overtakes_it() {
     wire.write(ZERO, stream, 10, "second");
     assert_arrivals(&mut wire, &[("first", 10.0), ("second", 10.0)]);
 }
+
+#[test]
+fn prompt_frames_overtake_bulk_and_not_each_other() {
+    let mut wire = wire(&[(1.0, 100.0), (100.0, 100.0)]);
+    let stream = send(&mut wire, 0, 1, 4 * MB, "chunk");
+    for (bytes, lane, name) in [(MB, Lane::Prompt, "long"), (MB, Lane::Bulk, "later"), (10, Lane::Prompt, "short")] {
+        wire.ports[0].write(&wire.paths, ZERO, stream.slot, (bytes, lane), name);
+    }
+    assert_arrivals(&mut wire, &[("long", 1.13), ("short", 1.13), ("chunk", 5.0), ("later", 6.0)]);
+}
