@@ -41,7 +41,7 @@ pub struct Command {
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Where others can dial this peer [default: it finds out]
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = swarmstep_node::look_up_own)]
     public_address: Option<SocketAddr>,
     /// One more place to look for the swarm
     #[arg(long = "peer", value_name = "HOST:PORT")]

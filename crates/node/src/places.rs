@@ -45,6 +45,18 @@ pub fn look_up(places: &[Place]) -> Result<Vec<SocketAddr>, UnknownHost> {
     Ok(addresses)
 }
 
+/// The address that a user has typed for [`Config::public_address`](crate::Config::public_address). A host name is looked
+/// up now, and stands for its IPv4 address if it has one. Blocks.
+pub fn look_up_own(text: &str) -> Result<SocketAddr, NoSuchAddress> {
+    let found = text.to_socket_addrs().ok().and_then(|found| found.min_by_key(SocketAddr::is_ipv6));
+    found.ok_or_else(|| NoSuchAddress(text.into()))
+}
+
+/// Text that is neither an address nor a known host name with a port.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is not an address such as 192.0.2.1:4001, or a host name that can be looked up, with its port")]
+pub struct NoSuchAddress(String);
+
 async fn addresses_of(place: &Place) -> Vec<SocketAddr> {
     if let Some(address) = place.address() {
         return vec![address];
@@ -76,6 +88,13 @@ mod tests {
     use std::sync::Barrier;
 
     use super::*;
+
+    #[test]
+    fn a_public_address_may_be_a_host_name_and_needs_a_port() {
+        assert_eq!(look_up_own("localhost:4001").unwrap(), ([127, 0, 0, 1], 4001).into());
+        assert_eq!(look_up_own("192.0.2.1:0").unwrap(), ([192, 0, 2, 1], 0).into());
+        assert!(look_up_own("localhost").is_err());
+    }
 
     #[tokio::test]
     async fn a_name_whose_every_lookup_is_too_slow_is_found_by_a_later_try() {

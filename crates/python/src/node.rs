@@ -73,7 +73,8 @@ impl PyNode {
         // The loop may change its directory later.
         let mut config = Config::new(path::absolute(folder)?, invitation);
         config.listen = listen.map(address).transpose()?.unwrap_or(config.listen);
-        config.public_address = public_address.map(address).transpose()?;
+        config.public_address =
+            py.detach(|| public_address.map(swarmstep_node::look_up_own)).transpose().map_err(bad_value)?;
         let peers = peers.iter().map(|peer| peer.parse().map_err(bad_value)).collect::<PyResult<Vec<_>>>()?;
         config.bootstrap = patience::in_background(py, move || look_up(&peers))?.map_err(bad_value)?;
         let kept = Limits::kept_in(&config.folder).map_err(errors::of_folder)?;

@@ -53,9 +53,16 @@ impl Reach {
         !self.given && self.address.is_none() && self.failures == 0
     }
 
+    /// Whether it is known from farther away than at `ip`, or as far by IPv4, which more peers can dial than IPv6.
+    fn has_better_than(&self, ip: IpAddr) -> bool {
+        let is_preferred = |known: IpAddr| known.is_ipv4() && ip.is_ipv6() && Scope::of(known) == Scope::of(ip);
+        self.seen_as.is_some_and(|known| Scope::of(known) > Scope::of(ip))
+            || self.address.is_some_and(|address| is_preferred(address.ip()))
+    }
+
     /// Somebody that this peer dialled sees the call coming from `ip`.
     pub(super) fn seen_as(&mut self, ip: IpAddr) {
-        if self.given || self.seen_as.is_some_and(|old| old == ip || Scope::of(old) > Scope::of(ip)) {
+        if self.given || self.has_better_than(ip) || self.seen_as == Some(ip) {
             return;
         }
         let address = self.address.filter(|address| Scope::of(address.ip()) >= Scope::of(ip));
@@ -65,13 +72,14 @@ impl Reach {
 
     /// Somebody has got through at `address`.
     pub(super) fn dialled_at(&mut self, address: SocketAddr) {
-        if self.given || self.seen_as.is_some_and(|ip| Scope::of(ip) > Scope::of(address.ip())) {
+        if self.given || self.has_better_than(address.ip()) {
             return;
         }
         let answers_doubt = self.in_doubt && self.seen_as == Some(address.ip());
         let is_no_worse = |old: SocketAddr| old == address || Scope::of(old.ip()) < Scope::of(address.ip());
         if answers_doubt || self.address.is_none_or(is_no_worse) {
-            *self = Self { address: Some(address), seen_as: self.seen_as, ..Self::default() };
+            let seen_as = self.seen_as.map(|ip| if ip.is_ipv6() && address.is_ipv4() { address.ip() } else { ip });
+            *self = Self { address: Some(address), seen_as, ..Self::default() };
         }
     }
 
@@ -149,6 +157,16 @@ mod tests {
         assert_eq!(reach.wants_call_back(), Some(at("192.0.2.2:9").ip()));
         reach.call_back_failed();
         assert_eq!(reach.address(), None);
+    }
+
+    #[test]
+    fn an_address_that_works_is_not_doubted_because_calls_by_ipv6_come_from_another() {
+        let mut reach = Reach::new(None);
+        reach.seen_as(at("192.0.2.1:9").ip());
+        reach.dialled_at(at("192.0.2.1:4001"));
+        reach.seen_as(at("[2001:db8::4]:9").ip());
+        reach.call_back_failed();
+        assert_eq!((reach.address(), reach.wants_call_back()), (Some(at("192.0.2.1:4001")), None));
     }
 
     #[test]
