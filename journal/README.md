@@ -44,6 +44,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | --- | --- |
 | [transport](transport.md) | libp2p, and what it costs |
 | [tcp-or-quic](tcp-or-quic.md) | TCP against QUIC, and how much kinder the emulated links are than the kernel's |
+| [quic](quic.md) | QUIC beside TCP, a sending rate that puts the household first, and messages that overtake chunks |
 | [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
 | [finding-the-swarm](finding-the-swarm.md) | records in BitTorrent's DHT that no one member can spoil |
