@@ -42,7 +42,7 @@ const PAUSE_EVERY: Duration = Duration::from_secs(10);
 /// That round is longer, so that the queue has time to drain.
 const PAUSE_LEAD: Duration = Duration::from_millis(200);
 /// The rate grows only while it is less than this many times what has been carried.
-const HEADROOM: f64 = 1.5;
+const HEADROOM: f64 = 2.0;
 /// More than this is not lost at random: the line is policed, or its queue is shorter than the target.
 pub(super) const HEAVY_LOSS: f64 = 0.12;
 /// Fewer lost packets than this may be bad luck, whatever their share.
@@ -156,9 +156,8 @@ impl Budget {
         }
     }
 
-    /// A packet is lost on a connection that meets this `queue`. If others meet far less, that is its receiver's affair.
-    pub(super) fn on_loss(&mut self, bytes: u64, queue: Duration) {
-        if let Some(round) = self.round.as_mut().filter(|round| queue.saturating_sub(round.queue) < 2 * STEP_QUEUE) {
+    pub(super) fn on_loss(&mut self, bytes: u64) {
+        if let Some(round) = &mut self.round {
             round.lost_bytes += bytes;
             round.lost_packets += 1;
         }
@@ -202,7 +201,7 @@ impl Budget {
                 // The queue was this peer's own, so the line has become slower.
                 (self.bytes_per_s, self.line_bytes_per_s) = (before, before);
             }
-        } else if !round.is_busy && carried < self.bytes_per_s / (4.0 * HEADROOM) {
+        } else if !round.is_busy && carried < self.bytes_per_s / (3.0 * HEADROOM) {
             // Heartbeats say nothing of the line, so the rate is kept through a rest.
         } else {
             self.line_bytes_per_s = self.line_bytes_per_s.max(carried);

@@ -15,7 +15,7 @@ use super::FIRST_ROUND_TRIP;
 use super::budget::{Ack, Budget, HEAVY_LOSS};
 
 /// The budget knows the uplink already, so a new connection need not begin with TCP's ten packets.
-const FIRST_WINDOW_BYTES: u64 = 64 << 10;
+const FIRST_WINDOW_BYTES: u64 = 128 << 10;
 /// Only every second packet is acknowledged at once.
 const LEAST_PACKETS: u64 = 2;
 /// A packet that is not soon followed by another waits 25 ms for its acknowledgement, which would look like a queue.
@@ -29,7 +29,7 @@ const LONG_QUEUE: Duration = Duration::from_millis(40);
 /// That takes a longer queue for so long after a loss that met none, since most of the path's losses are then random.
 const LOSSY_PATH: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(60));
 const CUT: f64 = 0.7;
-/// A window doubles in a round trip until it is first cut. Near what the path can take it grows by this much of itself.
+/// A window doubles in a round trip, or grows by this much of itself if it is near what the path can take.
 const REGROWTH: f64 = 1.0 / 16.0;
 /// The share that is lost is averaged over about this many packets.
 const LOSS_MEMORY_PACKETS: f64 = 128.0;
@@ -132,7 +132,6 @@ impl Sharer {
         let growth = match self.queue() {
             queue if queue > LONG_QUEUE => a_packet,
             queue if queue > LONG_QUEUE / 2 || self.was_unwarned => a_packet.max(REGROWTH),
-            _ if self.cut_at.is_some() => a_packet.max(4.0 * REGROWTH),
             _ => 1.0,
         };
         self.own_window += growth * acked_bytes as f64;
@@ -179,10 +178,10 @@ impl Controller for Sharer {
 
     fn on_packet_lost(&mut self, bytes: u16, _: u64, _: Instant) {
         self.loss += (1.0 - self.loss) / LOSS_MEMORY_PACKETS;
-        self.budget().on_loss(bytes.into(), self.queue());
+        self.budget().on_loss(bytes.into());
     }
 
-    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, is_marked: bool, lost_bytes: u64, _: u64) {
+    fn on_congestion_event(&mut self, now: Instant, sent: Instant, _: bool, is_marked: bool, _: u64, _: u64) {
         self.budget().on_gap(sent);
         let is_news = self.cut_at.is_none_or(|cut_at| sent > cut_at);
         if self.queue() < LONG_QUEUE / 2 {
@@ -190,9 +189,7 @@ impl Controller for Sharer {
         }
         let met_queue = self.queue() > if now < self.lossy_until { LOSSY_PATH.0 } else { LONG_QUEUE };
         if is_news && (is_marked || self.loss > HEAVY_LOSS || met_queue) {
-            // With its share or its data as the limit, it may have had far less on its way than the window.
-            let used = self.window().min(self.in_flight + lost_bytes) as f64;
-            self.own_window = (CUT * (1.0 - self.loss) * used).max(self.least_window() as f64);
+            self.own_window = (CUT * self.window() as f64).max(self.least_window() as f64);
             (self.cut_at, self.was_unwarned) = (Some(now), !met_queue);
         }
     }
