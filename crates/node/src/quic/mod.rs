@@ -118,7 +118,7 @@ impl Quic {
         let (peer, key) = identify(&connection)?;
         socket.write_all(&tag_of(&connection)?).await?;
         socket.flush().await?;
-        // UDP may lead to another machine than TCP does, which will never answer. So the watch begins now.
+        // UDP may lead to another machine than TCP does, and only TCP will say so. So the watch begins now.
         let muxer = Muxer::new(connection.clone(), socket, Some((self.prospects.clone(), address)));
         let presence = doorway.knock(key, join(connection.open_bi().await?)).await?;
         Ok((peer, muxer.admit(presence)))
@@ -128,7 +128,13 @@ impl Quic {
     pub(crate) async fn receive(&self, doorway: Doorway, mut socket: impl Socket) -> io::Result<(PeerId, Muxer)> {
         let mut tag = Tag::default();
         socket.read_exact(&mut tag).await?;
-        let connection = self.pairing.claim(tag).await.ok_or(io::ErrorKind::NotFound)?;
+        let Some(connection) = self.pairing.claim(tag).await else {
+            // A router may give this port's UDP to a housemate that has called the dialler, and only its TCP to this peer.
+            socket.write_all(&[watchdog::UDP_HAS_FAILED]).await?;
+            // Closing with its ping unread would reset the socket, and could take that word with it.
+            futures::io::copy(socket.take(STRANGERS_WINDOW_BYTES.into()), &mut futures::io::sink()).await?;
+            return Err(io::ErrorKind::NotFound.into());
+        };
         let (peer, key) = identify(&connection)?;
         let muxer = Muxer::new(connection.clone(), socket, None);
         let presence = doorway.answer(key, join(connection.accept_bi().await?)).await?;

@@ -17,7 +17,7 @@ pub(super) const MAX_CALLS: usize = 512;
 /// With more than these, a caller must first show that its address is its own, which takes it a round trip.
 const MAX_UNPROVEN_CALLS: usize = 128;
 /// The last packet of the handshake is sent with the name, and again if it is lost.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(4);
+const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What both ends of a connection call it, and nobody else can guess.
 pub(super) type Tag = [u8; 16];

@@ -15,7 +15,7 @@ use crate::transport::Socket;
 
 const PING: u8 = 1;
 const PONG: u8 = 2;
-const UDP_HAS_FAILED: u8 = 3;
+pub(super) const UDP_HAS_FAILED: u8 = 3;
 /// Often enough to blame UDP before the protocol takes the peer for dead, which would only dial by QUIC again.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// An idle socket is used after this many looks, lest a router forget it.

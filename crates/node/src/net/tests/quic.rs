@@ -67,3 +67,16 @@ async fn a_peer_whose_process_ends_without_a_word_by_udp_is_lost() {
     // An idle session would last longer than a test waits.
     assert_eq!(a.news().await, Lost(b.id));
 }
+
+#[tokio::test]
+async fn a_peer_whose_port_leads_to_a_housemate_by_udp_is_reached_by_the_second_dial() {
+    let (mut a, b) = (Host::with(public()).await, Host::with(public()).await);
+    let outside = Relay::to(b.address, FAST).await.address;
+    let _housemate =
+        Host::with(Settings { datagrams: Some(Arc::new(move |_| transport::udp()(outside))), ..public() }).await;
+    for _ in 0..2 {
+        a.greet(outside);
+        a.until(|network| network.dials.is_empty()).await;
+    }
+    assert_eq!(a.news().await, Met(b.via(outside)));
+}
