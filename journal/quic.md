@@ -35,7 +35,8 @@ up and 50 ms unless it says otherwise, against a housemate that uses Cubic. Shar
 | no saved-up burst for an idle connection; a round waits for far receivers; excuses expire (together) | 0.09 became 0.55. The queue's 99th percentile with 30 receivers fell from 69 to 41 ms |
 | an acknowledgement for every tenth packet (**taken out again**) | With other small changes, 30 receivers behind 15 ms got 0.89 in place of 0.78. See below |
 
-As it is now. Each cell is for one receiver, and then for 30:
+Last, the longest step up was cut from 20 ms of queue to 14, since the 99th percentile with 30 receivers and 2% loss had touched 50 ms. It is
+now 25 to 34 on five seeds, with the same shares. The other figures here are from just before that. Each cell is for one receiver, and then for 30:
 
 | line | alone: share | alone: queue, ms, median / 99th | with a housemate: ours / theirs |
 | --- | --- | --- | --- |
@@ -83,7 +84,7 @@ In three homes of the forty, with no loss, a housemate sent pings, and in two mo
 
 | | added delay, ms: median, 90th, 99th, longest | its upload in the worst 3 s, Mbit/s of 35 |
 | --- | --- | --- |
-| as it is | 2 to 3, 11 to 23, 42 to 68, 69 to 100 | 18 behind 120 ms, and 16 behind 15 ms |
+| seed 7 | 2 to 3, 11 to 23, 42 to 68, 69 to 100 | 18 behind 120 ms, and 16 behind 15 ms |
 | the reverted change, on the stalling machine | 7 to 12, 25 to 42, 65 to 79, 127 to 175 | 21, and 9 |
 
 So 50 ms is not kept at the 99th percentile. That includes the downlink's queue, which nothing keeps short yet.

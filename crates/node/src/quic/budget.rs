@@ -29,7 +29,7 @@ const PACKET_BYTES: f64 = 1500.0;
 const FIRST_STEP: f64 = 0.02;
 const LONGEST_STEP: f64 = 0.5;
 /// No step is so long that it would add more than this to the queue.
-const STEP_QUEUE: Duration = Duration::from_millis(20);
+const STEP_QUEUE: Duration = Duration::from_millis(14);
 /// No round keeps less of the rate than this, for delay or for loss.
 const DEEPEST_CUT: f64 = 0.7;
 /// A queue that somebody else fills is given way to down to this share of the line, and to half of it if it overflows.
