@@ -17,7 +17,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let (optimizer, weight_decay) = match rule.as_str() {
         "adamw" => (Optimizer::Lookahead(Lookahead::FOR_LATE_GRADIENTS), 0.1),
-        "matrix" => (Optimizer::Muon(Muon { momentum: 0.95, ..Muon::DEFAULT }), 0.1),
+        "matrix" => (Optimizer::Muon(Muon::DEFAULT), 0.1),
         "table" => (Optimizer::OwnersAdam(OwnersAdam::DEFAULT), 0.0),
         _ => return Err("the rule is adamw, matrix or table".into()),
     };
