@@ -79,7 +79,16 @@ AdamW at 0.016 gave 2.113 on GPT-2. `bench/gate` then found better numbers, whic
 | **and an untied embedding at Muon's rate, other tables at 64 / width of it** (the default) | 1.663 | 1.581 |
 | the same, with 24 / width | 1.670 | 1.590 |
 
-That a head's rate should fall with the width is theory. No width over 96 was trained.
+At width 384, with 32 rows a step, the defaults gave 1.596 on GPT-2 and 1.529 on Llama. AdamW at 0.001, the only rate tried there, gave 1.762 and 1.642.
+That a head's rate should fall with the width is theory.
+
+## On real peers
+
+**Under churn.** [The guide](../docs/training.md#with-muon) has the losses. The imitation was begun before the swarm had ended, with the means of its first 165 epochs: 1,193 rows, 54% of them stale. The whole run's were 1,202 and 56%.
+
+**Memory is higher than planned.** Four PyTorch peers trained 151M parameters on the CPU (`bench.full_size --layers 12 --dialable 3 --threads 1 --kind muon --lr 0.02 --codec fitted`). The run was stopped by hand at epoch 13, before its checkpoint.
+Until then all had the same bits, one had been killed and had caught up, and the loss had gone from 5.8 to 3.6. The state is 0.6 GB. Beside the trainer's 1.9 GB, the three owners peaked at 2.6 to 2.8 GB, and the fourth peer at 2.1 GB.
+In proportion that is 5.6 GB at 400M, where the aim is 4 GB. The fourth peer's peak rose by 1.3 GB once it trained, so two sums of gradients may be alive at once. That was not traced.
 
 ## What `init` does
 
