@@ -31,7 +31,10 @@ The voters who confirm and those who sign a warrant must together be more than a
 | **Sign for seven of twelve or more, and let `--force` sign a warrant for five** | Five or six of twelve save only once the organiser has chosen to go on. Six still train |
 
 We chose the last, since it keeps the mornings, and does not push anybody toward an order, which can give up saved work. `recover` now asks whether the voters whom it leaves out could confirm a round.
-That alone would have left no warrant but a quorum's, because a blocking set of voters who had never stopped could confirm with nobody to spare. So that exception has gone, with the flag that it needed.
+That alone would have left no warrant but a quorum's, because a blocking set of voters who had never stopped could confirm with nobody to spare. So that exception now takes a majority.
+
+We first removed it altogether. Then two running voters of three could not confirm their steward once its disk was wiped, and a test in `sole_server.rs` failed.
+The price of mending that is that the steward alone, of three voters or more, needs `--force`.
 
 | voters, with no steward | 2 | 3 | 4 | 5 | 7 | 8 | 12 | 32 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -68,7 +68,12 @@ pub(super) fn check(lines: &[Line], history: &History, forks: &Forks, blackouts_
         }
         let has_run = |peer: &Name| !stops_s.get(peer).into_iter().flatten().any(|t| (update.t..=left_s).contains(t));
         let should_know = |peer: &&Name| had.is_none_or(|had| had.signers.contains(peer)) && has_run(peer);
-        if let Some(voter) = left.signers.iter().find(should_know) {
+        // A voter may sign while it is still fetching the newest update, and all who have that may then lose it.
+        let is_gone = || {
+            let is_on_no_disk = had.is_some_and(|had| keeper(lines, history, had, left_s, has_it).is_none());
+            !is_in_blackout && is_on_no_disk && !is_in_memory(lines, left_s, has_it)
+        };
+        if let Some(voter) = left.signers.iter().find(should_know).filter(|_| !is_gone()) {
             let evidence = format!("called an update backed that was left at {left_s:.1} s, though voter {voter} ran");
             findings.blame(FreshAnswers, line, epoch, evidence);
         } else if !is_in_blackout {
@@ -110,6 +115,19 @@ fn keeper<'a>(
         };
     }
     keepers.into_iter().find(|peer| anchor.voters.iter().any(|(voter, _)| voter == *peer))
+}
+
+/// Whether a peer has had the update since it last started, and still runs at `until_s`.
+fn is_in_memory(lines: &[Line], until_s: f64, has_it: impl Fn(Digest) -> bool) -> bool {
+    let mut peers = HashSet::new();
+    for line in lines.iter().take_while(|line| line.t <= until_s) {
+        _ = match line.entry {
+            Entry::Applied { seal, .. } | Entry::CaughtUp { seal, .. } => has_it(seal) && peers.insert(&line.peer),
+            Entry::Offline { how } => how != Exit::Sleep && peers.remove(&line.peer),
+            _ => false,
+        };
+    }
+    !peers.is_empty()
 }
 
 /// When the first peer started after the last time that all were stopped, unless one has had the update since.

@@ -106,8 +106,8 @@ impl Anchoring {
     }
 
     /// What it may confirm of a round on `head`. See [`Knowledge::of`].
-    pub fn knowledge(&self, cx: &Context, head: &Seal) -> Option<Knowledge> {
-        Knowledge::of(&cx.anchors, self.file.votes().lock(), head)
+    pub fn knowledge(&self, cx: &Context, head: &Seal, is_current: bool) -> Option<Knowledge> {
+        Knowledge::of(&cx.anchors, self.file.votes().lock(), head, is_current)
     }
 
     /// The checkpoint that an anchor may be about to name, on this peer's word that it holds it.

@@ -63,7 +63,7 @@ impl Peer {
             && log.is_blocking(|peer| round.plan.info_of(peer).is_some())
             && round.plan.elders().any(|info| info.started.is_some());
         if is_wanted
-            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent)
+            && let Some(knowledge) = self.anchoring.knowledge(&self.cx, &round.parent, self.has_had_quorum)
             && let Some(confirmation) = Confirmations::sign(&self.cx, round.plan.id, knowledge)
         {
             self.on_confirmation(self.cx.me.id, &confirmation);

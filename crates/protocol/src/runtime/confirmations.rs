@@ -5,7 +5,8 @@
 //! of that anchor and of its lock, then nothing else has been saved. A peer that the round lists knows that they signed
 //! after it started. It may then answer and train. Its epochs are not backed, and saving waits for a quorum.
 //!
-//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them.
+//! A disk can go back to a snapshot unnoticed. So the signers must still be blocking without any one of them. A majority
+//! need not spare those that have had a quorum since their own start.
 //!
 //! Voters cannot know of a warrant that they have missed. So unless it is forced, `recover` signs none that leaves out
 //! enough voters to confirm.
@@ -17,7 +18,7 @@ use swarmstep_tensor::Hash;
 
 use super::context::Context;
 use super::recent_rounds::Rounds;
-use crate::types::anchor::confirmation::{holds_without_any_one, would_know};
+use crate::types::anchor::confirmation::would_know;
 use crate::types::anchor::{AnchorLog, Confirmation, Knowledge};
 use crate::types::branch::Rank;
 use crate::types::ids::{Epoch, PeerKey, RoundId};
@@ -27,14 +28,6 @@ use crate::types::timing::{HEARTBEAT, SILENCE};
 
 /// A voter repeats its confirmation this often, for members that came late.
 const REPEAT_EVERY: Duration = SILENCE;
-
-impl AnchorLog {
-    /// Whether the voters who are not among a warrant's `signers` could confirm a round, if they never heard of it.
-    pub fn could_others_confirm(&self, signers: &[PeerKey]) -> bool {
-        let others = self.voters().list().iter().map(|voter| voter.peer).filter(|peer| !signers.contains(peer));
-        holds_without_any_one(&Vec::from_iter(others), |counts| self.is_blocking_among(self.voters(), counts))
-    }
-}
 
 fn digest(log: &AnchorLog, round: RoundId, knowledge: &Knowledge) -> Hash {
     Hash::of_value("confirmation", &(log.handover(), round, knowledge))

@@ -1,7 +1,7 @@
 //! Voters never confirm a round that lacks a saved checkpoint.
 //!
 //! The next anchor either saves a checkpoint, or hands over to voters who then do. Its votes are cast in any order, and
-//! anybody may miss the anchor. Voters lose their vote files, and one goes back to a snapshot. At any time a peer
+//! anybody may miss the anchor. Voters restart, lose their vote files, and one goes back to a snapshot. At any time a peer
 //! may start beside any of them, on a branch that lacks the checkpoint. What they say and how it is judged is the real code.
 
 use std::collections::BTreeMap;
@@ -32,6 +32,7 @@ struct Machine {
     knows: Knows,
     has_precommitted: bool,
     has_signed_as_successor: bool,
+    has_restarted: bool,
     has_lost_file: bool,
 }
 
@@ -46,6 +47,7 @@ enum Step {
     Precommit,
     LearnAnchor,
     SignAsSuccessor,
+    Restart,
     Revert,
     LoseFile,
 }
@@ -57,6 +59,7 @@ enum Rules {
     IgnoresNextVoters,
     IgnoresNewerAnchors,
     IgnoresTheSteward,
+    TrustsRestartedVoters,
     HasNobodyToSpare,
     WarrantsAnyBlockingSet,
     CountsLostFiles,
@@ -131,7 +134,8 @@ impl Reading {
 
     fn says(&self, machine: &Machine) -> Option<Knowledge> {
         let lock = Some(&self.lock).filter(|_| machine.knows == Knows::Lock && self.rules != Rules::IgnoresLocks);
-        let mut knowledge = Knowledge::of(&self.log, lock, &self.stale_head)?;
+        let is_current = !machine.has_restarted || self.rules == Rules::TrustsRestartedVoters;
+        let mut knowledge = Knowledge::of(&self.log, lock, &self.stale_head, is_current)?;
         if machine.knows == Knows::Anchor && self.rules != Rules::IgnoresNewerAnchors {
             knowledge.newest = self.lock.body.id;
         }
@@ -171,6 +175,7 @@ impl Model for Reading {
                 (Step::Precommit, machine.knows == Knows::Nothing),
                 (Step::LearnAnchor, self.is_decided(state)),
                 (Step::SignAsSuccessor, machine.knows == Knows::Anchor && is_successor),
+                (Step::Restart, true),
                 (Step::Revert, state.old_disks < self.max_old_disks),
                 (Step::LoseFile, state.machines.iter().all(|it| !it.has_lost_file)),
             ];
@@ -185,8 +190,9 @@ impl Model for Reading {
             Step::Precommit => (machine.knows, machine.has_precommitted) = (Knows::Lock, true),
             Step::LearnAnchor => machine.knows = Knows::Anchor,
             Step::SignAsSuccessor => machine.has_signed_as_successor = true,
+            Step::Restart => machine.has_restarted = true,
             Step::Revert | Step::LoseFile => {
-                machine.knows = Knows::Nothing;
+                (machine.knows, machine.has_restarted) = (Knows::Nothing, true);
                 machine.has_lost_file = step == Step::LoseFile;
                 state.old_disks += usize::from(step == Step::Revert);
             }
@@ -199,10 +205,8 @@ impl Model for Reading {
             Property::always(NEVER_STALE, |model: &Self, state| !(model.is_saved(state) && model.is_confirmed(state))),
             Property::sometimes("a checkpoint is saved", Self::is_saved),
             Property::sometimes("a round is confirmed beside a lock", |model: &Self, state: &State| {
-                // Two voters must both confirm. So must a few with a steward, who go on by its warrant instead.
-                model.size == 2
-                    || model.has_steward
-                    || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
+                // Two voters must both confirm.
+                model.size == 2 || state.machines.iter().any(|it| it.knows == Knows::Lock) && model.is_confirmed(state)
             }),
         ]
     }
@@ -236,6 +240,7 @@ fn confirmations_must_meet_the_quorums_of_the_next_voters_and_of_the_steward() {
 fn confirmations_must_not_rest_on_a_lost_vote_file_or_on_one_restarted_voter() {
     refute(Reading::new(Rules::CountsLostFiles, 4, None, false), NEVER_STALE);
     refute(Reading::new(Rules::HasNobodyToSpare, 4, None, false), NEVER_STALE);
+    refute(Reading::new(Rules::TrustsRestartedVoters, 4, None, true), NEVER_STALE);
 }
 
 #[test]
