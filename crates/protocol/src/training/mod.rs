@@ -408,7 +408,6 @@ impl Training {
         let cut = self.cut_samples();
         // A top-up that nobody has asked for ends where this peer has the target by itself.
         let completes_target = cut < cx.charter.target && cut + accumulated >= cx.charter.target && !self.holds_back();
-        let last_call = last_call || !has_cut && self.cuts_early(cx, task);
         let due = invited && in_reach && last_call && accumulated >= self.least_samples(cx)
             || open && self.is_full(cx, self.epoch)
             || task.outlook == Outlook::Unknown && completes_target;
@@ -428,14 +427,6 @@ impl Training {
         let short = self.cut_samples() < cx.charter.target;
         let wanted = invited && !cuts || task.outlook == Outlook::Unknown && (short || self.holds_back());
         self.hand_out(cx, task, wanted, in_reach && !self.would_end_late(cx, task));
-    }
-
-    /// Whether the next batch would end after [`OpenTimes::cut_by`]. Only small updates reach everybody so soon that a
-    /// peer which cuts early has a state to go on with.
-    fn cuts_early(&self, cx: &Context, task: &Task) -> bool {
-        let can_go_on = task.format.is_some() && cx.charter.staleness == Staleness::One;
-        let times = self.open_times.cut_by(task.upload).zip(self.next_batch_in(cx));
-        can_go_on && times.is_some_and(|(cut_by, next)| cx.now + next >= cut_by)
     }
 
     /// Whether a batch that begins now would miss this epoch, as that of a machine which does one an epoch often would.

@@ -1,11 +1,8 @@
-//! How long epochs have lately taken contributions, and when a long upload should therefore begin.
+//! How long epochs have lately taken contributions.
 
 use std::time::Duration;
 
-use crate::types::time::{Time, ms};
-
-/// A long upload is meant to end this long before the time at which epochs have been heard to close.
-const LEAD: Duration = ms(1500);
+use crate::types::time::Time;
 
 /// How long the last two epochs took from the seal before to their close.
 #[derive(Default)]
@@ -35,32 +32,22 @@ impl OpenTimes {
     pub fn usual_close_in(&self, now: Time) -> Option<Duration> {
         self.usual().checked_sub(now - self.opened_at?).filter(|left| !left.is_zero())
     }
-
-    /// When to cut for an upload that takes most of an epoch, whatever the forecast says.
-    ///
-    /// The first forecast comes a second or two after the seal, and then waits for the uploads that have yet to begin, so
-    /// that delay would add to every epoch. To cut early costs no samples if the next batch counts toward the next epoch.
-    /// Short uploads are left to the forecast, which makes the epoch's size come out right. See journal/short-rounds.md.
-    pub fn cut_by(&self, upload: Duration) -> Option<Time> {
-        let usual = self.usual();
-        let is_long = (usual / 2..usual + LEAD).contains(&upload) && upload > 2 * LEAD;
-        self.opened_at.filter(|_| is_long).map(|at| at + usual.saturating_sub(upload + LEAD))
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::types::time::ms;
 
     #[test]
-    fn only_an_upload_that_takes_most_of_an_epoch_begins_by_the_last_epochs_timing() {
+    fn an_epoch_is_expected_to_stay_open_as_long_as_the_shorter_of_the_last_two() {
         let mut times = OpenTimes::default();
         times.open(Time(ms(1000)));
-        assert_eq!(times.cut_by(ms(10_000)), None);
+        assert_eq!(times.usual_close_in(Time(ms(2000))), None);
         times.close(Time(ms(15_000)));
-        times.close(Time(ms(17_000)));
         times.open(Time(ms(20_000)));
-        let cuts = [2000, 10_000, 13_000, 16_000].map(|upload| times.cut_by(ms(upload)));
-        assert_eq!(cuts, [None, Some(Time(ms(22_500))), Some(Time(ms(20_000))), None]);
+        times.close(Time(ms(50_000)));
+        times.open(Time(ms(60_000)));
+        assert_eq!([61_000, 74_000].map(|at| times.usual_close_in(Time(ms(at)))), [Some(ms(13_000)), None]);
     }
 }

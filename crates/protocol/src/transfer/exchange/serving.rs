@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use swarmstep_tensor::{Format, Hash};
+use swarmstep_tensor::Hash;
 
 use super::Exchange;
 use crate::runtime::context::Context;
@@ -126,12 +126,9 @@ impl Exchange {
     }
 
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
-    pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
-        // In a fitted codec, a state's chunk has the bytes of thirty parts.
-        let bytes = |format| cx.charter.full_chunk_bytes(format);
-        let parts = cx.charter.upload_formats().next().map_or(1, |finest| bytes(Format::F32) / bytes(finest));
+    pub fn is_catch_up_turn(&mut self) -> bool {
         self.turn += 1;
-        self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
+        self.turn.is_multiple_of(CATCH_UP_TURN)
     }
 
     /// Whether peers that are catching up go ahead of the round's orders. They never do of a decider's or a seeder's.
