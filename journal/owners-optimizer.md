@@ -85,6 +85,8 @@ That a head's rate should fall with the width is theory.
 ## On real peers
 
 **Under churn.** [The guide](../docs/training.md#with-muon) has the losses. The imitation was begun before the swarm had ended, with the means of its first 165 epochs: 1,193 rows, 54% of them stale. The whole run's were 1,202 and 56%.
+The swarm ended 3% worse, and the cause is not known. Lost states were the first guess, but with 2% and 6% of the tensors reset at each step the imitation had 1.711 and 1.719 at epoch 150, against 1.717 with none and the swarm's 1.790.
+Not tried: the imitation has no limit on steps, does not code the group's sum, has a steady share of stale rows, and gives every upload 1 bit, where peers on an overloaded machine may have chosen coarser codes.
 
 **Memory is higher than planned.** Four PyTorch peers trained 151M parameters on the CPU (`bench.full_size --layers 12 --dialable 3 --threads 1 --kind muon --lr 0.02 --codec fitted`). The run was stopped by hand at epoch 13, before its checkpoint.
 Until then all had the same bits, one had been killed and had caught up, and the loss had gone from 5.8 to 3.6. The state is 0.6 GB. Beside the trainer's 1.9 GB, the three owners peaked at 2.6 to 2.8 GB, and the fourth peer at 2.1 GB.
