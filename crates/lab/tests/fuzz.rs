@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
-use swarmstep_lab::fuzz::{self, Case, FIRST_CODED_SEED, FIRST_KEEPERS_SEED, FIRST_STRAINED_SEED};
+use swarmstep_lab::fuzz::{
+    self, Case, FIRST_CODED_SEED, FIRST_KEEPERS_SEED, FIRST_OVERTAKING_SEED, FIRST_STRAINED_SEED,
+};
 
 #[test]
 fn three_hundred_storms_break_no_promise_and_every_swarm_recovers() {
@@ -84,6 +86,11 @@ fn a_peer_whose_own_wait_for_a_newer_state_is_over_still_says_what_the_swarm_wai
     for seed in [10_243_274, 10_248_914] {
         weather(seed..seed + 1, false);
     }
+}
+
+#[test]
+fn storms_in_which_messages_overtake_chunks_break_no_promise() {
+    weather(FIRST_OVERTAKING_SEED..FIRST_OVERTAKING_SEED + 30, false);
 }
 
 fn jobs() -> usize {

@@ -226,6 +226,9 @@ fn mornings(night: impl Fn(u32, &str) -> String) {
             let played =
                 play_with_timer(seed, &TWELVE.map(|name| (name, true, true)), &events, MORNING_S + 150, Some(timer));
             assert!(saves_since(&played, MORNING_S) || present <= of - quorum || lacks_steward, "seed {seed}");
+            let has_order =
+                played.lines.iter().any(|line| line.peer.is_none() && matches!(line.entry, Entry::Anchored(_)));
+            assert!(!has_order || present <= of - quorum || lacks_steward, "seed {seed}: a warrant would have done");
             println!("with a timer: saves {}", saves_since(&played, MORNING_S));
         }
     }

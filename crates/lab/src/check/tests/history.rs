@@ -451,6 +451,30 @@ fn a_voter_that_finishes_an_old_anchor_after_a_blackout_need_not_have_its_update
     assert!(!is_blamed(Exit::Kill, None, 1));
 }
 
+#[test]
+fn a_running_voter_that_never_got_a_backed_update_may_leave_it_only_if_no_copy_is_left() {
+    let rest = &FIVE[..4];
+    let is_blamed = |brought: Option<Entry>| {
+        let mut script = five();
+        script.close(53.0, "b7", "a6", rest);
+        add_anchor(&mut script, 53.5, anchor(4, "b7", "a2", FIVE));
+        script.add(54.0, "p", Entry::ToldBacked { epoch: 7, seal: seal("b7") });
+        script.all(55.0, rest, Entry::Offline { how: Exit::Kill });
+        script.all(56.0, rest, Entry::Online);
+        if let Some(entry) = brought {
+            script.add(56.1, "p", entry);
+        }
+        script.close(120.0, "a7", "a6", FIVE);
+        add_anchor(&mut script, 120.5, anchor(5, "a7", "a2", FIVE));
+        script.close(130.0, "a8", "a7", FIVE);
+        check(&script.record()).iter().any(|it| it.evidence.contains("though voter u ran"))
+    };
+    assert!(!is_blamed(None));
+    for entry in [Entry::Journaled { epoch: 7, seal: seal("b7") }, stored("b7"), caught_up("b7")] {
+        assert!(is_blamed(Some(entry)));
+    }
+}
+
 /// Voter u is off while three updates are told as backed and p journals them. After `stop` they all go on without those.
 fn three_backed_updates_lost(stop: impl Fn(&mut Script), last_with_them: &[&str]) -> Script {
     three_backed_updates_lost_after(4, stop, last_with_them)
