@@ -12,7 +12,7 @@ from contextlib import contextmanager, nullcontext
 
 from .cases import twelve
 from .hard_cases import begin
-from .swarm import Swarm
+from .swarm import Stuck, Swarm
 
 HISTORY_CASES: dict[str, Callable[[Swarm], None]] = {}
 STEWARD_S = 40
@@ -137,31 +137,43 @@ def steward_restored_after_a_warrant(swarm: Swarm) -> None:
 
 @case
 def shifts_with_a_warrant(swarm: Swarm) -> None:
-    """After a blackout five of twelve are recovered, save, and go off. Then the other seven are back, by themselves."""
+    """After a blackout `recover` must refuse five of twelve, and six. Seven are recovered, save, and go off. Then the
+    other five are back, by themselves at first, and then with two of the seven on an old and an empty disk."""
     twelve(swarm, 22)
+    for peer in swarm.peers:
+        swarm.copy_disk(peer)
     stored = swarm.blackout()
     holders = [peer for peer, epoch in stored.items() if epoch == max(stored.values())]
-    five = [*holders[:2], *swarm.others(holders)[:3]]
-    swarm.start(five)
+    seven = [*holders[:2], *swarm.others(holders), *holders[2:]][:7]
+    for back in [seven[:5], seven[5:6]]:
+        swarm.start(back)
+        swarm.hold(8)
+        if recover(swarm):
+            raise Stuck(f"`recover` signed for {len(swarm.running)} of twelve without --force")
+    swarm.start(seven[6:])
     with timer(swarm):
-        save_more(swarm, five)
+        save_more(swarm, seven)
         swarm.blackout()
-        swarm.start(swarm.others(five))
+        swarm.start(swarm.others(seven))
         swarm.hold(80)
+        swarm.replace_disk(seven[5], old=True)
+        swarm.replace_disk(seven[6], old=False)
+        swarm.start(seven[5:])
+        swarm.hold(40)
         swarm.export(must_succeed=False)
         reunite(swarm)
 
 
 @case
 def two_organiser_folders(swarm: Swarm) -> None:
-    """Five of twelve are recovered behind a cut. The seven are then offered the folder itself, and its backup."""
+    """Seven of twelve are recovered behind a cut. The five are then offered the folder itself, and its backup."""
     twelve(swarm, 12)
     shutil.copytree(swarm.folder / "run", swarm.folder / "run-backup")
-    five = swarm.chance.sample(swarm.peers, 5)
-    swarm.cut(swarm.others(five))
+    seven = swarm.chance.sample(swarm.peers, 7)
+    swarm.cut(swarm.others(seven))
     with timer(swarm):
-        save_more(swarm, five)
-    swarm.cut(five)
+        save_more(swarm, seven)
+    swarm.cut(seven)
     for folder in ["run", "run-backup"]:
         recover(swarm, folder)
     swarm.hold(15)

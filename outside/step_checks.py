@@ -1,0 +1,50 @@
+"""Checks of what went into each step: under Muon, where it cannot be recomputed, and during a cut."""
+
+import itertools
+from collections.abc import Iterator
+
+import numpy as np
+
+from . import ledger
+from .checker import Check, History
+
+LEAST_COSINE = 0.5
+"""A coded step follows its gradient only roughly. One that was made of other batches would have about 0."""
+
+
+def owners_steps_follow_their_own_branchs_gradients(history: History) -> Iterator[str]:
+    """A step moves only the columns of its own epoch and of its ancestors', and its own against the mean gradient."""
+    cosines = []
+    for seal in history.updates if history.is_muon else []:
+        if history.matrix is None or history.change(seal) is None:
+            continue
+        step = history.matrix(history.seals[seal["parent"]]["state"]) - history.matrix(seal["state"])
+        tags = {seal["epoch"], *(epoch for epoch, _ in history.state(seal["state"]).updates)}
+        if not np.isfinite(step).all():
+            yield f"the step of epoch {seal['epoch']} is not finite"
+        elif strays := set(np.flatnonzero(step.any(axis=0))) - {it % ledger.COLUMNS for it in tags}:
+            yield f"the step of epoch {seal['epoch']} has a trace of tag {min(strays)}, which its branch never sealed"
+        batches = [batches[-1] for _, batches in history.counted(seal) if batches]
+        weights = [1 if it.get("weight") is None else it["weight"] / len(it["ids"]) for it in batches]
+        if any(weights):
+            mean = np.dot(weights, [ledger.column(it["seed"], len(step)) for it in batches])
+            own = step[:, seal["epoch"] % ledger.COLUMNS]
+            cosines.append(own @ mean / (np.linalg.norm(own) * np.linalg.norm(mean) or 1))
+    if cosines and not np.median(cosines) > LEAST_COSINE:
+        yield f"the median cosine between a step and its batches' mean is {np.median(cosines):.2f}"
+
+
+def cuts_really_cut(history: History) -> Iterator[str]:
+    """This checks the rig. In a cut no peer sees a batch counted that was handed in on another side since it began."""
+    for cut, end in itertools.pairwise(history.of("cut") + history.events[-1:]):
+        side = {peer: number for number, peers in enumerate(cut["sides"]) for peer in peers}
+        # A change is made first, and recorded afterwards.
+        for seal in [it for it in history.of("seal") if side and cut["t"] < it["t"] < end["t"] - 1]:
+            for _, batches in history.counted(seal):
+                if batches and all(
+                    it["t"] > cut["t"] and side.get(it["peer"]) != side.get(seal["peer"]) for it in batches
+                ):
+                    yield f"peer {batches[0]['peer']}'s batch crossed the cut of {cut['t']:.1f} s"
+
+
+STEP_CHECKS: list[Check] = [owners_steps_follow_their_own_branchs_gradients, cuts_really_cut]
