@@ -542,3 +542,40 @@ The designs had admitted both. Whoever ran the check also wrote the fix, so the 
 **Also seen.** With `recover` on a timer, a steward that is left alone becomes the only voter, which its own rules avoid. One snapshot of its disk could then fork the log. That was not played.
 
 **Not tried:** snapshots of whole disks, more than 13 peers, power cuts, and warrants with voters that cannot be dialled or with an offline key.
+
+## Muon, QUIC and the stricter recover
+
+On 2027-01-08, in half an hour, by somebody who wrote none of that code. The builds were optimised development builds, and **the load was 50 to 200 on 32 cores.**
+Storms lasted 80 or 100 s.
+
+| build, seed | optimizer | held | failed |
+| --- | --- | --- | --- |
+| 243d1cea, 9101 | Muon | `owners-storm`, `home-storm`, `partition`, `blackouts`, `rollback` | `shifts-with-a-warrant`, `storm` |
+| | SGD | `recovered-by-warrant`, `two-organiser-folders`; `torch-storm` once a check was corrected | |
+| 59f6a16b, 9202 | Muon | `owners-storm`, `turnover`, `nan-batches`, `damaged-disks` | `storm`, `small-packets-only`, `torch-storm` |
+| | SGD | | `home-storm`, `torch-storm` |
+
+Each of those failed `calm_brings_all_into_step`, and none was played again on its seed.
+
+| failed | what the record shows |
+| --- | --- |
+| `shifts-with-a-warrant` 9101 | LIMIT 11. With all twelve online, they waited the minute for one voter, after one folder was emptied and one restored. First answers came 68 s into the calm |
+| `storm` 9101 | One peer was not backed for 3.3 s, where 3 are allowed. **It tested little but waiting:** nobody answered between its first blackout and the calm |
+| `storm`, `small-packets-only`, `home-storm` 9202 | Peers were not backed for 3 to 11 s. `home-storm` sealed only six epochs in its calm of 90 s |
+| `torch-storm` 9202, twice | A restarted PyTorch client gave no answer in the calm, and under Muon `everybody_counts_in_a_calm` failed for it. Under SGD others were not backed too, and 40% of that client's good batches counted, against 64% of the others' |
+
+During seed 9202 the load was about 190, and just after it `import torch` got 2 s of a processor in 29 s. So starvation is the likely cause there, but that is not shown.
+
+**`recover`** refused five and six of twelve, and signed for seven. It exits with 2 when it refuses, where the guide says 1.
+
+**The rig.** A UDP echo showed that cuts, blocks of pairs and blocks by size stop UDP. The rule for undialable peers covered only TCP, and now covers UDP too.
+No batch crossed a cut, and most packets were UDP in every run. Four violations that were planted in a real record under Muon were each caught: other batches, a stray column, a cut that was not real, and a save on the losing branch.
+
+**Changed tests, which nobody else has checked yet.**
+
+- Three cases recover seven of twelve, where they had five. `shifts-with-a-warrant` also demands the refusals, and brings two of the seven back on an old and an empty disk.
+- `torch-storm` is the first case with both weights and NaN batches, and 19 of its epochs failed as they counted a NaN batch. All 21 such batches had weight 0, whose rows count by docs/python.md, and each mean was right to 0.0000002.
+  The check now allows that, and the same record was judged again.
+- The first plays of the two new storms ended on a mistake in the rig, after one fault.
+
+**Not tried:** a card, blocked UDP, routers, a faulty keeper, `fitted`'s weights, more than one group, and the other cases of `after-fixes`. Muon's steps are not recomputed, so a partial mean would pass there.
