@@ -51,7 +51,10 @@ impl Hosts {
         hosts[0].wait_for_line("is held here");
         let peers = hosts[0].peers();
         hosts[0].launcher.kill().and_then(|()| hosts[0].launcher.wait()).unwrap();
-        wait_until("its peers are gone", || peers.iter().all(|pid| status(*pid).is_none_or(|(state, _)| state == 'Z')));
+        // A process shows as a zombie once its first thread has ended, and holds its folder's lock until the last has.
+        let threads = |pid| fs::read_dir(format!("/proc/{pid}/task")).map_or(0, Iterator::count);
+        let is_gone = |pid| status(pid).is_none_or(|(state, _)| state == 'Z' && threads(pid) <= 1);
+        wait_until("its peers are gone", || peers.iter().copied().all(is_gone));
         meanwhile();
         hosts[0] = self.start(0);
         for host in &mut hosts {
