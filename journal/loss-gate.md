@@ -4,8 +4,9 @@ Smaller codes close epochs faster and learn less in each. [bench/gate](../bench/
 at equal epochs, the held-out loss is within 1% of the old default's, tuned as hard. That default is AdamW with lookahead and
 caution, `rot2-4` and one shared rotation.
 
-**`fitted`, with one bit from fibre and cable, is on the line: 0.76% and 1.00% worse on two seeds.** It passes on their mean, and the
-second is over by a hair. So nothing coarser is the default. The goal of no loss at all was missed.
+**No small code has passed.** `fitted`, with one bit from fibre and cable, is 1.17% worse than the default at its best rates. It was
+0.76% and 1.00% worse, on two seeds, until we gave the default one more try. `fitted` has not had that second try, and the default
+may gain from still higher rates. 1 of 8 fails clearly.
 
 **The evidence is of one GPT of width 64.** We meant to use widths 256 and 512 on a graphics card, and none could be had.
 
@@ -13,16 +14,22 @@ second is over by a hair. So nothing coarser is the default. The goal of no loss
 
 Held-out nats a token after 3,000 epochs. The owners run Muon, and send 1 of 16 of their step.
 
-| | fibre, cable, DSL and slow machines | sums | seed 0 | seed 1 |
-| --- | --- | --- | --- | --- |
-| the old default | 2 bits from all | 4 bits | 2.8010 | 2.7883 |
-| the control: a quarter of its contributors | 2 bits from all | 4 bits | 2.8363 (+1.26%) | |
-| **`fitted`** | 1 bit, 1 bit, 1 of 32 | 3 bits | 2.8223 (+0.76%) | 2.8162 (+1.00%) |
+| | fibre, cable, DSL and slow machines | sums | seed 0 | over the best default | seed 1 |
+| --- | --- | --- | --- | --- | --- |
+| the old default, at about 1.5 times the rates below | 2 bits from all | 4 bits | 2.7897 | | |
+| the old default | 2 bits from all | 4 bits | 2.8010 | 0.41% | 2.7883 |
+| the control: a quarter of its contributors | 2 bits from all | 4 bits | 2.8363 | 1.67% | |
+| **`fitted`** | 1 bit, 1 bit, 1 of 32 | 3 bits | 2.8223 | **1.17%** | 2.8162 |
+| smaller codes | 1 of 8, 1 of 8, 1 of 64 | 2 bits | 2.8609 | 2.55% | |
 
-The control fails, but narrowly: at this size, 1% of the loss is worth about three times the samples.
+The control fails, but it is only 1.26% over the default at the same rates. At this size, 1% is worth about three times the samples.
 
-With a quarter of the contributors, against the control, the owners were 0.7% worse with 2 bits from fibre and cable. With 1 of 8,
-1 of 64 from DSL and sums of 2 bits, they were 3.6% worse.
+**A larger batch narrows the gap.** Over the default at the rates below, with as many contributors, on seed 0:
+
+| from fibre and cable | 2 bits | 1 bit | 1 of 8 |
+| --- | --- | --- | --- |
+| 180 contributors, 16,000 tokens | 0.70% | 1.54% | 3.58% |
+| 720 contributors, 63,000 tokens | | 0.76% | 2.14% |
 
 ## How it was measured
 
@@ -73,6 +80,7 @@ have it, so the rival here is stronger than what an organiser gets without tunin
 ## What we got wrong
 
 - We expected the lookahead to do the work of Nesterov's term, and shaping the step to help. Neither did.
+- We first called `fitted` a pass, on the mean of two seeds. The default's rates were too low.
 - We wrote the card's kernel first. It compiles and has never run.
 - On a processor, compiled PyTorch took about 12 µs a token. [A kernel](../bench/gate/model.cpp) that keeps one contributor in the
   cache takes 3.6 at best, and 7 on a busy machine. That paid for the batch.
@@ -87,4 +95,4 @@ have it, so the rival here is stronger than what an organiser gets without tunin
   contributions agree less here, which flatters the default's shared rotation.
 - Each class kept one code. A swarm in which cable falls below one bit is not the one that was tested.
 - We did not measure the epochs that the owners need to reach the default's last loss. The slope between 600 and 3,000 epochs
-  suggests at least 1.2 times as many.
+  suggests at least 1.3 times as many.
