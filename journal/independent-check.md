@@ -554,8 +554,10 @@ Storms lasted 80 or 100 s.
 | | SGD | `recovered-by-warrant`, `two-organiser-folders`; `torch-storm` once a check was corrected | |
 | 59f6a16b, 9202 | Muon | `owners-storm`, `turnover`, `nan-batches`, `damaged-disks` | `storm`, `small-packets-only`, `torch-storm` |
 | | SGD | | `home-storm`, `torch-storm` |
+| b9d2e305, 9303 | Muon | `owners-storm`, `steward-cut-off`, `old-disks-first` | `shifts-with-a-warrant`, `storm` |
+| | SGD | `two-organiser-folders`, `bedtime` | `shifts-with-a-warrant`, `recovered-by-warrant`, `steward-restored-after-a-warrant` |
 
-Each of those failed `calm_brings_all_into_step`, and none was played again on its seed.
+**No run had a wrong answer, a lost save, or a first answer without a saved checkpoint.** All failures but the last two were of `calm_brings_all_into_step`, and none was played again on its seed.
 
 | failed | what the record shows |
 | --- | --- |
@@ -563,6 +565,9 @@ Each of those failed `calm_brings_all_into_step`, and none was played again on i
 | `storm` 9101 | One peer was not backed for 3.3 s, where 3 are allowed. **It tested little but waiting:** nobody answered between its first blackout and the calm |
 | `storm`, `small-packets-only`, `home-storm` 9202 | Peers were not backed for 3 to 11 s. `home-storm` sealed only six epochs in its calm of 90 s |
 | `torch-storm` 9202, twice | A restarted PyTorch client gave no answer in the calm, and under Muon `everybody_counts_in_a_calm` failed for it. Under SGD others were not backed too, and 40% of that client's good batches counted, against 64% of the others' |
+| `shifts-with-a-warrant`, `storm` 9303 | No answer at 60 s, as in 9101; and four peers not backed |
+| `recovered-by-warrant` 9303 | **It tested nothing:** at a load of about 200 it closed 33 of its first 35 epochs in 180 s |
+| `steward-restored-after-a-warrant` 9303 | **It tested nothing, and must be rewritten.** It expects `recover` to sign for one of three, which is now refused, as the guide says. So LOST 29 was not checked |
 
 During seed 9202 the load was about 190, and just after it `import torch` got 2 s of a processor in 29 s. So starvation is the likely cause there, but that is not shown.
 
