@@ -68,3 +68,5 @@ No real run has passed yet. In the last, the two who were blamed had found the s
 ## What is untried
 
 The public DHT: its delays, how long it keeps a record, and the traffic. IPv6. A router whose outside port is not the peer's own, for which the guess is wrong. The simulator charges no bytes for lookups.
+
+A fourth run of founders-gone on real processes, with the final code on an overloaded machine, let the newcomers in within 45 s, and took 68, 30 and 65 s for the three later moves. One peer broke promise 4, which is not traced.

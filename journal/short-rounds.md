@@ -32,11 +32,25 @@ Simulated with 200 online for 130 s, on one seed, so a difference under 3 is noi
 Two more changes were made from reading the code, and were not timed. A state that is only the weights has as many chunks as an update, and was taken for one.
 And an owner kept a sixteenth of the state's size in parts, which had become 100 MB, so a fibre owner would have written 270 MB to its disk in each epoch.
 
+## With 800 online
+
+| code | scenario | seed | epochs an hour | MB: mean, busiest hundredth | worst class's samples used | longest epoch, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| with both removed changes (8604d18b) | whole, half of it calm | 101 | 196.4 | 132, 590 | 66% | 22 |
+| the same, `fitted-2bit` | the same | 101 | 188.8 | 160, 731 | 65% | 32 |
+| the same, `fitted` | 170 s of churn | 13 | 192.5 | 131, 585 | 65% | 21 |
+| without them (b9d2e305) | 400 s of churn | 201 | 187.9 | 137, 580 | 73% | 21 |
+| | | 202 | **177.8** | 143, 648 | 61% | 28 |
+| | | 203 | 184.4 | 135, 589 | 73% | 26 |
+
+None broke a promise, but only the first two had a calm. The median epoch rose from 18.1 s to 19.0 s, so at this size the early cut was worth about 9 an hour, not 2. The seeds differ, so that is not certain.
+It should come back in a form that acts only when the last epoch had samples to spare.
+
 ## Wrong guesses
 
 - That to cut early costs nothing, since the next batch counts toward the next epoch. It moves samples from this epoch to the next. Where compute sets the pace, this epoch then falls short and
   needs a second upload from everybody, and the next is early: 14 s and 22 s in turn. We saw that only because we tried a codec that we had not tuned for.
-- That the wait for the first forecast was worth 2 s. Most of that was the forecast's lateness, which a wider margin removes.
+- That the wait for the first forecast was worth 2 s. With 200 online most of that was the forecast's lateness, which a wider margin removes.
 
 ## What is left
 
