@@ -16,7 +16,7 @@ use super::source::Source;
 use super::tracing::Tracing;
 use crate::Failure;
 
-/// More threads than this gain little. Their number does not change the result.
+/// More threads than this gain little. Their number does not change the result. `RAYON_NUM_THREADS` sets another.
 const THREADS_MAX: usize = 8;
 
 #[derive(Args)]
@@ -40,7 +40,8 @@ impl Sim {
 /// Plays a scenario into a folder, and says how it went.
 pub fn simulate(scenario: &Scenario, out: &Path, trace: Option<Trace>) -> Result<Report, FolderError> {
     let began = Instant::now();
-    let threads = available_parallelism().map_or(1, |cores| cores.get().min(THREADS_MAX));
+    let asked = std::env::var("RAYON_NUM_THREADS").ok().and_then(|count| count.parse().ok()).filter(|&count| count > 0);
+    let threads = asked.unwrap_or_else(|| available_parallelism().map_or(1, |cores| cores.get().min(THREADS_MAX)));
     let _claim = Folder::claim(out, &scenario.to_toml())?;
     let played = sim::play(scenario, &Options { talks: true, threads, trace, ..Options::default() });
     let written = played.report.write(out, &played.lines).and_then(|()| plot::write(out, &played.lines));

@@ -1,5 +1,6 @@
 //! Sends each chunk of this peer's inputs to its owner, and again to another if the layout changes.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -133,11 +134,13 @@ impl Feeder {
     /// Sends one part, to the owner that has the most of its share still to get.
     pub fn feed(&mut self, cx: &mut Context, plan: &Plan, uplink: &mut Uplink) -> bool {
         let open = self.lanes.iter_mut().filter(|(_, lane)| !lane.queue.is_empty() && lane.rests_until <= cx.now);
-        let taking = open.filter(|(seat, _)| uplink.is_open_to(cx, plan.contact(**seat).id));
         let need = |lane: &Lane| (lane.queue.len() << 16) / lane.length.max(1);
         // Members break ties differently, so that they do not all start with the same owner.
         let turn = |seat: &Seat| u64::from(seat.0 + 1).wrapping_mul(cx.me.id.incarnation | 1);
-        let Some((&seat, lane)) = taking.max_by_key(|(seat, lane)| (need(lane), turn(seat))) else { return false };
+        let ranked = open.map(|(&seat, lane)| (Reverse((need(lane), turn(&seat))), (seat, lane)));
+        let Some((seat, lane)) = uplink.first_open(cx, ranked, |(seat, _)| plan.contact(*seat).id) else {
+            return false;
+        };
         let Some((id, index)) = lane.queue.pop_front() else { return false };
         let Some(input) = self.inputs.iter_mut().find(|input| input.id == id) else { return true };
         let Some(outgoing) = input.chunks.get_mut(&index) else { return true };

@@ -62,7 +62,7 @@ impl Owner {
     pub fn obey(&mut self, seat: Option<Seat>, orders: &Orders) {
         if self.layout.as_ref() != Some(&orders.layout) {
             self.layout = Some(orders.layout.clone());
-            self.slice = seat.and_then(|seat| orders.layout.slices().remove(&seat)).unwrap_or_default();
+            self.slice = seat.map(|seat| orders.layout.slice_of(seat)).unwrap_or_default();
             self.holding = (!self.slice.is_empty()).then(|| Holding {
                 slice: SliceId::of(&self.slice),
                 inputs: self.parts.keys().copied().filter(|&input| self.has_all_of(input)).collect(),

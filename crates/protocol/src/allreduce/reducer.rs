@@ -78,7 +78,7 @@ impl Reducer {
     }
 
     pub fn owners(&self) -> BTreeSet<Seat> {
-        self.layout().map(Layout::owners).unwrap_or_default()
+        self.slices.keys().copied().collect()
     }
 
     pub fn is_owner(&self, seat: Seat) -> bool {

@@ -473,13 +473,16 @@ impl Peer {
             self.life = Life::Left;
             self.cx.act(Action::Stop);
         }
+        let mut has_room = false;
         while self.life.takes_part() {
             self.mend_interruptions();
-            while self.uplink.has_room(&self.cx) && self.send_chunk() {}
+            has_room = self.fill_uplink();
             let Some((message, payload)) = self.cx.loopback.pop_front() else { break };
             self.on_message(self.cx.me.id, message, payload);
         }
-        self.uplink.rest(&self.cx);
+        if has_room {
+            self.uplink.rest(&self.cx);
+        }
         for (at, activity) in Activity::ALL.into_iter().enumerate() {
             let doing = self.is_doing(activity);
             if std::mem::replace(&mut self.doing[at], doing) != doing {
@@ -493,6 +496,16 @@ impl Peer {
         let tip = self.replica.tip();
         tip.plan().roster.0.len() > 1
             && tip.update_root().is_some_and(|root| self.exchange.is_sole_source(&self.cx, root))
+    }
+
+    /// Sends chunks while there are any and there is room. True if room is left.
+    fn fill_uplink(&mut self) -> bool {
+        while self.uplink.has_room(&self.cx) {
+            if !self.send_chunk() {
+                return true;
+            }
+        }
+        false
     }
 
     /// Sends the most urgent chunk that there is. The running round goes first.
@@ -525,6 +538,7 @@ impl Peer {
         Some(())
     }
 
+    #[inline(always)]
     fn is_doing(&self, activity: Activity) -> bool {
         let in_round = self.round.as_ref().is_some_and(|round| round.is_doing(&self.cx, &self.exchange, activity));
         let spreading = || self.replica.tip().update_root().is_some_and(|root| self.exchange.is_partial(root));

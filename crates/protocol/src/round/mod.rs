@@ -302,18 +302,20 @@ impl Round {
         }
     }
 
+    #[inline(always)]
     pub fn is_doing(&self, cx: &Context, exchange: &Exchange, activity: Activity) -> bool {
         let Member { contributions, owner, .. } = &self.member;
-        let drafted = self.outlook(cx.now) == Outlook::Drafted;
-        let has_parts = owner.has_parts() || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.has_parts());
+        let drafted = || self.outlook(cx.now) == Outlook::Drafted;
+        let has_parts =
+            || owner.has_parts() || self.delegate.as_ref().is_some_and(|delegate| delegate.owner.has_parts());
         match activity {
             Activity::Matching => !self.member.follower.answered,
             Activity::Averaging => {
-                let done = self.draft.as_ref().is_some_and(|(root, _)| exchange.whole(*root).is_some());
-                (contributions.has_started() || has_parts) && !done
+                let done = || self.draft.as_ref().is_some_and(|(root, _)| exchange.whole(*root).is_some());
+                (contributions.has_started() || has_parts()) && !done()
             }
-            Activity::Contributing => contributions.has_started() && contributions.left() > 0 && !drafted,
-            Activity::Reducing => has_parts && !drafted,
+            Activity::Contributing => contributions.has_started() && !drafted() && contributions.left() > 0,
+            Activity::Reducing => has_parts() && !drafted(),
             Activity::Proposing => {
                 self.group_leader.as_ref().is_some_and(GroupLeader::is_proposing)
                     || self.round_leader.as_ref().is_some_and(RoundLeader::is_proposing)

@@ -1,6 +1,6 @@
 //! What has lately come of a peer's orders for chunks, and what that says about why it is behind.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::types::ids::{BytesPerSecond, PeerId};
@@ -83,11 +83,18 @@ impl Intake {
 /// Whether donors send this peer most of what they can, while its own `uplink` is far faster than that.
 ///
 /// A donor with one receiver cannot tell which end is slow. But a downlink is seldom slower than the uplink beside it.
-fn drains_donors<'a>(recent: impl Iterator<Item = &'a Arrival> + Clone, uplink: BytesPerSecond) -> bool {
+fn drains_donors<'a>(recent: impl DoubleEndedIterator<Item = &'a Arrival> + Clone, uplink: BytesPerSecond) -> bool {
     let bytes: u64 = recent.clone().map(|arrival| arrival.bytes).sum();
-    let donors: BTreeMap<_, _> = recent.map(|arrival| (arrival.from, arrival.uplink.bytes_in(WINDOW))).collect();
-    let are_drained = donors.values().all(|&most| most > 0) && 2 * bytes > donors.values().sum();
-    are_drained && uplink.bytes_in(WINDOW) > 2 * bytes
+    if uplink.bytes_in(WINDOW) <= 2 * bytes {
+        return false;
+    }
+    let (mut donors, mut most) = (BTreeSet::new(), 0);
+    let mut firsts = recent.rev().filter(|arrival| donors.insert(arrival.from));
+    bytes > 0
+        && firsts.all(|arrival| {
+            most += arrival.uplink.bytes_in(WINDOW);
+            arrival.uplink.0 > 0 && 2 * bytes > most
+        })
 }
 
 #[cfg(test)]

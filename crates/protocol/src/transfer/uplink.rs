@@ -65,6 +65,8 @@ struct Flight {
 struct Flights {
     /// The oldest first.
     list: VecDeque<Flight>,
+    /// When that one was sent. Every event asks it of every receiver, so it is kept at hand.
+    oldest: Time,
     room_bytes: u64,
 }
 
@@ -213,14 +215,14 @@ impl Uplink {
             return true;
         }
         let stalled_before = self.stalled_before(cx);
-        let moving = self.flights.values().filter(|flights| flights.list[0].sent >= stalled_before);
+        let moving = self.flights.values().filter(|flights| flights.oldest >= stalled_before);
         moving.map(|flights| flights.room_bytes).sum::<u64>() < self.window(cx)
     }
 
     /// How many chunks are on their way to `peer`, or `None` if it has stalled.
     pub fn load_on(&self, cx: &Context, peer: PeerId) -> Option<usize> {
         match self.flights.get(&peer) {
-            Some(flights) => (flights.list[0].sent >= self.stalled_before(cx)).then_some(flights.list.len()),
+            Some(flights) => (flights.oldest >= self.stalled_before(cx)).then_some(flights.list.len()),
             None => Some(0),
         }
     }
@@ -230,6 +232,22 @@ impl Uplink {
         let is_each_slow = self.breadth.is_wide() && self.expected(cx) > self.window_time();
         let fits = |load| load < cx.depth(peer) && (load < CHUNKS_UNDER_WAY || !cx.detours.lead_to(peer));
         self.load_on(cx, peer).is_some_and(|load| (!is_each_slow || load < CHUNKS_PER_SLOW_CONNECTION) && fits(load))
+    }
+
+    /// The first of the least of these, among those whose receivers are [open](Self::is_open_to). Asks that of few.
+    pub fn first_open<R: Ord, T>(
+        &self,
+        cx: &Context,
+        ranked: impl Iterator<Item = (R, T)>,
+        receiver: impl Fn(&T) -> PeerId,
+    ) -> Option<T> {
+        let mut best: Option<(R, T)> = None;
+        for (rank, item) in ranked {
+            if best.as_ref().is_none_or(|(least, _)| rank < *least) && self.is_open_to(cx, receiver(&item)) {
+                best = Some((rank, item));
+            }
+        }
+        best.map(|(_, item)| item)
     }
 
     pub fn send(&mut self, cx: &mut Context, to: Contact, label: Label, payload: Payload) {
@@ -248,8 +266,7 @@ impl Uplink {
         let (ticket, bytes) = (Ticket(self.tickets), payload.bytes());
         if to.id != cx.me.id {
             let stalled_before = self.stalled_before(cx);
-            let busy =
-                |(peer, flights): (&PeerId, &Flights)| *peer != cx.me.id && flights.list[0].sent >= stalled_before;
+            let busy = |(peer, flights): (&PeerId, &Flights)| *peer != cx.me.id && flights.oldest >= stalled_before;
             if self.acked_at != Some(cx.now) && !self.flights.iter().any(busy) {
                 self.speed.restart(cx.now);
                 self.spell = (cx.now, 0);
@@ -263,6 +280,7 @@ impl Uplink {
         let load = flights.list.len() + 1;
         flights.list.push_back(Flight { ticket, label, bytes, room_bytes, sent: cx.now, load, telling });
         flights.room_bytes += room_bytes;
+        flights.oldest = flights.list[0].sent;
         cx.send_with(to, Message::Chunk(ticket, label), Some(payload));
     }
 
@@ -272,8 +290,9 @@ impl Uplink {
         let flight = flights.list.remove(flights.list.iter().position(|flight| flight.ticket == ticket)?)?;
         flights.room_bytes -= flight.room_bytes;
         let contribution_bytes = cx.charter.bytes(Stage::Contribution);
-        if flights.list.is_empty() {
-            self.flights.remove(&from);
+        match flights.list.front() {
+            Some(next) => flights.oldest = next.sent,
+            None => _ = self.flights.remove(&from),
         }
         if let Label::Part(Part { level: Level::Group, input, format, .. }) = flight.label {
             self.uploads.acknowledged(cx.now, input, flight.bytes, cx.charter.upload_bytes(format));
@@ -314,7 +333,7 @@ impl Uplink {
 
     /// A receiver that goes on talking, perhaps, but will never acknowledge its oldest chunk.
     pub fn overdue(&self, cx: &Context) -> Option<PeerId> {
-        self.flights.iter().find(|(_, flights)| cx.since(flights.list[0].sent) > OVERDUE).map(|(&peer, _)| peer)
+        self.flights.iter().find(|(_, flights)| cx.since(flights.oldest) > OVERDUE).map(|(&peer, _)| peer)
     }
 
     /// Forgets what was on its way to `peer`.
@@ -326,18 +345,18 @@ impl Uplink {
 
     /// To be called when there is nothing more to send for now.
     pub fn rest(&mut self, cx: &Context) {
+        if !self.has_room(cx) {
+            return;
+        }
         // Room in the window proves nothing if the estimate is too high. One slow receiver says nothing of this link
         // either, but when none of several is prompt, this link is the likelier cause. Not so while their answers
         // may be waiting behind their own chunks.
-        let is_unexcused =
-            |(peer, it): &(&PeerId, &Flights)| cx.now - it.list[0].sent >= cx.inbound_head_of_line(**peer);
+        let is_unexcused = |(peer, it): &(&PeerId, &Flights)| cx.now - it.oldest >= cx.inbound_head_of_line(**peer);
         let queueing = cx.now - self.prompt_at.max(self.spell.0) > 2 * self.prompt_time(cx)
             && self.flights.iter().filter(is_unexcused).nth(1).is_some();
-        if self.has_room(cx) {
-            self.breadth.had_slack();
-            if !queueing {
-                self.speed.had_slack(cx.now);
-            }
+        self.breadth.had_slack();
+        if !queueing {
+            self.speed.had_slack(cx.now);
         }
     }
 

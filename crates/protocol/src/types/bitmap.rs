@@ -41,6 +41,24 @@ impl Bitmap {
         self.0.iter().zip(&other.0).any(|(ours, theirs)| ours & !theirs != 0)
     }
 
+    /// Of the chunks that are in it and not in `other`, the first with the least key.
+    pub fn least_without<K: Ord>(&self, other: &Self, key: impl Fn(u32) -> K) -> Option<u32> {
+        let first = self.without(other).next()?;
+        let mut least = (key(first), first);
+        for (at, (ours, theirs)) in (0..).step_by(64).zip(self.0.iter().zip(&other.0)) {
+            let mut word = ours & !theirs;
+            while word != 0 {
+                let index = at | word.trailing_zeros();
+                let its = key(index);
+                if its < least.0 {
+                    least = (its, index);
+                }
+                word &= word - 1;
+            }
+        }
+        Some(least.1)
+    }
+
     /// The chunks that are in it and not in `other`.
     pub fn without<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u32> + 'a {
         (0..).zip(self.0.iter().zip(&other.0)).flat_map(|(at, (ours, theirs))| {

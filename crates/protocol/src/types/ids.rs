@@ -1,5 +1,6 @@
 //! The names and quantities that the protocol speaks of.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::iter::Sum;
 use std::net::SocketAddr;
@@ -66,8 +67,22 @@ impl BytesPerSecond {
 }
 
 /// A volunteer's lasting identity: an Ed25519 public key.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PeerKey(pub [u8; 32]);
+
+impl Ord for PeerKey {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        Hash(self.0).cmp(&Hash(other.0))
+    }
+}
+
+impl PartialOrd for PeerKey {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl fmt::Display for PeerKey {
     /// Lower-case hex. A precision, as in `{:.8}`, shortens it.

@@ -14,8 +14,15 @@ const MAX_SHARE: f64 = 1.0 / 6.0;
 const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
 
 /// The owner of each chunk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct Layout(Arc<[Seat]>);
+
+impl PartialEq for Layout {
+    /// A leader compares its layout with each follower's copy at every tick.
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0 == other.0
+    }
+}
 
 /// Names a set of chunks, so that an owner's report is read only against the slice that it was made for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +81,15 @@ impl Layout {
 
     /// Everyone who owns any.
     pub fn owners(&self) -> BTreeSet<Seat> {
-        self.0.iter().copied().collect()
+        let mut owners = BTreeSet::new();
+        // To collect them would sort them all first.
+        owners.extend(self.0.chunk_by(Seat::eq).map(|run| run[0]));
+        owners
+    }
+
+    /// One seat's chunks.
+    pub fn slice_of(&self, seat: Seat) -> Vec<u32> {
+        (0..).zip(self.0.iter()).filter(|(_, owner)| **owner == seat).map(|(chunk, _)| chunk).collect()
     }
 
     /// Each owner's chunks.

@@ -58,6 +58,7 @@ pub(super) struct Rows {
 
 impl Shard {
     /// The indices of its chunks in a gradient or an update.
+    #[inline]
     pub fn chunks(&self) -> Range<u32> {
         self.chunks.clone()
     }

@@ -147,6 +147,9 @@ impl Blob {
     }
 
     pub fn skip_none(&mut self) {
+        if self.whole.is_some() {
+            return;
+        }
         let skipped = std::mem::replace(&mut self.skipped, Bitmap::new(self.chunks.len()));
         skipped.without(&self.skipped).for_each(|index| _ = self.covered.set(index, false));
     }

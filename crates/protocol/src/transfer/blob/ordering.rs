@@ -24,14 +24,16 @@ const STARVED_AFTER: Duration = ms(6000);
 impl Blob {
     /// Orders up to `room` chunks, the rarest first and from the neighbours that will deliver soonest. Gives how many.
     pub fn order(&mut self, cx: &mut Context, room: usize, claim: Claim) -> usize {
+        self.is_starved |= !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
+        if room == 0 {
+            return 0;
+        }
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
-
         let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
         let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
         let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
-        let spares_spent = room > 0 && self.spares_spent(cx);
+        let spares_spent = self.spares_spent(cx);
         let eviction = self.eviction(cx, claim);
-        self.is_starved |= !self.catching_up && cx.since(self.progress_at) > STARVED_AFTER;
         for _ in 0..room {
             let (now, covered) = (cx.now, &self.covered);
             let open = self.neighbours.values_mut().filter(|neighbour| {
@@ -46,11 +48,16 @@ impl Blob {
             let Some(Neighbour { has: Some(has), orders, contact, .. }) = best else { break };
             // Ties are broken at random, so that peers with the same view do not all order the same chunk.
             let salt = cx.rng.random::<u32>() | 1;
-            let rarity = |&index: &u32| {
-                let turn = self.turns.get(index as usize);
-                (turn, !claim.carries(index), self.copies[index as usize], (index ^ salt >> 8).wrapping_mul(salt))
+            let (turns, copies) = (&self.turns[..], &self.copies[..]);
+            let rarity = |index: u32| {
+                let luck = (index ^ salt >> 8).wrapping_mul(salt);
+                u64::from(!claim.carries(index)) << 63 | u64::from(copies[index as usize]) << 32 | u64::from(luck)
             };
-            let Some(index) = has.without(covered).min_by_key(rarity) else { break };
+            let rarest = match turns {
+                [] => has.least_without(covered, rarity),
+                _ => has.least_without(covered, |index| (turns[index as usize], rarity(index))),
+            };
+            let Some(index) = rarest else { break };
             orders.push((index, now));
             let urgency = claim.urgency_of(index, self.copies[index as usize], contact);
             requests.entry((contact.id, urgency)).or_default().push(index);

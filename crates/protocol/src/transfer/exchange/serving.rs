@@ -158,8 +158,8 @@ impl Exchange {
         may_go: fn(&Order) -> bool,
     ) -> bool {
         let queue = &mut self.queues[usize::from(catching_up)];
-        let taking = (0..queue.len()).filter(|&at| may_go(&queue[at]) && uplink.is_open_to(cx, queue[at].from));
-        let next = taking.min_by_key(|&at| queue[at].rank());
+        let ranked = queue.iter().enumerate().filter(|(_, order)| may_go(order)).map(|(at, order)| (order.rank(), at));
+        let next = uplink.first_open(cx, ranked, |&at| queue[at].from);
         let Some(Order { from, root, index, urgency, catching_up, .. }) = next.and_then(|at| queue.remove(at)) else {
             return false;
         };
