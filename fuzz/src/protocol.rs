@@ -43,12 +43,12 @@ pub fn seal(bytes: &[u8]) {
     let Ok(seal) = postcard::from_bytes::<UncheckedSeal>(bytes) else { return };
     let (charter, verifier) = (charter(), FakeSigner(id(0).key));
     // The votes would keep the fuzzer from whatever lies behind them.
-    if let Ok(proposal) = seal.proposal.clone().check(&charter, &verifier) {
+    if let Ok(proposal) = seal.proposal.clone().check(&charter, &id(0).key, &verifier) {
         let genesis = Seal::genesis(&charter);
         _ = proposal.check_follows(&genesis, charter.staleness);
         assert!(proposal.lineage.discarded_for(proposal.rank(), genesis.rank(), &genesis.lineage) <= proposal.closed);
     }
-    _ = seal.check(&charter, &verifier);
+    _ = seal.check(&charter, &id(0).key, &verifier);
 }
 
 pub(crate) fn real_letters() -> Vec<Letter> {
@@ -62,7 +62,7 @@ pub(crate) fn real_seals() -> Vec<UncheckedSeal> {
     let mut known = vec![Seal::genesis(&charter())];
     for packed in real_letters().into_iter().flat_map(seals) {
         let parent = known.iter().find(|seal| Some(seal.hash()) == packed.proposal.needs());
-        let seal = packed.unpack(parent).and_then(|seal| seal.check(&charter(), &FakeSigner(id(0).key)));
+        let seal = packed.unpack(parent).and_then(|seal| seal.check(&charter(), &id(0).key, &FakeSigner(id(0).key)));
         known.push(seal.expect("its parent went before it"));
     }
     known[1..].iter().map(Seal::unchecked).collect()

@@ -4,18 +4,19 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
 
 use crate::Ed25519Verifier;
-use crate::disk::{FolderError, read_charter, read_seals, read_votes};
+use crate::disk::{FolderError, read_seals, read_signed_charter, read_votes};
 
 /// What a folder's seals prove.
 #[derive(Debug)]
 pub struct Audit {
     /// The run that the folder belongs to.
-    pub charter: Charter,
+    pub charter: Arc<Charter>,
     /// Each distinct seal in the log but that of epoch 0, by epoch.
     pub entries: Vec<Entry>,
     /// The stretches of the peer's history of which it has no seals, oldest first.
@@ -89,7 +90,8 @@ impl Entry {
 impl Audit {
     /// Checks every seal in `folder` as a peer would, and every link whose two ends are there.
     pub fn of(folder: &Path) -> Result<Self, AuditError> {
-        let charter = read_charter(folder)?.ok_or_else(|| AuditError::NoCharter(folder.into()))?;
+        let signed = read_signed_charter(folder)?.ok_or_else(|| AuditError::NoCharter(folder.into()))?;
+        let charter = signed.charter().clone();
         let genesis = Seal::genesis(&charter);
         let (logged, torn_bytes) = read_seals(folder)?;
         let mut seals = HashMap::from([(genesis.hash(), genesis.clone())]);
@@ -99,8 +101,7 @@ impl Audit {
                 FolderError::Damaged(_) => AuditError::Damaged(number),
                 other => other.into(),
             })?;
-            let seal =
-                unchecked.check(&charter, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
+            let seal = signed.check(unchecked, &Ed25519Verifier).map_err(|error| AuditError::Invalid(number, error))?;
             seals.insert(seal.hash(), seal.clone());
             // A peer that restarts logs the seal of its stored state again, and has not thereby left those after it.
             if !tip.descends_from(seal.rank()) {

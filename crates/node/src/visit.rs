@@ -138,7 +138,7 @@ impl Visit {
         let network = runtime.block_on(undialable_network(&charter, &identity, &admission, clock))?;
         let arrival = Arrival {
             // Whatever cannot be read is left out, since the swarm may have it.
-            disk: own_disk(folder, &charter).0,
+            disk: own_disk(folder, &signed).0,
             charter,
             organiser: PeerKey(signed.run().organiser.0),
             verifier: Arc::new(identity),
@@ -346,7 +346,7 @@ impl Drop for Visit {
 }
 
 /// What can be read, and the errors for what cannot.
-fn own_disk(folder: &Path, charter: &Charter) -> (OwnDisk, Vec<FolderError>) {
+fn own_disk(folder: &Path, charter: &SignedCharter) -> (OwnDisk, Vec<FolderError>) {
     let mut errors = Vec::new();
     let (file, mut anchors) = disk::read_votes(folder).map_err(|error| errors.push(error)).unwrap_or_default();
     let newest = file.as_ref().and_then(|file| file.newest());
@@ -410,7 +410,7 @@ pub fn read_stored(folder: &Path, named: Option<SealName>) -> Result<Fetched, Fe
     let nothing = || FetchError::NothingStored(folder.into());
     let signed = disk::read_signed_charter(folder).map_err(StartError::from)?.ok_or_else(nothing)?;
     let charter = signed.charter().clone();
-    let (OwnDisk { anchors, saved, mut states }, mut errors) = own_disk(folder, &charter);
+    let (OwnDisk { anchors, saved, mut states }, mut errors) = own_disk(folder, &signed);
     // What cannot be read may be a better state, or the order that has undone this one.
     let is_found = states.iter().any(|seal| Some(SealName::of(seal.hash())) == named);
     if let Some(error) = errors.pop().filter(|_| !is_found) {

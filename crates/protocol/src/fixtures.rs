@@ -144,7 +144,7 @@ pub fn voted(body: Body) -> UncheckedSeal {
 }
 
 pub fn sealed(body: Body) -> Seal {
-    voted(body).check(&CHARTER, VERIFIER).expect("the body keeps every rule")
+    voted(body).check(&CHARTER, &ORGANISER, VERIFIER).expect("the body keeps every rule")
 }
 
 /// Visits every state of a model, and fails with the path to any that breaks a property.
@@ -167,5 +167,5 @@ where
 
 /// The eras of a seal whose proposer's last order was a rollback in this one.
 pub fn after_rollback(era: u64) -> Eras {
-    Eras { order: era, rollback: era }
+    Eras { order: era, rollback: era, ..Eras::default() }
 }

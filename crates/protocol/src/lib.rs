@@ -24,7 +24,7 @@ mod types;
 mod wire;
 
 /// Raise this with any change to the messages, or to the bits that a codec gives.
-pub const VERSION: u32 = 21;
+pub const VERSION: u32 = 22;
 
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
@@ -42,7 +42,9 @@ pub use crate::types::anchor::{
 };
 pub use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Lineage, Rank};
 pub use crate::types::charter::uploads::Encoding;
-pub use crate::types::charter::{Charter, Clauses, Staleness};
+pub use crate::types::charter::{
+    Amended, Amendment, AmendmentError, Amendments, Change, Charter, Clauses, Halt, MAX_AMENDMENTS, Settings, Staleness,
+};
 pub use crate::types::contribution::{Computed, Contribution, ContributionError, Loss, Span, Unsound};
 pub use crate::types::ids::{
     BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, PeerKey, RoundId, Samples, SealName,
@@ -53,8 +55,8 @@ pub use crate::types::receipt::{ReceiptError, Voucher};
 pub use crate::types::rendezvous;
 pub use crate::types::roster::{Member, PeerInfo, Roster, Started};
 pub use crate::types::seal::{
-    Ancestry, Ballot, Body, Eras, PackedProposal, PackedSeal, Proposal, Seal, SealError, UncheckedProposal,
-    UncheckedSeal, Update,
+    Ancestry, Ballot, Body, Course, Eras, Onset, PackedProposal, PackedSeal, Proposal, Seal, SealError,
+    UncheckedProposal, UncheckedSeal, Update,
 };
 pub use crate::types::time::Time;
 pub use crate::types::weight::{Amount, BadWeight, Weight};

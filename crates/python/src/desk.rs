@@ -174,7 +174,10 @@ impl Trainer for Clerk {
         // If the node has stepped since it asked, it will ask again with the new state.
         let seal = papers.adopted.as_ref().filter(|seal| seal.state_root() == root && papers.ending.is_none());
         let Some((seal, seating)) = seal.zip(seating) else { return Default::default() };
-        papers.stage = Stage::Offered { turn: Turn::new(&desk.charter.model, tag, seal, &state), first_sample };
+        papers.stage = Stage::Offered {
+            turn: Turn::new(&seal.next_charter(&desk.charter).model, tag, seal, &state),
+            first_sample,
+        };
         drop(state);
         papers.rows.iter_mut().for_each(|rows| rows.begin(tag, &seating));
         papers.place = Some((tag, seating));

@@ -83,6 +83,8 @@ pub struct Model {
     plane_lens: [u64; PLANES],
     /// Kept for the same reason.
     trained_values: u64,
+    /// If the schedule has been replaced: the one before, and the first step of the present one.
+    former_schedule: Option<(Schedule, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,8 +176,20 @@ impl Model {
         Self::described(Description { steps_before, ..self.description })
     }
 
+    /// The same model, whose steps follow `former` before step `number` and `schedule` from then on. Lookahead needs both.
+    /// Only `schedule` is encoded.
+    pub fn rescheduled(mut self, former: Schedule, number: u64, schedule: Schedule) -> Self {
+        (self.description.schedule, self.former_schedule) = (schedule, Some((former, number)));
+        self
+    }
+
+    /// Whether it could be trained with this peak rate.
+    pub fn bears_rate(&self, peak_rate: f64) -> bool {
+        Schedule::constant(peak_rate).is_valid() && self.groups().iter().all(|group| group.is_valid(peak_rate))
+    }
+
     fn described(description: Description) -> Self {
-        let mut model = Self { description, plane_lens: [0; PLANES], trained_values: 0 };
+        let mut model = Self { description, plane_lens: [0; PLANES], trained_values: 0, former_schedule: None };
         model.plane_lens = std::array::from_fn(|plane| match plane {
             FIXED_PLANE => model.fixed().iter().map(|fixed| values_in(&fixed.shape)).fold(0, u64::saturating_add),
             _ => model.tensors_in(plane).map(Tensor::parameters).fold(0, u64::saturating_add),
@@ -254,7 +268,14 @@ impl Model {
 
     /// The learning rate of the run's step `number`, counted from 1.
     pub fn rate(&self, number: u64) -> f64 {
-        self.schedule().rate(number.saturating_add(self.steps_before().schedule))
+        let former = self.former_schedule.filter(|&(_, replaced_at)| number < replaced_at);
+        let schedule = former.map_or(*self.schedule(), |(schedule, _)| schedule);
+        schedule.rate(number.saturating_add(self.steps_before().schedule))
+    }
+
+    /// The run's step at which the rate has decayed to 0, if it ever does. The run ends there.
+    pub fn last_step(&self) -> Option<u64> {
+        Some(self.schedule().last_step()?.saturating_sub(self.steps_before().schedule))
     }
 
     /// The values in a full chunk.

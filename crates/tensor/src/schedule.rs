@@ -32,6 +32,31 @@ pub enum Decay {
         /// The share of the peak rate that is left from then on.
         final_share: f64,
     },
+    /// It stays at the peak, and then falls in a straight line: warm-up, stable, decay.
+    AfterStable {
+        /// How many steps it stays at the peak.
+        stable_steps: u64,
+        /// How many steps the fall takes.
+        steps: u64,
+        /// The share of the peak rate that is left from then on.
+        final_share: f64,
+    },
+}
+
+impl Decay {
+    /// The steps before the fall, those of the fall, and the share of the peak rate that is left.
+    pub fn fall(self) -> Option<(u64, u64, f64)> {
+        match self {
+            Self::None => None,
+            Self::Linear { steps, final_share } | Self::Cosine { steps, final_share } => Some((0, steps, final_share)),
+            Self::AfterStable { stable_steps, steps, final_share } => Some((stable_steps, steps, final_share)),
+        }
+    }
+
+    /// Whether its settings are in range.
+    pub fn is_valid(self) -> bool {
+        self.fall().is_none_or(|(_, steps, final_share)| steps > 0 && (0.0..=1.0).contains(&final_share))
+    }
 }
 
 impl Schedule {
@@ -45,27 +70,27 @@ impl Schedule {
         if number < self.warmup_steps {
             return self.peak_rate * number as f64 / self.warmup_steps as f64;
         }
-        let progress = |steps: u64| (number - self.warmup_steps).min(steps) as f64 / steps as f64;
-        let (height, final_share) = match self.decay {
-            Decay::None => return self.peak_rate,
-            Decay::Linear { steps, final_share } => (1.0 - progress(steps), final_share),
-            Decay::Cosine { steps, final_share } => {
+        let Some((stable_steps, steps, final_share)) = self.decay.fall() else { return self.peak_rate };
+        let progress = (number - self.warmup_steps).saturating_sub(stable_steps).min(steps) as f64 / steps as f64;
+        let height = match self.decay {
+            Decay::Cosine { .. } => {
                 // (1 + cos x) / 2, as a square so that rounding cannot make it negative.
-                let root = cosine(std::f64::consts::FRAC_PI_2 * progress(steps));
-                (root * root, final_share)
+                let root = cosine(std::f64::consts::FRAC_PI_2 * progress);
+                root * root
             }
+            _ => 1.0 - progress,
         };
         self.peak_rate * (final_share + (1.0 - final_share) * height)
     }
 
+    /// The step at which the rate has decayed to 0, if it ever does.
+    pub fn last_step(&self) -> Option<u64> {
+        let (stable_steps, steps, final_share) = self.decay.fall()?;
+        (final_share == 0.0).then(|| self.warmup_steps.saturating_add(stable_steps).saturating_add(steps))
+    }
+
     pub(crate) fn is_valid(&self) -> bool {
-        (0.0..f64::INFINITY).contains(&self.peak_rate)
-            && match self.decay {
-                Decay::None => true,
-                Decay::Linear { steps, final_share } | Decay::Cosine { steps, final_share } => {
-                    steps > 0 && (0.0..=1.0).contains(&final_share)
-                }
-            }
+        (0.0..f64::INFINITY).contains(&self.peak_rate) && self.decay.is_valid()
     }
 }
 

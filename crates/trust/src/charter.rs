@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Charter, Signature};
+use swarmstep_protocol::{Charter, PeerKey, Seal, SealError, Signature, UncheckedSeal, Verifier};
 use swarmstep_tensor::Hash;
 
 use crate::key::{OrganiserKey, Secret, signed};
@@ -64,6 +64,11 @@ impl SignedCharter {
     /// Which run, and whose.
     pub fn run(&self) -> Run {
         self.run
+    }
+
+    /// Checks a seal of this run. See [`UncheckedSeal::check`].
+    pub fn check(&self, seal: UncheckedSeal, verifier: &dyn Verifier) -> Result<Seal, SealError> {
+        seal.check(&self.charter, &PeerKey(self.run.organiser.0), verifier)
     }
 
     /// For a file or the wire.

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use swarmstep_lab::record::{Digest, Entry, History, Name};
 use swarmstep_node::Ed25519Verifier;
 use swarmstep_node::audit::{Audit, Entry as AuditEntry, Standing};
-use swarmstep_node::disk::{SEALS_FILE, read_charter, read_seals};
+use swarmstep_node::disk::{SEALS_FILE, read_seals, read_signed_charter};
 use swarmstep_protocol::{Ballot, Body, UncheckedProposal, UncheckedSeal};
 use swarmstep_tensor::Hash;
 
@@ -104,7 +104,7 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     assert_folders_agree_with_the_record(&run, &[]);
     assert!(!run.lines.iter().any(|line| matches!(line.entry, Entry::Discarded { .. })));
     let folder = run.folder.unwrap().join("peers/open-0");
-    let (charter, path) = (read_charter(&folder).unwrap().unwrap(), folder.join(SEALS_FILE));
+    let (charter, path) = (read_signed_charter(&folder).unwrap().unwrap(), folder.join(SEALS_FILE));
     let seals: Vec<_> = read_seals(&folder).unwrap().0.map(Result::unwrap).collect();
     let log = forge(&seals);
     assert!(seals.len() > 4 && fs::read(&path).unwrap().starts_with(&log));
@@ -124,7 +124,7 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     }
     let with_third = |seal| forge(&[&seals[..2], &[seal], &seals[3..]].concat());
     let changed = |change: fn(&mut Body)| {
-        let mut body = Body::clone(&seals[2].clone().check(&charter, &Ed25519Verifier).unwrap());
+        let mut body = Body::clone(&charter.check(seals[2].clone(), &Ed25519Verifier).unwrap());
         change(&mut body);
         with_third(UncheckedSeal { proposal: UncheckedProposal::new(body), ..seals[2].clone() })
     };
@@ -134,7 +134,7 @@ fn an_audit_refuses_a_changed_chain_and_reports_a_torn_or_thinned_one() {
     refused(with_third(UncheckedSeal { ballot: Ballot(u64::MAX), ..seals[2].clone() }), "majority");
     // With a key of its own for a decider a forged seal is valid by itself, and only its links give it away.
     let usurped = |change: fn(&mut Body)| {
-        let mut body = Body::clone(&seals[2].clone().check(&charter, &Ed25519Verifier).unwrap());
+        let mut body = Body::clone(&charter.check(seals[2].clone(), &Ed25519Verifier).unwrap());
         change(&mut body);
         with_third(sign_alone(body))
     };

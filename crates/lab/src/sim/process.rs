@@ -142,7 +142,7 @@ impl Process {
         now: Duration,
         job: JobId,
         work: Work,
-        charter: &Charter,
+        charter: &Arc<Charter>,
         audit: &Audit,
         disk: &Disk,
     ) -> Result<(), Breach> {
@@ -152,11 +152,11 @@ impl Process {
         let is_trainers = matches!(work, Work::Gather { .. });
         let mut length = None;
         let (output, takes) = match work {
-            Work::Gather { accumulator, contribution } => (
+            Work::Gather { accumulator, contribution, ref charter } => (
                 Some(self.trainer.gather(charter, accumulator, &contribution)?),
                 costs::gather(charter, contribution.format),
             ),
-            Work::Sum { columns, divisor, stage, .. } => {
+            Work::Sum { columns, divisor, stage, ref charter, .. } => {
                 let format = charter.codec.format(stage);
                 let sums = columns.iter().map(|parts| symbol::sum(parts, divisor, format)).collect();
                 (sums, costs::sum(charter, &columns, format))
@@ -167,21 +167,22 @@ impl Process {
                 (Some(Vec::new()), mean.summing)
             }
             Work::Optimize { parts, state, parent, clip } => {
+                let charter = &parent.next_charter(charter);
                 let (mean, fault) = (Mean::of(charter, &parts)?, self.missteps.then(|| parent.hash().prefix()));
                 (mean.step(audit, &parent, state.as_ref(), clip, fault)?, mean.stepping())
             }
-            Work::Step { state, update, number } => {
+            Work::Step { state, update, number, ref charter } => {
                 let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
                 (Some(self.as_computed(job, next)), costs::step(charter))
             }
-            Work::Rehearse { state, update, number } => {
+            Work::Rehearse { state, update, number, ref charter } => {
                 let next = symbol::state(&charter.model, audit::step(charter, &state, &update, number)?);
                 (
                     Some(self.as_computed(job, next).iter().map(|chunk| Payload::hollow(chunk.hash())).collect()),
                     costs::step(charter),
                 )
             }
-            Work::Carry { state, update, number } => {
+            Work::Carry { state, update, number, ref charter } => {
                 (Some(self.as_computed(job, audit::carry(charter, &state, &update, number)?)), costs::step(charter))
             }
             Work::Recall(_) => unreachable!("no symbol is ever shelved"),

@@ -1,5 +1,6 @@
 //! One machine's turn at running: its process and its link go on by themselves, up to a time that they are given.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -45,7 +46,7 @@ impl From<Breach> for Errand {
 #[derive(Clone, Copy)]
 pub struct Commons<'a> {
     pub options: &'a Options,
-    pub charter: &'a Charter,
+    pub charter: &'a Arc<Charter>,
     pub names: &'a FxHashMap<PeerKey, Name>,
     pub audit: &'a Audit,
     pub trickster: &'a Trickster,

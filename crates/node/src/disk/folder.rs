@@ -82,7 +82,7 @@ pub fn read_charter(folder: &Path) -> Result<Option<Charter>, FolderError> {
 }
 
 /// As [`read_charter`], with the organiser's signature.
-pub(crate) fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
+pub fn read_signed_charter(folder: &Path) -> Result<Option<SignedCharter>, FolderError> {
     let path = folder.join(CHARTER_FILE);
     let refusal = |error, bytes: &[u8]| match error {
         _ if is_old_charter(bytes) => FolderError::OldFormat(folder.into()),

@@ -52,8 +52,10 @@ pub use error::FolderError;
 pub use file::{UNFINISHED, sync_name, write_secret};
 pub(crate) use first_weights::read_first_weights;
 pub use first_weights::write_first_weights;
-pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation, read_signed_charter};
-pub use folder::{IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter};
+pub(crate) use folder::{Folder, Lock, Survey, charter_of, keep_charter, read_invitation};
+pub use folder::{
+    IDENTITY_FILE, INVITATION_FILE, claim, identity, identity_from, public_key, read_charter, read_signed_charter,
+};
 pub use home::{HomeError, default_folder};
 pub(crate) use jotting::Jotting;
 pub use mark::MARK_FILES;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use swarmstep_protocol::{Charter, Contents, Epoch, Seal, StoredState};
 use swarmstep_tensor::checkpoint::{self, Metadata};
 use swarmstep_tensor::{Chunk, Hash, Model};
+use swarmstep_trust::SignedCharter;
 use tracing::warn;
 
 use super::error::FolderError;
@@ -34,10 +35,10 @@ pub(crate) fn last_stored_epoch(folder: &Path) -> io::Result<Epoch> {
 }
 
 /// The seals of the states in `folder`, and what could not be read. Nothing is changed, so its peer may be running.
-pub(crate) fn stored_seals(folder: &Path, charter: &Charter) -> Vec<Result<Seal, FolderError>> {
+pub(crate) fn stored_seals(folder: &Path, charter: &SignedCharter) -> Vec<Result<Seal, FolderError>> {
     let seal = |path: PathBuf| {
         let header = if_sound(&path, File::open(&path).map_err(checkpoint::Error::Io).and_then(read_header));
-        header.map(|header| header??.seal.check(charter, &Ed25519Verifier).ok()).transpose()
+        header.map(|header| charter.check(header??.seal, &Ed25519Verifier).ok()).transpose()
     };
     match state_files(folder) {
         Ok(paths) => paths.into_iter().filter_map(seal).collect(),

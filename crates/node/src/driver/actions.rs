@@ -1,8 +1,9 @@
 //! Carries out the protocol's actions, mostly by handing them to the network or to a thread.
 
 use std::io;
+use std::sync::Arc;
 
-use swarmstep_protocol::{Action, Event, JobId, Note, Payload, Work};
+use swarmstep_protocol::{Action, Charter, Event, JobId, Note, Payload, Work};
 use swarmstep_tensor::{Chunk, Coded};
 use tracing::{debug, warn};
 
@@ -84,24 +85,28 @@ impl Driver {
 
     fn begin(&self, job: JobId, work: Work) {
         match work {
-            Work::Gather { accumulator, contribution } => {
-                self.train(training::Task::Gather(job, accumulator, contribution))
+            Work::Gather { accumulator, contribution, charter } => {
+                self.train(training::Task::Gather(job, accumulator, contribution, charter))
             }
-            Work::Sum { indices, columns, divisor, stage } => {
+            Work::Sum { indices, columns, divisor, stage, charter } => {
                 let columns =
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
-                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage });
+                self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage, charter });
             }
             Work::Measure(parts) => self.arithmetic.submit(arithmetic::Task::Measure(job, parts.into())),
             Work::Optimize { parts, state, parent, clip } => {
-                let (parts, number) = (parts.into(), parent.closed + 1);
-                self.arithmetic.submit(arithmetic::Task::Optimize { job, parts, state, number, clip });
+                let (parts, number, charter) = (parts.into(), parent.closed + 1, parent.next_charter(&self.charter));
+                self.arithmetic.submit(arithmetic::Task::Optimize { job, parts, state, number, clip, charter });
             }
-            Work::Step { state, update, number } => self.step(job, Manner::Copy, all(&state), all(&update), number),
-            Work::Rehearse { state, update, number } => {
-                self.step(job, Manner::Rehearse, all(&state), all(&update), number)
+            Work::Step { state, update, number, charter } => {
+                self.step(job, Manner::Copy, all(&state), all(&update), (number, charter))
             }
-            Work::Carry { state, update, number } => self.step(job, Manner::Carry, state, update, number),
+            Work::Rehearse { state, update, number, charter } => {
+                self.step(job, Manner::Rehearse, all(&state), all(&update), (number, charter))
+            }
+            Work::Carry { state, update, number, charter } => {
+                self.step(job, Manner::Carry, state, update, (number, charter))
+            }
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {
                 let state = state.iter().map(page).collect();
@@ -118,11 +123,18 @@ impl Driver {
         }
     }
 
-    fn step(&self, job: JobId, manner: Manner, state: Vec<Option<Payload>>, update: Vec<Option<Payload>>, number: u64) {
+    fn step(
+        &self,
+        job: JobId,
+        manner: Manner,
+        state: Vec<Option<Payload>>,
+        update: Vec<Option<Payload>>,
+        (number, charter): (u64, Arc<Charter>),
+    ) {
         // The payloads go before the step begins, or it would take them for holders of the state.
         let pages = |chunks: Vec<Option<Payload>>| chunks.into_iter().map(|chunk| chunk.as_ref().map(page)).collect();
         let [state, update] = [state, update].map(pages);
-        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update, number }));
+        self.arithmetic.submit(arithmetic::Task::Step(job, Step { manner, state, update, number }, charter));
     }
 
     fn train(&self, task: training::Task) {

@@ -15,10 +15,10 @@ use crate::disk::{Page, Shelf};
 use crate::{Counters, StopError};
 
 pub(super) enum Task {
-    Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage },
+    Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage, charter: Arc<Charter> },
     Measure(JobId, Parts),
-    Optimize { job: JobId, parts: Parts, state: Option<Payload>, number: u64, clip: Clip },
-    Step(JobId, Step),
+    Optimize { job: JobId, parts: Parts, state: Option<Payload>, number: u64, clip: Clip, charter: Arc<Charter> },
+    Step(JobId, Step, Arc<Charter>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +37,7 @@ pub(super) fn spawn(
 ) -> io::Result<Worker<Task>> {
     let shards = if charter.model.steps_at_owners() { charter.model.shards() } else { Vec::new() };
     Worker::spawn("arithmetic", reports, move |task, reports| match task {
-        Task::Sum { job, columns, divisor, stage } => {
+        Task::Sum { job, columns, divisor, stage, charter } => {
             // Each column's parts are let go as soon as they are summed.
             let sums = cores::map(&charter.model, columns, |_, (index, pages)| {
                 let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
@@ -63,12 +63,12 @@ pub(super) fn spawn(
             }
             finish_shard(reports, job, length.map(|_| Vec::new()));
         }
-        Task::Optimize { job, parts, state, number, clip } => {
+        Task::Optimize { job, parts, state, number, clip, charter } => {
             let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
             let (shard, order) = (&shards[parts.shard as usize], StepOrder { number, clip, format, seed: 0, threads });
             finish_shard(reports, job, parts.optimize(&charter.model, shard, state, &order, &counters));
         }
-        Task::Step(job, step) => {
+        Task::Step(job, step, charter) => {
             let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
             reports.finish_with(job, "take a step", next);
         }

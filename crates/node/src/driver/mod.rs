@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use swarmstep_protocol::{Event, Message, Peer, PeerId, PeerKey, Start, Time, Traffic};
+use swarmstep_protocol::{Charter, Event, Message, Peer, PeerId, PeerKey, Start, Time, Traffic};
 use swarmstep_tensor::Chunk;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -69,6 +69,7 @@ pub(crate) struct Driver {
     arithmetic: Worker<arithmetic::Task>,
     shelving: Worker<shelving::Task>,
     storage: Storage,
+    charter: Arc<Charter>,
     /// Whether it would have the state at epoch 0 again if it were restarted.
     has_first_weights: bool,
     watcher: Watcher,
@@ -158,8 +159,7 @@ impl Driver {
         };
         let (sender, reports) = mpsc::unbounded_channel();
         let outlet = Reports(sender);
-        let training =
-            trainer.map(|trainer| training::spawn(trainer, charter.clone(), counters.clone(), &outlet)).transpose();
+        let training = trainer.map(|trainer| training::spawn(trainer, counters.clone(), &outlet)).transpose();
         Ok(Self {
             id,
             network,
@@ -176,7 +176,8 @@ impl Driver {
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
                 .map_err(StartError::Threads)?,
             shelving: shelving::spawn(shelf, &outlet).map_err(StartError::Threads)?,
-            storage: Storage::spawn(folder, charter, &outlet).map_err(StartError::Threads)?,
+            storage: Storage::spawn(folder, charter.clone(), &outlet).map_err(StartError::Threads)?,
+            charter,
             has_first_weights,
             watcher,
             cause: None,

@@ -64,7 +64,8 @@ impl Storage {
                 reports.finish(job, format_args!("store the update of epoch {}", seal.epoch), stored);
             }
             UpdateTask::Load(job, seal) => {
-                let update = updates.load(&run, &seal).map(|chunks| chunks.into_iter().map(measured).collect());
+                let update =
+                    updates.load(&seal.charter(&run), &seal).map(|chunks| chunks.into_iter().map(measured).collect());
                 let update = update.map_err(checkpoint::Error::from);
                 finish_load(reports, job, format_args!("load the update of epoch {}", seal.epoch), update);
             }

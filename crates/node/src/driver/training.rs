@@ -24,7 +24,7 @@ pub(super) enum Task {
     Compute(Batch, Vec<WeakPage>),
     Accumulate(AccumulatorId),
     Discard(AccumulatorId),
-    Gather(JobId, AccumulatorId, Contribution),
+    Gather(JobId, AccumulatorId, Contribution, Arc<Charter>),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,7 +37,6 @@ enum GatherError {
 
 pub(super) fn spawn<T: Trainer>(
     mut trainer: T,
-    charter: Arc<Charter>,
     counters: Arc<Counters>,
     reports: &Reports,
 ) -> io::Result<Worker<Task>> {
@@ -55,7 +54,7 @@ pub(super) fn spawn<T: Trainer>(
         let _ = computed.send(gradient);
         reports.send(Ok(Event::Computed(batch)));
     })?;
-    let gatherer = Worker::spawn("gatherer", reports, move |cut, reports| gather(&charter, &counters, cut, reports))?;
+    let gatherer = Worker::spawn("gatherer", reports, move |cut, reports| gather(&counters, cut, reports))?;
     let mut piles = HashMap::<AccumulatorId, T::Gradient>::new();
     Worker::spawn("piles", reports, move |task, reports| match task {
         Task::Compute(batch, state) => {
@@ -70,10 +69,10 @@ pub(super) fn spawn<T: Trainer>(
             }
         }
         Task::Discard(pile) => _ = piles.remove(&pile),
-        Task::Gather(job, pile, contribution) => match piles.remove(&pile) {
+        Task::Gather(job, pile, contribution, charter) => match piles.remove(&pile) {
             Some(mut sum) => {
                 sum.cut();
-                gatherer.submit((job, sum, contribution));
+                gatherer.submit((job, sum, contribution, charter));
             }
             None => reports.finish_with(job, GATHERING, Err(GatherError::Empty)),
         },
@@ -81,9 +80,8 @@ pub(super) fn spawn<T: Trainer>(
 }
 
 fn gather(
-    charter: &Charter,
     counters: &Counters,
-    (job, mut sum, mut contribution): (JobId, impl Gradient, Contribution),
+    (job, mut sum, mut contribution, charter): (JobId, impl Gradient, Contribution, Arc<Charter>),
     reports: &Reports,
 ) {
     if let Some(revised) = sum.revise(&contribution) {
@@ -97,7 +95,7 @@ fn gather(
     if !charter.model.fits_gradient(&chunks) {
         return reports.finish_with(job, GATHERING, Err(GatherError::Shape));
     }
-    let (chunks, length) = encode(charter, counters, &contribution, chunks);
+    let (chunks, length) = encode(&charter, counters, &contribution, chunks);
     reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
     reports.send(Ok(Event::Finished { job, output: Some(chunks) }));
 }

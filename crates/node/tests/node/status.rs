@@ -10,7 +10,7 @@ use swarmstep_node::status::{Phase, Wait, Warning};
 use swarmstep_node::{Config, JoinError, Status, StopError};
 use swarmstep_protocol::Note;
 
-use crate::toy::{Volunteer, charter, founder, newcomer, non_voter, status_when, until_voters};
+use crate::toy::{Volunteer, founder, newcomer, non_voter, organiser, status_when, until_voters};
 
 #[test]
 fn the_status_agrees_with_the_seals_and_outlives_a_restart() {
@@ -29,7 +29,7 @@ fn the_status_agrees_with_the_seals_and_outlives_a_restart() {
     assert_eq!(left.phase, Phase::Stopped);
     let mut samples = BTreeMap::<String, u64>::new();
     for seal in read_seals(folders[1].path()).unwrap().0 {
-        let seal = seal.unwrap().check(&charter("toy"), &Ed25519Verifier).unwrap();
+        let seal = organiser("toy").charter().check(seal.unwrap(), &Ed25519Verifier).unwrap();
         for contribution in seal.update.iter().flat_map(|update| update.contributions()) {
             *samples.entry(contribution.contributor.to_string()).or_default() += contribution.samples().0;
         }

@@ -8,7 +8,7 @@ use swarmstep_node::{Batch, Config, Ed25519Verifier, Node, Status, StopError, Tr
 use swarmstep_protocol::{Note, Seal};
 use tempfile::tempdir;
 
-use crate::toy::{PATIENCE, Sum, Volunteer, charter, config, founder, newcomer};
+use crate::toy::{PATIENCE, Sum, Volunteer, config, founder, newcomer, organiser};
 
 fn swarm(home: &Path, size: usize) -> Vec<Volunteer> {
     let first = Volunteer::start(founder(&home.join("0")));
@@ -38,8 +38,9 @@ fn one_peer_trains_alone_logs_its_seals_and_resumes_from_its_own_disk() {
     let mut peer = Volunteer::start(founder(home.path()));
     let (key, (reached, _)) = (peer.node.id().key, peer.until(|seal| seal.closed >= 3));
     peer.leave();
-    let checked =
-        |seal: Result<swarmstep_protocol::UncheckedSeal, _>| seal.ok()?.check(&charter("toy"), &Ed25519Verifier).ok();
+    let checked = |seal: Result<swarmstep_protocol::UncheckedSeal, _>| {
+        organiser("toy").charter().check(seal.ok()?, &Ed25519Verifier).ok()
+    };
     assert!(read_seals(home.path()).unwrap().0.filter_map(checked).any(|seal| seal.hash() == reached.hash()));
 
     let mut peer = Volunteer::start(config(home.path()));

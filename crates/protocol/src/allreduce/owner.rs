@@ -187,7 +187,7 @@ impl Owner {
             let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
             let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
             let divisor = set.divisor.map(|_| amount.weight());
-            let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage };
+            let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage, charter: cx.charter.clone() };
             self.summing = Some((cx.run(work), set.id(), amount, self.slice.clone()));
         }
     }

@@ -200,7 +200,7 @@ pub(crate) fn check(
     parent: &Seal,
     proposal: UncheckedProposal,
 ) -> Result<Proposal, SealError> {
-    let proposal = proposal.check(&cx.charter, &*cx.signer)?;
+    let proposal = proposal.check(&cx.charter, cx.anchors.organiser(), &*cx.signer)?;
     proposal.check_follows(parent, cx.charter.staleness)?;
     let ours = proposal.round == plan.id && proposal.deciders == plan.decider_ids();
     if ours { Ok(proposal) } else { Err(SealError::BrokenChain) }

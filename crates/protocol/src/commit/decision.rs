@@ -11,7 +11,7 @@ use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
 use crate::types::roster::{PeerInfo, Roster};
-use crate::types::seal::{Body, Eras, Seal, Update};
+use crate::types::seal::{Body, Course, Eras, Seal, Update};
 use crate::types::time::ms;
 
 /// A round this young has computed little, and so loses little by being given up.
@@ -42,8 +42,17 @@ pub(crate) fn skip_to(cx: &Context, leader: &RoundLeader, parent: &Seal) -> Opti
         // A leader that meets the target by itself always has a draft. It is dropped unless its own seal reaches the mark.
         Some(_) if held_back && mark > parent.epoch.next() && leader.age(cx) < YOUNG => Some(mark),
         None if spent => Some(parent.epoch.next()),
-        _ => None,
+        _ => must_amend(cx, leader, parent).then(|| mark.max(parent.epoch.next())),
     }
+}
+
+/// Whether amendments cannot wait for the seal of this round's update: they are meant for that update, or none is coming.
+fn must_amend(cx: &Context, leader: &RoundLeader, parent: &Seal) -> bool {
+    let sealed = parent.course();
+    let due = sealed.next(&cx.charter, cx.anchors.amendments(), parent.epoch, parent.closed);
+    let in_force = |it: &Course| (it.entries().filter(|(_, onset)| onset.is_some()).count(), it.halt());
+    let is_idle = sealed.halt().is_some() || leader.lacks_forecast_for(cx) > DISTANT;
+    in_force(&due) != in_force(sealed) || is_idle && due != *sealed
 }
 
 /// Whether a round that works may be begun again at all, after so many `restarts` of this epoch that have cost uploads. Every
@@ -222,9 +231,11 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         Ending::Update(update, state) => (parent.epoch.next(), Some(update), state),
         Ending::Skip(epoch) => (epoch, None, parent.state.clone()),
     };
+    let closed = parent.closed + u64::from(update.is_some());
+    let course = parent.course().next(&cx.charter, cx.anchors.amendments(), epoch, closed);
     Body {
         epoch,
-        closed: parent.closed + u64::from(update.is_some()),
+        closed,
         parent: parent.hash(),
         round: plan.id,
         lineage: match plan.term {
@@ -238,6 +249,6 @@ pub(crate) fn body(cx: &Context, plan: &Plan, parent: &Seal, ending: Ending, ros
         state,
         roster,
         floor: cx.anchors.newest().floor.rank,
-        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback },
+        eras: Eras { order: cx.anchors.id().era, rollback: cx.anchors.newest().rollback, course },
     }
 }

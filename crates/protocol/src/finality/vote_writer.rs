@@ -136,7 +136,10 @@ impl FileWriter {
         let rested = self.failed_at.is_none_or(|at| cx.now - at >= RETRY);
         let lacks_warrant = cx.anchors.written_warrants().count() < cx.anchors.warrants().len();
         // Only a write that succeeds ends a failure, so one is made even if nothing is left to change.
-        let is_due = self.is_failing() || self.synced.as_ref() != Some(&self.wanted) || lacks_warrant;
+        let is_due = self.is_failing()
+            || self.synced.as_ref() != Some(&self.wanted)
+            || lacks_warrant
+            || cx.anchors.has_unwritten_amendments();
         if self.writing.is_none() && rested && is_due {
             let written = self.synced.as_ref().map(VoteFile::anchor_id).unwrap_or_default();
             let handovers = [&cx.anchors.unwritten, cx.anchors.handovers_after(written)].concat();

@@ -108,6 +108,7 @@ impl Peer {
             AnchorMessage::Resigned(resigned) => self.anchoring.on_resigned(&mut self.cx, from, resigned),
             AnchorMessage::Nonce(nonce) => self.anchoring.on_nonce(&self.cx, from, nonce),
             AnchorMessage::Warrant(warrant) => self.on_warrant(from, warrant),
+            AnchorMessage::Amendments(amendments) => self.on_amendments(from, amendments),
             AnchorMessage::Confirmation(confirmation) => self.on_confirmation(from, &confirmation),
             AnchorMessage::Call(call) => {
                 self.ask_for_anchors(from.into(), call.newest);

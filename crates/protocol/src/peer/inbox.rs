@@ -89,7 +89,8 @@ impl Peer {
             (Message::AskCheckpoint { checkpoint, has_seal }, None) => {
                 self.checkpoints.on_ask(cx, self.replica.tip(), &self.exchange, from, checkpoint, has_seal);
             }
-            (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, &*cx.signer) {
+            (Message::CopyCheckpoint(seal), None) => match seal.check(&cx.charter, cx.anchors.organiser(), &*cx.signer)
+            {
                 Ok(seal) => self.checkpoints.on_copy(cx, self.replica.tip(), &mut self.exchange, from, seal),
                 Err(error) => cx.refuse(Some(from), error),
             },

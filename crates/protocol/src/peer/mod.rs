@@ -1,5 +1,6 @@
 //! One peer: the front door of the protocol, which holds its state machines together.
 
+mod amendments;
 mod anchors;
 mod backfill;
 mod broadcast;
@@ -32,6 +33,7 @@ use crate::replica::high_water_mark::Mark;
 use crate::round::{Outcome, Round, Status};
 use crate::runtime::context::Context;
 use crate::runtime::detour::Detours;
+use crate::runtime::report_timer::ReportTimer;
 use crate::storage::Checkpoints;
 use crate::training::formats::{self, Situation};
 use crate::training::{Task, Training};
@@ -79,6 +81,8 @@ pub struct Peer {
     /// The peers whose anchors it has refused, and when.
     refused_logs: BTreeMap<PeerId, (Time, u64)>,
     filling: Filling,
+    /// In which round it last told which leaders of how many amendments.
+    amendments_timer: ReportTimer<(RoundId, Vec<PeerId>, usize)>,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
@@ -142,6 +146,7 @@ impl Peer {
             has_conflict: false,
             refused_logs: BTreeMap::new(),
             filling: Filling::default(),
+            amendments_timer: ReportTimer::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             rendezvous: Rendezvous::default(),
@@ -344,6 +349,10 @@ impl Peer {
     /// Brings every state machine up to date with the others, and with the time.
     fn advance(&mut self) {
         self.leave_outdated_round();
+        if self.round.is_none() {
+            self.follow_course();
+        }
+        self.pass_amendments_on();
         if self.life == Life::Running {
             self.assure();
         }
@@ -409,7 +418,7 @@ impl Peer {
             return;
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
-        let may_train = mark.epoch() <= epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
+        let may_train = mark.epoch() <= epoch && round.may_close(&self.cx);
         let (outlook, upload) = (round.outlook(self.cx.now), |format| self.upload_time(round, Some(format)));
         let format = self.planned_format(round).map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
         let task = Task {
@@ -434,7 +443,7 @@ impl Peer {
         let can_mark = !self.replica.mark.is_failing(&self.cx);
         let ready = ready && (can_mark || self.sits_to_vote());
         let (round, mark) = (self.round.as_mut()?, self.replica.mark.epoch());
-        let may_train = mark <= round.parent.epoch && !self.cx.anchors.newest().is_at_limit(&round.parent);
+        let may_train = mark <= round.parent.epoch && round.may_close(&self.cx);
         let pace = self.training.pace(&self.cx, upload).filter(|_| ready && can_mark && may_train);
         // A holder is behind until it has synced the last update, or a blackout could cost two epochs.
         let syncing_for = self.checkpoints.syncing_for(&self.cx);

@@ -159,7 +159,7 @@ impl Peer {
         }
         let mut seals: Vec<Seal> = ours.get(tip).cloned().into_iter().collect();
         for seal in if seals.is_empty() { packed } else { Vec::new() } {
-            seals.push(seal.unpack(seals.last().or(known))?.check(&cx.charter, &*cx.signer)?);
+            seals.push(seal.unpack(seals.last().or(known))?.check(&cx.charter, cx.anchors.organiser(), &*cx.signer)?);
         }
         let mut theirs = ours.clone();
         theirs.extend(seals, cx.charter.staleness)?;
@@ -189,6 +189,7 @@ impl Peer {
         let (left, tip) = (self.round.take(), self.replica.tip().clone());
         self.uplink.left_out =
             left.as_ref().is_some_and(|round| round.seat.is_some()) && self.training.offers().is_empty();
+        self.follow_course();
         self.training.follow(&mut self.cx, &tip);
         self.keeper.follow(self.cx.me.id.key, &self.replica.chain);
         if let Some((plan, age)) = plan {
@@ -230,7 +231,7 @@ impl Peer {
 
     /// Makes known a seal that this peer's proposal has become.
     pub(super) fn publish(&mut self, seal: UncheckedSeal) {
-        match seal.check(&self.cx.charter, &*self.cx.signer) {
+        match seal.check(&self.cx.charter, self.cx.anchors.organiser(), &*self.cx.signer) {
             Ok(checked) => {
                 let (tip, seal) = (checked.hash(), checked.packed(Some(self.replica.tip())));
                 self.replica.forgive(checked.rank());

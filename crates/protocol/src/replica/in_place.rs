@@ -52,7 +52,7 @@ impl Replica {
         exchange.withdraw(seal.state_root());
         let applied = Some(Manifest::of(&update).root());
         let [state, update] = [state, update].map(|chunks| chunks.iter().cloned().map(Some).collect());
-        let job = cx.run(Work::Carry { state, update, number: to.closed });
+        let job = cx.run(Work::Carry { state, update, number: to.closed, charter: to.charter(&cx.charter) });
         (self.carry, self.spent, self.step) = (Some(Carry { job, to, applied, output: None }), Some(seal), None);
     }
 
@@ -64,7 +64,7 @@ impl Replica {
         let Some(update) = exchange.sufficient(root).map(<[_]>::to_vec) else { return };
         let state = exchange.withdraw(target.state_root());
         if state.iter().any(Option::is_some) {
-            let job = cx.run(Work::Carry { state, update, number: to.closed });
+            let job = cx.run(Work::Carry { state, update, number: to.closed, charter: to.charter(&cx.charter) });
             self.carry = Some(Carry { job, to: to.clone(), applied: None, output: None });
         }
         self.target = Some(to.clone());
@@ -82,7 +82,8 @@ impl Replica {
         let mut bands = cx.charter.model.bands();
         bands.retain(|band| !band.state().any(|index| exchange.expects(state, index)));
         exchange.skip(cx, state, bands.iter().flat_map(Band::state));
-        if cx.charter.clauses.clip_norm.is_none() || cx.charter.model.steps_at_owners() {
+        let is_unclipped = |seal: &Seal| seal.charter(&cx.charter).clauses.clip_norm.is_none();
+        if since.iter().all(is_unclipped) || cx.charter.model.steps_at_owners() {
             updates.for_each(|update| exchange.skip(cx, update, bands.iter().flat_map(Band::gradient)));
         }
     }

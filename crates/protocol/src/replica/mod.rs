@@ -365,10 +365,10 @@ impl Replica {
         let from = held.seal.hash();
         if self.step.as_ref().is_none_or(|step| step.result.is_some() && (step.from, step.update) != (from, root)) {
             let (state, update, number) = (held.state.clone(), update.clone(), held.seal.closed + 1);
-            let applied = Manifest::of(&update).root();
+            let (applied, charter) = (Manifest::of(&update).root(), held.seal.next_charter(&cx.charter));
             let job = cx.run(match cx.one_state {
-                true => Work::Rehearse { state, update, number },
-                false => Work::Step { state, update, number },
+                true => Work::Rehearse { state, update, number, charter },
+                false => Work::Step { state, update, number, charter },
             });
             self.step =
                 Some(Step { from, update: root, job, applied, result: None, round: None, check: Check::Passed });

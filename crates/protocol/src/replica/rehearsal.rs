@@ -98,7 +98,8 @@ impl Replica {
         step.round = Some(wanted.round);
         if wanted.twice {
             let (state, update, number) = (held.state.clone(), update.clone(), held.seal.closed + 1);
-            step.check = Check::Running(cx.run(Work::Rehearse { state, update, number }));
+            let charter = held.seal.next_charter(&cx.charter);
+            step.check = Check::Running(cx.run(Work::Rehearse { state, update, number, charter }));
         }
     }
 }

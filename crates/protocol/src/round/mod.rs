@@ -172,6 +172,11 @@ impl Round {
             || cx.confirmations.round == Some(self.plan.id)
     }
 
+    /// Whether an update may follow its parent.
+    pub fn may_close(&self, cx: &Context) -> bool {
+        self.parent.halt().is_none() && !cx.anchors.newest().is_at_limit(&self.parent)
+    }
+
     /// Whether this peer has itself seen it work, and has not just been told of it.
     pub fn has_worked(&self) -> bool {
         self.working.is_some()

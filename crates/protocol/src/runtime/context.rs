@@ -63,6 +63,7 @@ struct Signs {
 }
 
 pub(crate) struct Context {
+    /// With the settings of this peer's round, or else of the epoch after its tip. An older seal has [its own](crate::Proposal::charter).
     pub charter: Arc<Charter>,
     /// The model's, if its owners run the optimizer. Otherwise there are none.
     pub shards: Arc<[Shard]>,

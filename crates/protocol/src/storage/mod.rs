@@ -157,7 +157,7 @@ impl Checkpoints {
         let floor = cx.anchors.newest().floor;
         let is_next = |it: &Checkpoint| it.rank > floor.rank && self.may_sign_for(cx, it) && tip.may_be_saved(it);
         let next = || self.stored.values().rev().map(|stored| stored.seal.checkpoint()).filter(is_next);
-        let of_stride = |stride| next().find(|it| is_on_stride(cx, it.rank, stride));
+        let of_stride = |stride| next().find(|it| is_on_stride(&self.stored[&it.rank].seal, stride));
         let mut newest: Vec<Checkpoint> = next().take(NEWEST.min(count)).collect();
         if count > NEWEST {
             newest.extend(STRIDES.into_iter().filter_map(of_stride));
@@ -240,10 +240,10 @@ impl Checkpoints {
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
             let is_new = self.attended.replace(held.seal.hash()) != Some(held.seal.hash());
             if is_holder && (is_new || has_new_holders) {
-                if is_new && is_due(cx, &held.seal) {
+                if is_new && held.seal.is_checkpoint() {
                     self.stride.on_due();
                 }
-                if replica.assurance.has_quorum && is_due(cx, &held.seal) {
+                if replica.assurance.has_quorum && held.seal.is_checkpoint() {
                     self.make_room(cx, &held.seal, pinned);
                 }
                 self.keep(cx, held, exchange);
@@ -299,11 +299,12 @@ impl Checkpoints {
     fn keep(&mut self, cx: &mut Context, held: &Held, exchange: &Exchange) {
         let seal = &held.seal;
         let is_stored = self.stored.get(&seal.rank()).is_some_and(|stored| stored.checkpoint);
-        let has_time = is_stored || self.writes() < MAX_WRITING && is_on_stride(cx, seal.rank(), self.stride.get());
-        if is_due(cx, seal) && (self.stride.get() > 1 || self.stride.is_stuck()) {
+        let has_time =
+            is_stored || seal.halt().is_some() || self.writes() < MAX_WRITING && is_on_stride(seal, self.stride.get());
+        if seal.is_checkpoint() && (self.stride.get() > 1 || self.stride.is_stuck()) {
             self.disk_failed_at = Some(cx.now);
         }
-        let is_checkpoint = is_due(cx, seal) && self.has_room(cx, seal) && has_time;
+        let is_checkpoint = seal.is_checkpoint() && self.has_room(cx, seal) && has_time;
         if is_checkpoint {
             self.store(cx, seal, &held.state, true);
         }
@@ -395,18 +396,13 @@ fn has_holders(seal: &Seal) -> bool {
     seal.roster.0.len().max(seal.deciders.len()) >= HOLDERS_TO_SAVE
 }
 
-/// Whether a seal's state is a checkpoint.
-fn is_due(cx: &Context, seal: &Seal) -> bool {
-    seal.update.is_some() && seal.closed.is_multiple_of(cx.charter.checkpoint_every)
-}
-
-fn is_on_stride(cx: &Context, checkpoint: Rank, stride: u64) -> bool {
-    checkpoint.closed.is_multiple_of(cx.charter.checkpoint_every.saturating_mul(stride))
+fn is_on_stride(seal: &Seal, stride: u64) -> bool {
+    seal.checkpoint_number().is_some_and(|number| number.is_multiple_of(stride))
 }
 
 /// A seal from this peer's disk. One that is not this run's may be another's, so its file is left alone.
 fn check_found(cx: &mut Context, seal: UncheckedSeal) -> Option<Seal> {
-    let checked = seal.check(&cx.charter, &*cx.signer).ok();
+    let checked = seal.check(&cx.charter, cx.anchors.organiser(), &*cx.signer).ok();
     if checked.is_none() {
         cx.refuse(None, Refusal::DamagedState);
     }

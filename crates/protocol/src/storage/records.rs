@@ -3,7 +3,7 @@
 //! A holder need not hear that its checkpoint was saved, and the proofs of descent do not reach back for ever. So it
 //! notes each fact while it can be had, and keeps the notes in its vote file. A checkpoint with no note may have been saved.
 
-use super::{Checkpoints, Condition, Stored, has_holders, is_due};
+use super::{Checkpoints, Condition, Stored, has_holders};
 use crate::format::checkpoint_record::{Record, Records};
 use crate::runtime::context::Context;
 use crate::types::anchor::{AnchorBody, AnchorLog, Tier};
@@ -103,7 +103,7 @@ impl Checkpoints {
         let before = std::mem::take(&mut self.records);
         for Stored { seal, checkpoint, condition } in self.stored.values() {
             // The state at which a peer left off can be a copy of a checkpoint too.
-            if !has_holders(seal) || !(*checkpoint || is_due(cx, seal)) {
+            if !has_holders(seal) || !(*checkpoint || seal.is_checkpoint()) {
                 continue;
             }
             let is_new = matches!(condition, Condition::Writing(_)) || !checkpoint;

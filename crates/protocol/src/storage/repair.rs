@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Checkpoints, DISK_DOUBTED_FOR, is_due};
+use super::{Checkpoints, DISK_DOUBTED_FOR};
 use crate::replica::Replica;
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
@@ -158,7 +158,7 @@ impl Checkpoints {
     pub(super) fn recruit(&mut self, cx: &Context, tip: &Seal, plan: &Plan) {
         let Some(&own) = self.listed(cx, tip).first() else { return };
         let is_newer = |other: &Checkpoint| *other > own && tip.descends_from(other.rank);
-        if is_due(cx, tip) && plan.term == 0 || plan.elders().flat_map(|info| &info.checkpoints).any(is_newer) {
+        if tip.is_checkpoint() && plan.term == 0 || plan.elders().flat_map(|info| &info.checkpoints).any(is_newer) {
             return;
         }
         let lacks = |holder: &&Contact| plan.info_of(&holder.id.key).is_some_and(|it| !it.checkpoints.contains(&own));
@@ -179,7 +179,7 @@ impl Checkpoints {
         let (tip, held) = (replica.tip(), replica.held().map(|held| &held.seal));
         let mut names = self.listed(cx, tip);
         names.extend(cx.anchors.saved().into_iter().chain([cx.anchors.newest().floor]));
-        names.extend(held.filter(|seal| is_due(cx, seal)).map(|seal| seal.checkpoint()));
+        names.extend(held.filter(|seal| seal.is_checkpoint()).map(|seal| seal.checkpoint()));
         names.extend(self.copies.fetching.values().map(|fetch| fetch.seal.checkpoint()));
         names.sort_unstable();
         names.dedup();

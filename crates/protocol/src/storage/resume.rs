@@ -244,7 +244,7 @@ impl Checkpoints {
         let matching = |manifest: Option<&Manifest>| output.filter(|chunks| manifest == Some(&Manifest::of(chunks)));
         match std::mem::replace(&mut self.resume.stage, Stage::Planning) {
             Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
-                Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, next.closed)),
+                Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, &next)),
                 None if output.is_none() => {
                     self.resume.try_later(cx, &next);
                     replica.resume(cx, seal, state);
@@ -278,11 +278,12 @@ impl Checkpoints {
     }
 }
 
-fn step(cx: &mut Context, state: Arc<[Payload]>, update: &[Payload], number: u64) -> JobId {
+fn step(cx: &mut Context, state: Arc<[Payload]>, update: &[Payload], to: &Seal) -> JobId {
+    let (number, charter) = (to.closed, to.charter(&cx.charter));
     let all = |chunks: &[Payload]| chunks.iter().cloned().map(Some).collect();
     let work = match cx.one_state {
-        true => Work::Carry { state: all(&state), update: all(update), number },
-        false => Work::Step { state, update: update.into(), number },
+        true => Work::Carry { state: all(&state), update: all(update), number, charter },
+        false => Work::Step { state, update: update.into(), number, charter },
     };
     cx.run(work)
 }

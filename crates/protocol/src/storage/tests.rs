@@ -172,7 +172,7 @@ fn a_rollback_to_long_ago_undoes_a_saved_checkpoint_only_if_that_is_known_to_des
         follow(&mut checkpoints, &mut cx, newest);
         overrule(&mut cx, target, true);
         let eras = after_rollback(cx.anchors.id().era);
-        let next = |parent: Seal, term| sealed(Body { eras, ..closing(&parent, term, &chunks(-2.0)) });
+        let next = |parent: Seal, term| sealed(Body { eras: eras.clone(), ..closing(&parent, term, &chunks(-2.0)) });
         let tip = [60].into_iter().chain([0; 9]).fold(target.clone(), next);
         save(&mut cx, &tip, 3);
         follow(&mut checkpoints, &mut cx, &tip);
@@ -200,7 +200,7 @@ fn a_checkpoint_whose_seal_names_a_floor_of_another_log_is_set_aside_though_it_w
 fn a_checkpoint_that_is_copied_after_an_order_is_set_aside_if_it_was_sealed_before_and_else_deleted() {
     let seals = history(20);
     for (order, set_aside) in [(0, 1), (1, 0)] {
-        let copied = sealed(Body { eras: Eras { order, rollback: 0 }, ..closing(&seals[19], 5, &chunks(-1.0)) });
+        let copied = sealed(Body { eras: Eras { order, ..Eras::default() }, ..closing(&seals[19], 5, &chunks(-1.0)) });
         let (mut cx, mut checkpoints) = (anchored(&[&seals[10]], 3), Checkpoints::default());
         checkpoints.store(&mut cx, &copied, &chunks(-1.0).into(), true);
         follow(&mut checkpoints, &mut cx, &seals[10]);
@@ -214,7 +214,7 @@ fn a_checkpoint_that_is_copied_after_an_order_is_set_aside_if_it_was_sealed_befo
 #[test]
 fn a_checkpoint_that_was_sealed_after_an_order_gets_no_receipt_until_the_holder_has_that_order() {
     let seals = history(20);
-    let late = sealed(Body { eras: Eras { order: 3, rollback: 0 }, ..closing(&seals[19], 0, &chunks(20.0)) });
+    let late = sealed(Body { eras: Eras { order: 3, ..Eras::default() }, ..closing(&seals[19], 0, &chunks(20.0)) });
     let (mut cx, checkpoints) = (anchored(&[&seals[10]], 3), holding([&late], 0));
     let says = |cx: &Context| (checkpoints.may_sign_for(cx, &late.checkpoint()), checkpoints.listed(cx, &late).len());
     assert_eq!(says(&cx), (false, 0));

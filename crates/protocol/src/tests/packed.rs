@@ -39,7 +39,7 @@ proptest! {
         let parent = seal_on(&Seal::genesis(&CHARTER), rosters.0, 20..60);
         let seal = seal_on(&parent, rosters.1, contributors.into_iter());
         for known in [Some(&parent), None] {
-            let unpacked = over_the_wire(&seal, known).unpack(known).unwrap().check(&CHARTER, VERIFIER).unwrap();
+            let unpacked = over_the_wire(&seal, known).unpack(known).unwrap().check(&CHARTER, &ORGANISER, VERIFIER).unwrap();
             prop_assert_eq!(unpacked.hash(), seal.hash());
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use swarmstep_tensor::Hash;
 
-use crate::fixtures::{CHARTER, VERIFIER, chunks, closing, peer, sealed, skipping, update, voted};
+use crate::fixtures::{CHARTER, ORGANISER, VERIFIER, chunks, closing, peer, sealed, skipping, update, voted};
 use crate::types::chain::Chain;
 use crate::*;
 
@@ -21,7 +21,7 @@ fn body(spoil: impl FnOnce(&mut Body)) -> Body {
 }
 
 fn check(seal: UncheckedSeal) -> Result<(), SealError> {
-    seal.check(&CHARTER, VERIFIER)?.check_follows(&parent(), Staleness::Zero)
+    seal.check(&CHARTER, &ORGANISER, VERIFIER)?.check_follows(&parent(), Staleness::Zero)
 }
 
 /// What is wrong with a seal whose deciders all voted for a spoilt body.
@@ -162,8 +162,11 @@ fn gradients_may_be_one_state_old_only_at_staleness_one() {
 #[test]
 fn only_the_charters_own_seal_is_believed_at_epoch_zero() {
     let other = Charter { name: "another".into(), ..Charter::clone(&CHARTER) };
-    assert!(Seal::genesis(&CHARTER).unchecked().check(&CHARTER, VERIFIER).is_ok());
-    assert_eq!(Seal::genesis(&other).unchecked().check(&CHARTER, VERIFIER).err(), Some(SealError::Malformed));
+    assert!(Seal::genesis(&CHARTER).unchecked().check(&CHARTER, &ORGANISER, VERIFIER).is_ok());
+    assert_eq!(
+        Seal::genesis(&other).unchecked().check(&CHARTER, &ORGANISER, VERIFIER).err(),
+        Some(SealError::Malformed)
+    );
 }
 
 #[test]
@@ -179,5 +182,5 @@ fn an_update_with_two_sums_of_one_chunk_is_refused_even_if_they_agree() {
     let mut body = closing(&Seal::genesis(&CHARTER), 1, &chunks(1.0));
     let voucher = &mut body.update.as_mut().unwrap().vouchers[0];
     *voucher = Voucher::sign(voucher.owner, voucher.set, voucher.sums.repeat(2).into(), &FakeSigner(voucher.owner));
-    assert_eq!(voted(body).check(&CHARTER, VERIFIER).err(), Some(ReceiptError::Incomplete.into()));
+    assert_eq!(voted(body).check(&CHARTER, &ORGANISER, VERIFIER).err(), Some(ReceiptError::Incomplete.into()));
 }

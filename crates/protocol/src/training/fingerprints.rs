@@ -36,7 +36,7 @@ pub(crate) enum Ids {
 
 /// What a peer knows of its own trainer's fingerprints.
 pub(crate) struct Fingerprints {
-    target: Samples,
+    pub target: Samples,
     /// Those of the epochs that are still open.
     seen: BTreeSet<(Epoch, u64)>,
     last: Option<u64>,

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use swarmstep_tensor::{Format, Hash, Stage};
+use swarmstep_tensor::{Codec, Format, Hash, Stage};
 
 use self::drops::{DropReason, Drops, Unsealed};
 use self::fingerprints::{Fingerprints, Ids};
@@ -134,6 +134,8 @@ pub(crate) struct Training {
     recent_norms: RecentNorms,
     cut_at: Time,
     offers: Vec<Offer>,
+    /// That of the offers. Two branches can be at one epoch and one state, and have different amendments.
+    codec: Codec,
     /// Batches that the trainer itself found unsound, and contributions that had one which it did not.
     unsound_batches: Option<Streak>,
     unsound_contributions: Option<Streak>,
@@ -165,6 +167,7 @@ impl Training {
             recent_norms: RecentNorms::default(),
             cut_at: cx.now,
             offers: Vec::new(),
+            codec: cx.charter.codec,
             unsound_batches: None,
             unsound_contributions: None,
             batches_dropped: Drops::default(),
@@ -193,6 +196,10 @@ impl Training {
         self.unsealed.settle(tip, cx.me.id.key, offers, &mut self.batches_dropped);
         (self.epoch, self.bases) = (tip.epoch.next(), tip.next_bases(cx.charter.staleness));
         self.fingerprints.begin(self.epoch);
+        self.fingerprints.target = cx.charter.target;
+        if std::mem::replace(&mut self.codec, cx.charter.codec) != self.codec {
+            (self.offers, self.gathering) = (Vec::new(), None);
+        }
         self.offers.retain(|offer| offer.contribution.check(self.epoch, &self.bases).is_ok());
         // A view change on the same tip does not spoil what was computed ahead, for the epoch after this one.
         let ahead = |accumulator: &Contribution| accumulator.check(self.epoch.next(), &self.bases[..1]).is_ok();
@@ -419,8 +426,8 @@ impl Training {
             let (accumulator, contribution) = self.accumulators.remove(at);
             let contribution = Contribution { format: task.format, ..contribution };
             self.cut_at = cx.now;
-            self.gathering =
-                Some((cx.run(Work::Gather { accumulator, contribution: contribution.clone() }), contribution));
+            let work = Work::Gather { accumulator, contribution: contribution.clone(), charter: cx.charter.clone() };
+            self.gathering = Some((cx.run(work), contribution));
         }
         // With no forecast, samples may be short, and a top-up is better begun now. But not by a peer that has
         // cut the whole target by itself: a fast one would make the epoch several times its size before it heard.

@@ -9,6 +9,7 @@ use super::message::Message;
 use super::note::Note;
 use crate::format::vote_file::VoteFile;
 use crate::types::anchor::Anchor;
+use crate::types::charter::Charter;
 use crate::types::contribution::Contribution;
 use crate::types::ids::{Contact, Epoch, PeerId};
 use crate::types::payload::Payload;
@@ -112,6 +113,8 @@ pub enum Work {
         accumulator: AccumulatorId,
         /// What is in it.
         contribution: Contribution,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
     },
     /// Gives one chunk for each column: its parts summed from left to right.
     Sum {
@@ -123,6 +126,8 @@ pub enum Work {
         divisor: Option<Weight>,
         /// What the sums are to be encoded as.
         stage: Stage,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
     },
     /// Raises [`Measured`](crate::Event::Measured) for a shard's mean gradient. Gives nothing.
     Measure(ShardParts),
@@ -145,6 +150,8 @@ pub enum Work {
         update: Arc<[Payload]>,
         /// How many epochs are closed once this step is taken.
         number: u64,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
     },
     /// Gives only the hashes of what [`Step`](Self::Step) would, as [`Payload::hollow`] chunks.
     Rehearse {
@@ -154,6 +161,8 @@ pub enum Work {
         update: Arc<[Payload]>,
         /// How many epochs are closed once this step is taken.
         number: u64,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
     },
     /// The same as `Step`, but in the memory of the state before, of which any chunks may be missing. Gives a hollow
     /// chunk of the default hash in place of each that is in a band with a missing one. Whatever still has a handle
@@ -165,6 +174,8 @@ pub enum Work {
         update: Vec<Option<Payload>>,
         /// How many epochs are closed once this step is taken.
         number: u64,
+        /// With the settings of its epoch.
+        charter: Arc<Charter>,
     },
     /// Writes the high-water mark atomically and syncs it. Gives nothing.
     Mark(Epoch),

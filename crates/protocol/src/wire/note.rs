@@ -355,6 +355,14 @@ pub enum Refusal {
     /// An anchor is invalid.
     #[error(transparent)]
     Anchor(#[from] crate::types::anchor::AnchorError),
+    /// Amendments are forged or impossible.
+    #[error(transparent)]
+    Amendments(#[from] crate::types::charter::AmendmentError),
+    /// Amendments were signed without knowledge of others, which the run goes by.
+    #[error(
+        "two copies of the organiser's folder have signed different amendments: `swarmstep amend` shows which count"
+    )]
+    RivalAmendments,
     /// A warrant is invalid.
     #[error(transparent)]
     Warrant(#[from] crate::types::anchor::WarrantError),

@@ -10,7 +10,7 @@ use swarmstep_protocol::{
 use swarmstep_tensor::Hash;
 
 use crate::anchors::is_prevoted;
-use crate::swarm::{Letter, PEERS, Steady, Swarm, charter, id, uniform};
+use crate::swarm::{Letter, ORGANISER, PEERS, Steady, Swarm, charter, id, uniform};
 use crate::{RECOVERY, letter, settled};
 
 /// A member that has no seat and no vote, and never checks in.
@@ -32,7 +32,9 @@ fn twins(real: &Seal, closed: u64, state: Manifest) -> impl Iterator<Item = Seal
         let body = Body { parent, closed, deciders, bases, update: None, state: state.clone(), ..Body::clone(real) };
         let (proposal, signer) = (UncheckedProposal::new(body), FakeSigner(id(VISITOR).key));
         let votes = [Some(signer.sign(&Ballot(0).digest(proposal.hash())))].into();
-        UncheckedSeal { proposal, ballot: Ballot(0), votes }.check(&charter(), &signer).expect("it is well-formed")
+        UncheckedSeal { proposal, ballot: Ballot(0), votes }
+            .check(&charter(), &ORGANISER, &signer)
+            .expect("it is well-formed")
     };
     (0..).map(twin).filter(|twin| twin.hash() > real.hash())
 }

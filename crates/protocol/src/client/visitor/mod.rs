@@ -266,7 +266,9 @@ impl Visitor {
     }
 
     fn on_loan(&mut self, from: PeerId, seals: Vec<UncheckedSeal>) -> Result<(), Refusal> {
-        let seals = seals.into_iter().map(|seal| seal.check(&self.charter, &*self.survey.verifier));
+        let seals = seals
+            .into_iter()
+            .map(|seal| seal.check(&self.charter, self.survey.anchors.organiser(), &*self.survey.verifier));
         let mut seals = seals.collect::<Result<Vec<Seal>, _>>()?;
         if seals.is_empty() {
             seals.push(Seal::genesis(&self.charter));

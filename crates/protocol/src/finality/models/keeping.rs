@@ -32,9 +32,10 @@ type Name = usize;
 /// first has after a rollback in era 2. Last, one more child, whose proposer knew of a recovery in era 2.
 static SEALS: LazyLock<[Seal; 7]> = LazyLock::new(|| {
     let in_era = |order: u64, from: &Seal, term: u32, rollback: u64| {
-        let eras = Eras { order, rollback };
-        let first = sealed(Body { eras, ..closing(from, term, &chunks(term as f32)) });
-        let child = |parent: Seal, _| sealed(Body { eras, ..closing(&parent, 0, &chunks(parent.closed as f32)) });
+        let eras = Eras { order, rollback, ..Eras::default() };
+        let first = sealed(Body { eras: eras.clone(), ..closing(from, term, &chunks(term as f32)) });
+        let child =
+            |parent: Seal, _| sealed(Body { eras: eras.clone(), ..closing(&parent, 0, &chunks(parent.closed as f32)) });
         (1..CHARTER.checkpoint_every).fold(first, child)
     };
     let next = |from: &Seal, term: u32, rollback: u64| in_era(rollback.max(1), from, term, rollback);

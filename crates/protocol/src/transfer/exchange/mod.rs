@@ -168,7 +168,8 @@ impl Exchange {
 
     /// Whether the whole update under `root` is here, and fit to be sealed after `parent`.
     pub fn has_sound_update(&self, cx: &Context, parent: &Seal, root: Hash) -> bool {
-        self.whole(root).is_some_and(|update| cx.charter.unsound_chunks(update, parent.closed + 1).next().is_none())
+        let charter = parent.next_charter(&cx.charter);
+        self.whole(root).is_some_and(|update| charter.unsound_chunks(update, parent.closed + 1).next().is_none())
     }
 
     pub fn has(&self, root: Hash, index: u32) -> bool {

@@ -13,7 +13,7 @@ use super::voters::{HOLDERS, Voter, Voters};
 use super::votes::Certificate;
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, HOLDERS_TO_SAVE, Rank};
-use crate::types::charter::Charter;
+use crate::types::charter::{Amendments, Charter};
 use crate::types::ids::{Epoch, FileId, InvitationId, PeerKey, RoundId};
 use crate::types::keys::Signature;
 use crate::types::seal::{Ballot, Seal};
@@ -386,6 +386,8 @@ pub enum Proof {
         /// The organiser's.
         signature: Signature,
     },
+    /// None: this is how a peer stores the newest amendments that it knows of. It is never sent.
+    Amendments(Box<Amendments>),
 }
 
 /// An anchor as it travels or is stored. It counts only once an [`AnchorLog`](super::AnchorLog) has accepted it.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
+use super::Amended;
 use crate::types::ids::{Epoch, PeerKey};
 
 /// The rules that a run may leave out. The default of each is what a charter without it means.
@@ -28,6 +29,8 @@ pub struct Clauses {
     /// Whether the rows were shuffled before they were stored. A sample's id is then its row, so that a peer reads
     /// neighbouring rows, and needs few of a data set's shards at a time.
     pub preshuffled: bool,
+    /// Set only in a charter that a seal has amended, and never stored.
+    pub amended: Option<Amended>,
 }
 
 /// One rule as it is stored and signed. A variant's place is its tag, so add new ones at the end and change none.
@@ -81,6 +84,7 @@ impl From<Clauses> for Stored {
             rendezvous,
             job,
             preshuffled,
+            amended: _,
         } = clauses;
         let mut list = Vec::new();
         list.extend(fingerprint.map(Clause::Fingerprint));

@@ -1,11 +1,15 @@
 //! The rules of a run, which every peer must share.
 
+mod amendments;
 mod clauses;
 pub(crate) mod uploads;
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::{Codec, Format, Hash, Model, Stage};
 
+pub use self::amendments::{Amended, Amendment, AmendmentError, Amendments, Change, Halt, MAX_AMENDMENTS, Settings};
 pub use self::clauses::Clauses;
 use super::ids::{PeerKey, Samples};
 use super::payload::{Manifest, Payload};
@@ -46,8 +50,9 @@ impl Staleness {
     }
 }
 
-/// Everything that defines a run.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Everything that defines a run. [Amendments](Amendment) change some of it: [`Seal::charter`](crate::Proposal::charter) gives
+/// the one that is in force.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     /// The run's name, for people.
     pub name: String,
@@ -78,10 +83,21 @@ pub struct Charter {
     pub clauses: Clauses,
 }
 
+/// Short, since traces print one with each job.
+impl fmt::Debug for Charter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, target, codec, .. } = self;
+        write!(f, "{name:?} ({:.8}; {} samples in {codec})", self.id(), target.0)
+    }
+}
+
 impl Charter {
+    /// The largest target.
+    pub const MAX_TARGET: Samples = Samples(u32::MAX as u64);
+
     /// The run's id.
     pub fn id(&self) -> Hash {
-        Hash::of_value("charter", self)
+        Hash::of_value("charter", self.original())
     }
 
     /// Whether a folder with this charter is one that only format 5 can read.

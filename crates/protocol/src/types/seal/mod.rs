@@ -4,6 +4,7 @@
 //! for every chunk. Only that function makes a [`Proposal`], and only [`UncheckedSeal::check`] a [`Seal`].
 
 mod ancestry;
+mod course;
 mod packed;
 
 use std::fmt;
@@ -15,13 +16,14 @@ use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
 pub use self::ancestry::Ancestry;
+pub use self::course::{Course, Onset};
 use self::packed::Changes;
 pub use self::packed::{PackedProposal, PackedSeal};
 use super::bounded;
 use super::branch::{Checkpoint, Lineage, Rank};
-use super::charter::{Charter, Staleness};
+use super::charter::{AmendmentError, Charter, Halt, Staleness};
 use super::contribution::{Contribution, Loss};
-use super::ids::{Epoch, PeerId, RoundId, Samples};
+use super::ids::{Epoch, PeerId, PeerKey, RoundId, Samples};
 use super::keys::{Signature, Verifier};
 use super::payload::Manifest;
 use super::plan::{MAX_DECIDERS, Plan};
@@ -68,7 +70,7 @@ impl Update {
 pub struct Body {
     /// The epoch that it closes, or skips to.
     pub epoch: Epoch,
-    /// How many updates lead to its state. With the charter, this fixes the step's hyperparameters.
+    /// How many updates lead to its state. With the charter and its course, this fixes the step's hyperparameters.
     pub closed: u64,
     /// The hash of the seal before it; at epoch 0, the run's id.
     pub parent: Hash,
@@ -90,30 +92,47 @@ pub struct Body {
     pub roster: Roster,
     /// The floor of the newest anchor that its proposer knew. It descends from that, even if its lineage has forgotten.
     pub floor: Rank,
-    /// The orders that had come before that anchor.
+    /// The orders that had come before that anchor, and the amendments.
     pub eras: Eras,
 }
 
-/// Which of the organiser's orders a seal's proposer knew of. Most runs have none, and then this takes one byte.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Option<[u64; 2]>", into = "Option<[u64; 2]>")]
+/// Which of the organiser's orders and amendments a seal's proposer knew of. Most runs have none, and then this takes one byte.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredEras", into = "StoredEras")]
 pub struct Eras {
     /// The era of the last order, or 0. No voter in an earlier one signs a receipt for the seal's state.
     pub order: u64,
     /// The era of the last rollback, or 0.
     pub rollback: u64,
+    /// The amendments.
+    pub course: Course,
 }
 
-impl From<Option<[u64; 2]>> for Eras {
-    fn from(encoded: Option<[u64; 2]>) -> Self {
-        let [order, rollback] = encoded.unwrap_or_default();
-        Self { order, rollback }
+/// The end of a seal as it is stored and signed. The first two variants are how earlier releases encode optional eras.
+#[derive(Serialize, Deserialize)]
+enum StoredEras {
+    Nothing,
+    Orders([u64; 2]),
+    WithCourse([u64; 2], Course),
+}
+
+impl From<StoredEras> for Eras {
+    fn from(stored: StoredEras) -> Self {
+        match stored {
+            StoredEras::Nothing => Self::default(),
+            StoredEras::Orders([order, rollback]) => Self { order, rollback, course: Course::default() },
+            StoredEras::WithCourse([order, rollback], course) => Self { order, rollback, course },
+        }
     }
 }
 
-impl From<Eras> for Option<[u64; 2]> {
-    fn from(eras: Eras) -> Self {
-        (eras != Eras::default()).then_some([eras.order, eras.rollback])
+impl From<Eras> for StoredEras {
+    fn from(Eras { order, rollback, course }: Eras) -> Self {
+        match [order, rollback] {
+            eras if course != Course::default() => Self::WithCourse(eras, course),
+            [0, 0] => Self::Nothing,
+            eras => Self::Orders(eras),
+        }
     }
 }
 
@@ -126,6 +145,9 @@ pub enum SealError {
     /// The update has too few samples.
     #[error("an update has only {} samples", .0.0)]
     BelowTarget(Samples),
+    /// Its amendments are forged or impossible.
+    #[error(transparent)]
+    Amendments(#[from] AmendmentError),
     /// A list has an impossible length or content.
     #[error("a seal is malformed")]
     Malformed,
@@ -147,6 +169,9 @@ struct Shared {
     facts: OnceLock<Result<Facts, SealError>>,
     #[serde(skip)]
     plan: OnceLock<Arc<Plan>>,
+    /// That of its update, and that of the next.
+    #[serde(skip)]
+    charters: [OnceLock<Arc<Charter>>; 2],
     /// By itself, and as a change to its parent.
     #[serde(skip)]
     packed: [OnceLock<Arc<Changes>>; 2],
@@ -155,7 +180,8 @@ struct Shared {
 struct Facts {
     state: Hash,
     update: Option<(Hash, Manifest)>,
-    is_checkpoint: bool,
+    /// See [`Proposal::checkpoint_number`].
+    checkpoint_number: Option<u64>,
 }
 
 /// A body as it arrives.
@@ -165,8 +191,8 @@ pub struct UncheckedProposal(Arc<Shared>);
 impl UncheckedProposal {
     /// Wraps a body.
     pub fn new(body: Body) -> Self {
-        let (hash, facts, plan, packed) = Default::default();
-        Self(Arc::new(Shared { body, hash, facts, plan, packed }))
+        let (hash, facts, plan, charters, packed) = Default::default();
+        Self(Arc::new(Shared { body, hash, facts, plan, charters, packed }))
     }
 
     /// The hash that names it, and the seal that it may become.
@@ -174,19 +200,21 @@ impl UncheckedProposal {
         *self.0.hash.get_or_init(|| Hash::of_value("seal", &self.0.body))
     }
 
-    /// Whether it has weights, which programs that know only folder formats 3 and 4 cannot read.
+    /// Whether it has weights or a course, which programs that know only folder formats 3 and 4 cannot read.
     pub fn needs_format_5(&self) -> bool {
         self.0.body.update.iter().flat_map(Update::contributions).any(|contribution| contribution.weight.is_some())
+            || self.0.body.eras.course != Course::default()
     }
 
     /// Checks all that can be checked without the votes or the parent.
-    pub fn check(self, charter: &Charter, verifier: &dyn Verifier) -> Result<Proposal, SealError> {
-        self.0.facts.get_or_init(|| self.facts(charter, verifier)).as_ref().map_err(|error| *error)?;
+    pub fn check(self, charter: &Charter, organiser: &PeerKey, verifier: &dyn Verifier) -> Result<Proposal, SealError> {
+        self.0.facts.get_or_init(|| self.facts(charter, organiser, verifier)).as_ref().map_err(|error| *error)?;
         Ok(Proposal(self))
     }
 
-    fn facts(&self, charter: &Charter, verifier: &dyn Verifier) -> Result<Facts, SealError> {
-        let body = &self.0.body;
+    fn facts(&self, charter: &Charter, organiser: &PeerKey, verifier: &dyn Verifier) -> Result<Facts, SealError> {
+        let (body, course) = (&self.0.body, &self.0.body.eras.course);
+        course.amendments().check(charter, organiser, verifier)?;
         let most_bases = if charter.staleness == Staleness::One { 2 } else { 1 };
         let distinct = || body.deciders.iter().enumerate().all(|(at, id)| !body.deciders[..at].contains(id));
         if body.state.0.len() != charter.model.state_chunks() as usize
@@ -196,18 +224,21 @@ impl UncheckedProposal {
             || body.closed > body.epoch.0
             || !body.lineage.is_well_formed()
             || !body.roster.is_well_formed()
+            || !course.is_well_formed(charter, body.epoch, body.closed)
         {
             return Err(SealError::Malformed);
         }
-        let state = body.state.root();
+        let (state, settings) = (body.state.root(), course.settings(charter, body.closed));
+        let is_last = course.halt().is_some() && body.closed > 0 && !body.ancestry.reaches(body.closed);
+        let is_due = body.update.is_some() && body.closed.is_multiple_of(settings.checkpoint_every);
+        let checkpoint_number = is_last.then_some(0).or(is_due.then_some(body.closed / settings.checkpoint_every));
         let Some(update) = &body.update else {
-            let facts = Facts { state, update: None, is_checkpoint: false };
+            let facts = Facts { state, update: None, checkpoint_number };
             return if body.bases[0] == state { Ok(facts) } else { Err(SealError::Malformed) };
         };
         let terms = Terms { epoch: body.epoch, bases: &body.bases, chunks: charter.model.gradient_chunks(), verifier };
-        let manifest = update.check(terms, charter.target)?;
-        let is_checkpoint = body.closed.is_multiple_of(charter.checkpoint_every);
-        Ok(Facts { state, update: Some((manifest.root(), manifest)), is_checkpoint })
+        let manifest = update.check(terms, settings.target)?;
+        Ok(Facts { state, update: Some((manifest.root(), manifest)), checkpoint_number })
     }
 }
 
@@ -238,6 +269,36 @@ impl Proposal {
     pub fn rank(&self) -> Rank {
         let Body { eras: Eras { rollback, .. }, closed, epoch, .. } = **self;
         Rank { rollback, closed, epoch, branch: self.lineage.branch(), seal: self.hash() }
+    }
+
+    /// The amendments in its history.
+    pub fn course(&self) -> &Course {
+        &self.eras.course
+    }
+
+    /// Why no update may follow it, if none may.
+    pub fn halt(&self) -> Option<Halt> {
+        self.course().halt()
+    }
+
+    /// The run's charter, given in any form, with the settings of this seal's own update.
+    pub fn charter(&self, charter: &Arc<Charter>) -> Arc<Charter> {
+        self.0.0.charters[0].get_or_init(|| self.course().charter(charter, self.closed)).clone()
+    }
+
+    /// The same with those of the epoch after it.
+    pub fn next_charter(&self, charter: &Arc<Charter>) -> Arc<Charter> {
+        self.0.0.charters[1].get_or_init(|| self.course().charter(charter, self.closed.saturating_add(1))).clone()
+    }
+
+    /// Whether its state is a checkpoint.
+    pub fn is_checkpoint(&self) -> bool {
+        self.checkpoint_number().is_some()
+    }
+
+    /// If so, how many intervals lead to it. That is 0 where the run halts, so that no slow disk leaves that state out.
+    pub(crate) fn checkpoint_number(&self) -> Option<u64> {
+        self.facts().checkpoint_number
     }
 
     /// The name of its state.
@@ -273,18 +334,18 @@ impl Proposal {
 
     /// Whether its ancestry names another checkpoint in the place of `other`'s.
     pub(crate) fn disowns(&self, other: &Proposal) -> bool {
-        let has_place = other.facts().is_checkpoint && self.ancestry.reaches(other.closed);
+        let has_place = other.is_checkpoint() && self.ancestry.reaches(other.closed);
         has_place && !self.proves_descent_from(&other.checkpoint())
     }
 
     /// Whether an anchor whose head this is may name `checkpoint` as a new floor.
     pub(crate) fn may_be_saved(&self, checkpoint: &Checkpoint) -> bool {
-        self.proves_descent_from(checkpoint) && (self.facts().is_checkpoint || checkpoint.rank != self.rank())
+        self.proves_descent_from(checkpoint) && (self.is_checkpoint() || checkpoint.rank != self.rank())
     }
 
     /// The checkpoints that its children name.
     pub fn next_ancestry(&self) -> Ancestry {
-        self.ancestry.next(self.floor, self.facts().is_checkpoint.then(|| self.checkpoint()))
+        self.ancestry.next(self.floor, self.is_checkpoint().then(|| self.checkpoint()))
     }
 
     /// The root of the state that it leads to.
@@ -324,7 +385,9 @@ impl Proposal {
         };
         let follows = self.parent == parent.hash()
             && self.bases == parent.next_bases(staleness)
-            && self.ancestry == parent.next_ancestry();
+            && self.ancestry == parent.next_ancestry()
+            && self.course().follows(parent.course(), self.epoch, self.closed)
+            && (self.update.is_none() || parent.halt().is_none());
         if follows && counts && decided { Ok(()) } else { Err(SealError::BrokenChain) }
     }
 
@@ -369,12 +432,12 @@ pub struct UncheckedSeal {
 
 impl UncheckedSeal {
     /// Checks all that can be checked without the parent.
-    pub fn check(self, charter: &Charter, verifier: &dyn Verifier) -> Result<Seal, SealError> {
+    pub fn check(self, charter: &Charter, organiser: &PeerKey, verifier: &dyn Verifier) -> Result<Seal, SealError> {
         if self.proposal.0.body.epoch == Epoch(0) {
             let genesis = Seal::genesis(charter);
             return if genesis.hash() == self.proposal.hash() { Ok(genesis) } else { Err(SealError::Malformed) };
         }
-        let proposal = self.proposal.check(charter, verifier)?;
+        let proposal = self.proposal.check(charter, organiser, verifier)?;
         let digest = self.ballot.digest(proposal.hash());
         let signed = |(decider, vote): &(&PeerId, &Option<Signature>)| {
             vote.as_ref().is_some_and(|vote| verifier.verify(&decider.key, &digest, vote))
@@ -421,7 +484,7 @@ impl Seal {
             eras: Eras::default(),
         });
         let state = charter.initial_state.root();
-        proposal.0.facts.get_or_init(|| Ok(Facts { state, update: None, is_checkpoint: false }));
+        proposal.0.facts.get_or_init(|| Ok(Facts { state, update: None, checkpoint_number: None }));
         Self { proposal: Proposal(proposal), ballot: Ballot(0), votes: Arc::new([]) }
     }
 

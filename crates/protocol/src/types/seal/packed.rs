@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::{Ancestry, Ballot, Body, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
+use super::{Ancestry, Ballot, Body, Course, Proposal, Seal, SealError, UncheckedProposal, UncheckedSeal, Update};
 use crate::types::bounded;
 use crate::types::branch::Lineage;
 use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS, Span, Summary};
@@ -64,6 +64,8 @@ pub(super) struct Changes {
     needs_parent: bool,
     /// Whether its lineage is the parent's, and its ancestry the one that follows from the parent. Neither is then sent.
     inherits: bool,
+    /// Whether its course is the parent's, and so is not sent.
+    keeps_course: bool,
     /// With no roster and no contributions.
     rest: Body,
     #[serde(deserialize_with = "bounded::list::<MAX_EDITS, _, _, _>")]
@@ -135,8 +137,12 @@ impl Changes {
         if inherits {
             (rest.lineage, rest.ancestry) = (Lineage::default(), Ancestry::default());
         }
+        let keeps_course = parent.is_some_and(|it| body.course() == it.course());
+        if keeps_course {
+            rest.eras.course = Course::default();
+        }
         let edits = edits(members(parent), &body.roster.0);
-        Self { needs_parent: parent.is_some(), inherits, rest, edits, groups, lines, stretches }
+        Self { needs_parent: parent.is_some(), inherits, keeps_course, rest, edits, groups, lines, stretches }
     }
 
     fn roster(&self, mut before: &[Member]) -> Option<Roster> {
@@ -156,6 +162,9 @@ impl Changes {
         let mut body = Body { roster: self.roster(members(parent))?, ..self.rest.clone() };
         if self.inherits {
             (body.lineage, body.ancestry) = (parent?.lineage.clone(), parent?.next_ancestry());
+        }
+        if self.keeps_course {
+            body.eras.course = parent?.course().clone();
         }
         let (mut lines, mut stretches, mut ends) = (&self.lines[..], &self.stretches[..], ends(parent));
         let mut contribution = |line: &Line| {

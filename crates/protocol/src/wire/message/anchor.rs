@@ -12,6 +12,7 @@ use crate::types::anchor::{
 };
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
+use crate::types::charter::Amendments;
 use crate::types::seal::Ballot;
 use crate::types::time::Millis;
 
@@ -45,6 +46,8 @@ pub enum AnchorMessage {
     Confirmation(Confirmation),
     /// A warrant that the receiver may lack.
     Warrant(Warrant),
+    /// Amendments that the receiver may lack.
+    Amendments(Amendments),
 }
 
 /// See [`AnchorMessage::Resigned`].

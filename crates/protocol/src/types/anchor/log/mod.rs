@@ -1,5 +1,6 @@
 //! The anchors that a peer believes: every handover since the charter or the organiser's last order, and the newest.
 
+mod amendments;
 mod orders;
 mod shortcut;
 mod warrant;
@@ -16,7 +17,7 @@ use super::body::{Anchor, AnchorBody, AnchorId, Proof, Tier};
 use super::voters::Voters;
 use super::votes::{Certificate, Phase};
 use crate::types::branch::{Checkpoint, Rank};
-use crate::types::charter::Charter;
+use crate::types::charter::{Amendments, Charter};
 use crate::types::ids::{PeerKey, RoundId};
 use crate::types::keys::Verifier;
 use crate::types::seal::Seal;
@@ -63,7 +64,7 @@ pub struct AnchorLog {
     shortcut: Option<Anchor>,
     /// The latest genuine shortcut that it has been shown.
     outrun_by: AnchorId,
-    /// The shortcuts, warrants and handovers from a gap that are not yet on the disk.
+    /// The shortcuts, warrants, amendments and handovers from a gap that are not yet on the disk.
     pub(crate) unwritten: Vec<Anchor>,
     newest: Anchor,
     /// When that was made, if this peer has been told.
@@ -73,6 +74,7 @@ pub struct AnchorLog {
     overruled: Option<Arc<AnchorBody>>,
     /// The orders and warrants of other logs that it has been shown since its start.
     rivals: Vec<Anchor>,
+    amendments: Amendments,
 }
 
 impl AnchorLog {
@@ -97,6 +99,7 @@ impl AnchorLog {
             saved: None,
             overruled: None,
             rivals: Vec::new(),
+            amendments: Amendments::default(),
         }
     }
 

@@ -1,0 +1,29 @@
+//! The newest amendments that a peer knows of. They are kept beside the handovers, and so outlast any order or change of branch.
+
+use super::AnchorLog;
+use crate::types::anchor::{Anchor, Proof};
+use crate::types::charter::Amendments;
+use crate::types::ids::PeerKey;
+
+impl AnchorLog {
+    /// The key that signs orders and amendments.
+    pub fn organiser(&self) -> &PeerKey {
+        &self.organiser
+    }
+
+    /// The newest that its peer knows of. The next seal that this peer proposes has them.
+    pub fn amendments(&self) -> &Amendments {
+        &self.amendments
+    }
+
+    /// Takes checked amendments in place of its own, and has them written before its peer's next vote.
+    pub(crate) fn keep_amendments(&mut self, amendments: Amendments) {
+        let body = self.handovers[self.handovers.len() - 1].body.clone();
+        self.unwritten.push(Anchor { body, proof: Proof::Amendments(Box::new(amendments.clone())) });
+        self.amendments = amendments;
+    }
+
+    pub(crate) fn has_unwritten_amendments(&self) -> bool {
+        self.unwritten.iter().any(|record| matches!(record.proof, Proof::Amendments(_)))
+    }
+}

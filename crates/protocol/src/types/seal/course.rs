@@ -1,0 +1,95 @@
+//! What a seal says of the organiser's amendments: all that its history has, and when each came into force.
+//!
+//! So the settings of an update follow from its seal alone. A peer that steps, replays, audits or joins needs nothing else,
+//! and no two can differ on them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::types::bounded;
+use crate::types::charter::{Amendment, Amendments, Charter, Halt, MAX_AMENDMENTS, Settings};
+use crate::types::ids::Epoch;
+
+/// Where an amendment came into force.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Onset {
+    /// The first epoch under it.
+    pub epoch: Epoch,
+    /// How many updates were made before that.
+    pub closed: u64,
+}
+
+/// See the [module](self).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Course {
+    amendments: Amendments,
+    /// One for each amendment. `None` while its epoch has yet to come.
+    #[serde(deserialize_with = "bounded::list::<MAX_AMENDMENTS, _, _, _>")]
+    onsets: Arc<[Option<Onset>]>,
+    /// It follows from the rest. But seals from before runs could end have none, and went on past their schedule's end.
+    halt: Option<Halt>,
+}
+
+impl Course {
+    /// The amendments that its history has, in force or not.
+    pub fn amendments(&self) -> &Amendments {
+        &self.amendments
+    }
+
+    /// Each of those in the order of signing, with where it came into force if it has.
+    pub fn entries(&self) -> impl Iterator<Item = (Amendment, Option<Onset>)> {
+        self.amendments.list().iter().copied().zip(self.onsets.iter().copied())
+    }
+
+    /// Why no update may follow its seal, if none may.
+    pub fn halt(&self) -> Option<Halt> {
+        self.halt
+    }
+
+    /// The settings of update `number` in its seal's history, or of the next.
+    pub fn settings(&self, charter: &Charter, number: u64) -> Settings {
+        let in_force = self.entries().filter(|(_, onset)| onset.is_some_and(|onset| onset.closed < number));
+        Settings::under(charter, in_force.map(|(amendment, _)| amendment))
+    }
+
+    /// The charter with those settings.
+    pub fn charter(&self, charter: &Arc<Charter>, number: u64) -> Arc<Charter> {
+        charter.amended(self.settings(charter, number), number, self.settings(charter, number.saturating_sub(1)))
+    }
+
+    /// That of a child of its seal, whose proposer has `known`. Amendments that leave out its own are ignored.
+    pub fn next(&self, charter: &Charter, known: &Amendments, epoch: Epoch, closed: u64) -> Self {
+        let amendments = if known.includes(&self.amendments) { known } else { &self.amendments }.clone();
+        let next = Self { onsets: self.next_onsets(&amendments, epoch, closed).collect(), amendments, halt: None };
+        Self { halt: next.due_halt(charter, closed), ..next }
+    }
+
+    fn next_onsets(&self, next: &Amendments, epoch: Epoch, closed: u64) -> impl Iterator<Item = Option<Onset>> {
+        let (now, earlier) = (Onset { epoch: epoch.next(), closed }, self.onsets.iter().copied());
+        let pairs = next.list().iter().zip(earlier.chain(std::iter::repeat(None)));
+        pairs.map(move |(amendment, onset)| onset.or((amendment.from <= now.epoch).then_some(now)))
+    }
+
+    fn due_halt(&self, charter: &Charter, closed: u64) -> Option<Halt> {
+        self.settings(charter, closed.saturating_add(1)).halt_after(charter, closed)
+    }
+
+    /// Whether it can be that of a seal at `epoch` after `closed` updates, whatever the parent.
+    pub(super) fn is_well_formed(&self, charter: &Charter, epoch: Epoch, closed: u64) -> bool {
+        let is_timely = |(amendment, onset): (Amendment, Option<Onset>)| match onset {
+            Some(onset) => (amendment.from..=epoch.next()).contains(&onset.epoch) && onset.closed <= closed,
+            None => amendment.from > epoch.next(),
+        };
+        self.onsets.len() == self.amendments.list().len()
+            && self.entries().all(is_timely)
+            && (*self == Self::default() || self.halt == self.due_halt(charter, closed))
+    }
+
+    /// Whether it can be that of such a seal whose parent has `parent`.
+    pub(super) fn follows(&self, parent: &Self, epoch: Epoch, closed: u64) -> bool {
+        self.amendments.includes(&parent.amendments)
+            && parent.next_onsets(&self.amendments, epoch, closed).eq(self.onsets.iter().copied())
+            && (*self != Self::default() || *parent == Self::default())
+    }
+}
