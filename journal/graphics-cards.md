@@ -38,7 +38,8 @@ The device's verdict is the only one: the host reads the flag that gated the add
 
 Comparing them at each step is one more pass over all parameters, and for LoRA a thousand times the add. They are now compared before a sum leaves and before a load, and at once if PyTorch has counted a write.
 The first comparison runs on another thread, in mid-batch, so a loop that perturbs its weights between steps, as SAM does, can look like an edit. Any edit that costs a sum therefore makes every later step compare, and the loop loses one contribution at most.
-What is given up: an edit through `.data` that spans a step, and is undone exactly before the next comparison.
+That alone missed an edit through `.data` that spans a step and is then undone, as when averaged weights are swapped in for too long. So each step now also compares about 64 values of each tensor, and keeps the result on the device until the next full comparison.
+An edit of a few values can still slip through. Catching that takes a full pass at each step, or a subclass of `Parameter` that watches `.data`, which would not see a view that was taken earlier. Neither was built.
 
 The checksum is a dot product of the values' bits with odd 64-bit factors. A plain sum of the bits would miss a change of two signs. It is the same on every device, or `model.to("cuda")` would look like an edit.
 

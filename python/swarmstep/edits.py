@@ -13,6 +13,31 @@ ALWAYS_READ_VALUES = 1 << 20
 FIRST_STEPS = 3
 """Most loops that edit parameters do so at every step, or at the first."""
 STEPS_AFTER_AN_EDIT = 64
+SAMPLED_VALUES = 64
+"""So many of each tensor's values are compared at every step."""
+
+
+class _Sample:
+    """A few values of each tensor, which show an edit of a whole tensor while it lasts."""
+
+    def __init__(self, tensors: Sequence[Tensor]) -> None:
+        alike: dict[tuple[torch.device, torch.dtype], list[Tensor]] = {}
+        for tensor in filter(_is_dense, (it.detach() for it in tensors)):
+            # Odd, or all might lie in one column.
+            stride = tensor.numel() // SAMPLED_VALUES | 1
+            view = tensor.as_strided([math.ceil(tensor.numel() / stride)], [stride])
+            alike.setdefault((tensor.device, tensor.dtype), []).append(view)
+        self._groups = [
+            (views, _bits(views), torch.zeros(1, dtype=torch.bool, device=place)) for (place, _), views in alike.items()
+        ]
+
+    def look(self) -> None:
+        """Waits for no device."""
+        self._groups = [(views, bits, flag | (_bits(views) != bits).any()) for views, bits, flag in self._groups]
+
+    def has_differed(self) -> bool:
+        """At any look so far. This waits for the devices."""
+        return any(devices.at(flag.device).read(flag).wait() for _, _, flag in self._groups)
 
 
 class Edits:
@@ -20,6 +45,7 @@ class Edits:
 
     PyTorch's own count of writes misses those through `.data` or NumPy, and has those that change nothing. So it only
     says when to compare sooner than is done anyway: before a sum of gradients leaves, and before a state is loaded.
+    An edit may be undone by then, so each step also looks at a sample.
     """
 
     def __init__(self, trained: Sequence[Tensor], frozen: Sequence[Tensor]) -> None:
@@ -29,32 +55,37 @@ class Edits:
         self._wary_steps: float = FIRST_STEPS
         self._trained_hash = self._frozen_hash = b""
         self._versions: list[int] | None = None
+        self._sample = _Sample([])
         self.has_stale_frozen = True
         """Whether the frozen parameters must be loaded."""
         self.note_move()
 
     def note_move(self) -> None:
         """A parameter has been given other memory."""
-        self._versions = None
+        self._versions, self._sample = None, self._sample if self._sample.has_differed() else _Sample(self._all)
         self.devices = [devices.at(place) for place in {it.device for it in self._all}]
 
     def note_load(self) -> None:
         self._trained_hash = _hash(self._trained)
         if self.has_stale_frozen:
             self._frozen_hash, self.has_stale_frozen = _hash(self._frozen), False
-        self._versions = self._current_versions()
+        self._versions, self._sample = self._current_versions(), _Sample(self._all)
 
     def is_due(self) -> bool:
         """Whether this step should compare them."""
         self._wary_steps -= 1
-        is_free = self._is_small and all(isinstance(it, devices.Processor) for it in self.devices)
-        return is_free or self._wary_steps >= 0 or self._current_versions() != self._versions
+        is_on_host = all(isinstance(it, devices.Processor) for it in self.devices)
+        if (self._is_small and is_on_host) or self._wary_steps >= 0 or self._current_versions() != self._versions:
+            return True
+        self._sample.look()
+        return is_on_host and self._sample.has_differed()
 
     def are_found(self) -> bool:
         """Compares them, which waits for their devices."""
         versions = self._current_versions()
         self.has_stale_frozen = _hash(self._frozen) != self._frozen_hash
-        if is_edited := self.has_stale_frozen or _hash(self._trained) != self._trained_hash:
+        is_edited = self.has_stale_frozen or _hash(self._trained) != self._trained_hash or self._sample.has_differed()
+        if is_edited:
             self._wary_steps = max(self._wary_steps, STEPS_AFTER_AN_EDIT)
         self._versions = versions
         return is_edited
@@ -73,6 +104,18 @@ def _counts_writes(tensor: Tensor) -> bool:
         return tensor._version >= 0
     except RuntimeError:
         return False
+
+
+def _is_dense(tensor: Tensor) -> bool:
+    """Whether its values fill one stretch of memory, in any order."""
+    if type(tensor) is not Tensor or tensor.layout != torch.strided or tensor.is_quantized:
+        return False
+    last = sum((size - 1) * stride for size, stride in zip(tensor.shape, tensor.stride(), strict=True))
+    return tensor.numel() == last + 1 > 0
+
+
+def _bits(views: list[Tensor]) -> Tensor:
+    return torch.cat(views).view(torch.uint8)
 
 
 def _hash(tensors: Sequence[Tensor]) -> bytes:

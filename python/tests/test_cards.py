@@ -1,6 +1,7 @@
 """On a graphics card, `step()` waits for nothing, and a seal still names exactly the batches that its update has."""
 
 import copy
+import functools
 import warnings
 from contextlib import nullcontext
 from itertools import islice, takewhile
@@ -189,6 +190,25 @@ def test_an_edit_that_pytorch_does_not_count_is_caught_before_the_sum_leaves(off
     with pytest.warns(UserWarning, match="they are restored"):
         loop.go_to(2)
     loop.assert_drops(parameters_changed=lost + 1)
+    loop.assert_is_sgd()
+
+
+@pytest.mark.parametrize("name", ["head", "frozen"])
+@pytest.mark.parametrize("is_on_card", [True, False])
+def test_so_is_one_that_is_undone_after_a_step(office, card, monkeypatch, name, is_on_card):
+    """As when a loop swaps averaged weights in, and is late to swap them out."""
+    if not is_on_card:
+        monkeypatch.setattr(devices, "at", functools.cache(devices.Processor))
+        monkeypatch.setattr(edits, "ALWAYS_READ_VALUES", 0)
+        card = devices.at(torch.device("cpu"))
+    loop = Loop(office, card)
+    weights = getattr(loop.model, name).weight.data
+    with pytest.warns(UserWarning, match="they are restored"):
+        before = weights.clone()
+        weights.neg_()
+        loop.step()
+        weights.copy_(before)
+        loop.go_to(2)
     loop.assert_is_sgd()
 
 
