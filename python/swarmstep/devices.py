@@ -21,6 +21,10 @@ PIECE_VALUES = 1 << 22
 PIECES_IN_FLIGHT = 3
 HASHED_VALUES = 1 << 16
 """Off the CPU, a gradient's fingerprint has so many of its values, and each tensor's norm."""
+SERIAL_VALUES = 1 << 15
+"""PyTorch hands any longer tensor to its pool of threads, and on a busy CPU waits until each has had its turn."""
+FEW_VALUES = 1 << 18
+"""One thread adds or clears so many in about the time that it takes to wake that pool."""
 
 # Odd, so that a change of any one value changes its row's checksum.
 _FACTORS = np.random.default_rng(0).integers(-(2**63), 2**63, 4096) | 1
@@ -181,6 +185,15 @@ def grouped(parts: Iterable[Part]) -> dict[Device, list[Part]]:
     for part in parts:
         groups.setdefault(part[1].device, []).append(part)
     return {at(place): group for place, group in groups.items()}
+
+
+def for_one_thread(tensors: Iterable[Tensor]) -> list[Tensor]:
+    """The same values, with a CPU's small tensors cut so that PyTorch's pool of threads is not woken for them."""
+    pieces: list[Tensor] = []
+    for it in tensors:
+        is_cut = SERIAL_VALUES < it.numel() <= FEW_VALUES and it.is_cpu and it.layout == torch.strided
+        pieces += it.view(-1).split(SERIAL_VALUES) if is_cut and it.is_contiguous() else [it]  # type: ignore[no-untyped-call,unused-ignore]
+    return pieces
 
 
 def _pieces(offset: int, values: Tensor) -> Iterator[Part]:

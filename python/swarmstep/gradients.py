@@ -7,6 +7,8 @@ from collections.abc import Iterable
 
 import torch
 
+from . import devices
+
 # Set on the gradient tensors that may be zeroed: the version at which autograd left one, or `None` once it is cleared.
 _WRITTEN_AT = "_swarmstep_written_at"
 # Set on zeros that stand in for a tensor of the loop's: that tensor, and its version then.
@@ -53,7 +55,7 @@ class Gradients:
         """Makes every gradient zero."""
         held = [(parameter, tensor) for parameter in self._parameters if (tensor := parameter.grad) is not None]
         if ours := [tensor for _, tensor in held if _may_be_zeroed(tensor)]:
-            torch._foreach_zero_(ours)
+            torch._foreach_zero_(devices.for_one_thread(ours))
         for parameter, tensor in held:
             # An unused part of a flat buffer must stay, for autograd to write to later.
             if not _may_be_zeroed(tensor) and (tensor.requires_grad or tensor._base is None or _has_values(tensor)):

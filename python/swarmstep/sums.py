@@ -37,7 +37,8 @@ class _Sum:
         for parts in verdict.parts.values():
             if new := [(offset, values) for offset, values in parts if offset not in self.tensors]:
                 with torch.inference_mode(False):
-                    self.tensors |= {offset: torch.zeros_like(values) for offset, values in new}
+                    self.tensors |= {offset: torch.empty_like(values) for offset, values in new}
+                    torch._foreach_zero_(devices.for_one_thread(self.tensors[offset] for offset, _ in new))
             gradients = [values for _, values in parts]
             # The loop may have moved the model.
             sums = {offset: self.tensors[offset].to(values.device) for offset, values in parts}

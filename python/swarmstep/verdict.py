@@ -100,7 +100,7 @@ class Verdict:
         """Adds the gradients, times the batch's weight, unless it turns out to be unsound."""
         if self._reading is None and not isinstance(self._factor, Tensor):
             if self.so_far.drop_reason is None:
-                torch._foreach_add_(sums, gradients, alpha=self._factor)
+                torch._foreach_add_(devices.for_one_thread(sums), devices.for_one_thread(gradients), alpha=self._factor)
             return
         # A factor of zero would not keep a NaN out. Plain SGD is an add, and its fused kernel can be told to skip.
         torch._fused_sgd_(
