@@ -553,3 +553,10 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `two_fast_peers_with_three_slow_ones_give_no_round_up`, an expected failure for LATE 8, allows a late save | That is LATE 16, which has its own expected failure on the same swarm. It now came first | The same seeds, and any other violation still fails it | |
 | Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | Not reviewed |
 | `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | Not reviewed |
+| In outside/, `recovered-by-warrant` and `shifts-with-a-warrant` recover seven of twelve, not five (73e05f54) | Since WRONG 49, `recover` refuses five | The same checks. The second also demands the refusal of five and of six | Read once, with no objection |
+| Under Muon, outside's `updates_are_the_mean…` checks only that whole, sound batches count (73e05f54) | A coded step cannot be recomputed | The same under SGD. Under Muon a partial mean would pass | Read once, with no objection |
+| That check lets a NaN batch of weight 0 count (b778ebdc), which was changed after it failed | docs/python.md says that such a batch's rows count | The mean must still be exact | Read once, with no objection |
+| `check/holdings.rs` and `fuzz/coverage.rs` follow warrants, confirmations and marked votes (4762601f, 911bc417, ed5517cc) | The rules for a quorum had changed | No: `was_owed_a_handover` and `lack_backed` excused too much | See their own row |
+| `two-organiser-folders` cuts eight peers into four and four, and demands both refusals by their reasons | With five and seven, the first warrant is refused since WRONG 49. With seven and five (73e05f54), the second was refused for its number alone | Stricter: either half is enough for a warrant, and the old case did not read the refusals | Not reviewed |
+| `steward-restored-after-a-warrant` gets its warrant with `--force`, and demands that it is one | `recover` no longer signs for one of three, so the case was stuck before its fault | The same faults and checks as when it found LOST 29 | Not reviewed |
+| `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | Not reviewed |

@@ -584,3 +584,23 @@ No batch crossed a cut, and most packets were UDP in every run. Four violations 
 - The first plays of the two new storms ended on a mistake in the rig, after one fault.
 
 **Not tried:** a card, blocked UDP, routers, a faulty keeper, `fitted`'s weights, more than one group, and the other cases of `after-fixes`. Muon's steps are not recomputed, so a partial mean would pass there.
+
+## Why `torch-storm` lost good batches
+
+With SGD and seed 9202, `good_batches_count_beside_bad_ones` failed at 1dba4433: 53% of one peer's good batches counted, against 72%. It failed in all three further plays, at loads of 70 to 220. Bad batches were not the cause.
+
+| good batches counted | PyTorch clients | NumPy clients | PyTorch, under a tag with a bad batch | PyTorch, under other tags |
+| --- | --- | --- | --- | --- |
+| 1dba4433 | 37% | 79% | 9 of 17 | 36% |
+| `step()` keeps small tensors off the pool of threads | 54% | 75% | 6 of 11 | 54% |
+| and each client has one thread | 64%, and the worst 52% | 75% | 64% of 156 | 64% |
+
+- **PyTorch's pool of threads.** Each client had 32, and on the busy machine any operation on over 32,768 values waited about 0.15 s for them. `step()` had three such operations, which took 4.4 s in 12 steps, beside the loop's own 3.0 s.
+  So these clients made one batch an epoch, often late. `step()` now adds and clears tensors of up to 262,144 values on its own thread. The rig gives PyTorch one thread, as it did NumPy.
+- **Chance.** Eight peers reach this target in 0.3 s, sooner than a forecast can stop them, so whole contributions are left out as surplus. The worst client had about 25 contributions, so its share varies by about 9 points, and the check allowed 15.
+  The NumPy clients also start sooner, and have the first epochs to themselves.
+
+The check compared each peer with the others, who in this case have bad batches too. So it measured speed and luck, and would have passed if every bad batch had spoiled its contribution on every peer.
+[Its replacement](changed-tests.md#since-5a969e5) holds on all three records, and so did one play of the new case `torch-nan-batches`.
+
+`two-organiser-folders` and `steward-restored-after-a-warrant` were rewritten, and each held in one play. So LOST 29 is checked again.

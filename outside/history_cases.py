@@ -1,4 +1,4 @@
-"""Cases for warrants, the steward and confirmations. Settings are the defaults, and nothing is forced.
+"""Cases for warrants, the steward and confirmations. Settings are the defaults, and no order is signed.
 
 Peer 0 is the first peer, and so the steward.
 """
@@ -33,6 +33,13 @@ def small(swarm: Swarm, voters: int, newcomers: int) -> tuple[list[int], list[in
 
 def recover(swarm: Swarm, folder: str = "run") -> bool:
     return swarm.command("recover", "--dir", folder, "--yes", must_succeed=False) is not None
+
+
+def expect_words(swarm: Swarm, words: str) -> None:
+    """The last command must have said this, or the case has not tested what it is for."""
+    said = [it for it in swarm.record.read() if it["kind"] == "command"][-1]["said"]
+    if words not in said:
+        raise Stuck(f"a command did not say {words!r}, but: {said}")
 
 
 @contextmanager
@@ -126,11 +133,15 @@ def steward_restored_after_bedtime(swarm: Swarm) -> None:
 
 @case
 def steward_restored_after_a_warrant(swarm: Swarm) -> None:
-    """The two other voters are killed, and `recover` lets the steward go on. Its backup is from before that."""
+    """The two other voters are killed, and a warrant lets the steward go on, which takes `--force` for one of three.
+    Its backup is from before that."""
     voters, newcomers = small(swarm, 3, 2)
     swarm.copy_disk(0)
     swarm.kill(voters[1:])
     swarm.start(newcomers)
+    swarm.hold(15)
+    swarm.command("recover", "--dir", "run", "--yes", "--force")
+    expect_words(swarm, "Delivering the warrant")
     with timer(swarm):
         steward_from_backup(swarm, voters, newcomers)
 
@@ -166,16 +177,20 @@ def shifts_with_a_warrant(swarm: Swarm) -> None:
 
 @case
 def two_organiser_folders(swarm: Swarm) -> None:
-    """Seven of twelve are recovered behind a cut. The five are then offered the folder itself, and its backup."""
-    twelve(swarm, 12)
+    """Four of eight are recovered behind a cut. The other four are enough for a warrant too, which would conflict. They
+    are offered the folder itself, and its backup."""
+    begin(swarm, swarm.create(8, every=5))
+    swarm.calm()
     shutil.copytree(swarm.folder / "run", swarm.folder / "run-backup")
-    seven = swarm.chance.sample(swarm.peers, 7)
-    swarm.cut(swarm.others(seven))
+    four = swarm.chance.sample(swarm.peers, 4)
+    swarm.cut(swarm.others(four))
     with timer(swarm):
-        save_more(swarm, seven)
-    swarm.cut(seven)
-    for folder in ["run", "run-backup"]:
-        recover(swarm, folder)
+        save_more(swarm, four)
+    swarm.cut(four)
+    for folder, refusal in [("run", "an earlier recovery named only"), ("run-backup", "has been copied or restored")]:
+        if recover(swarm, folder):
+            raise Stuck(f"`recover` in {folder} signed a second warrant, which shares no signer with the first")
+        expect_words(swarm, refusal)
     swarm.hold(15)
     swarm.export(must_succeed=False)
     reunite(swarm)

@@ -68,4 +68,17 @@ def torch_storm(swarm: Swarm) -> None:
     strike_owners(swarm)
 
 
-STEP_CASES: dict[str, Callable[[Swarm], None]] = {"owners-storm": owners_storm, "torch-storm": torch_storm}
+def torch_nan_batches(swarm: Swarm) -> None:
+    """As `nan-batches`, among PyTorch loops. In `torch-storm` no peer is sound, so none shows what bad batches cost."""
+    swarm.workloads = {it: Workload(batch_s=0.03, nan_every=20 if it == 1 else 0, uses_torch=True) for it in range(4)}
+    swarm.start(swarm.create(4, target=960))
+    swarm.train_to(30)
+    swarm.calm()
+    swarm.expect_notice([1], "its batches that are not finite", r"finite|\bnan\b")
+
+
+STEP_CASES: dict[str, Callable[[Swarm], None]] = {
+    "owners-storm": owners_storm,
+    "torch-storm": torch_storm,
+    "torch-nan-batches": torch_nan_batches,
+}

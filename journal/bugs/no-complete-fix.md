@@ -75,6 +75,12 @@ empty folder counts as away. So the first answers come just after 60 s. A shorte
 
 Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_away`.
 
+## LIMIT 12: voters cannot know of a forced recovery that they have missed
+
+`recover --force` is for voters who are gone for good. If they come back after all, and meet nobody who took part, they have the same disks and messages as in a run with no recovery, where they must go on.
+So their first answer can lack what was saved meanwhile. A larger number of confirmations would only narrow that, since an order can leave out a whole quorum.
+It ends only without `--force`, which would lose a run with its voters, or if every start asked the organiser, who would then be a server. Without `--force`, `recover` [refuses](wrong-49-confirmed-by-voters-who-missed-a-warrant.md) whenever this could happen.
+
 ## What is left
 
 | | what happens | what the user can do |
@@ -87,3 +93,4 @@ Test: `after_a_blackout_all_are_in_step_within_a_minute_though_a_voter_stays_awa
 | 8 | An unbacked epoch's number is also another state's | Name a model by its state's hash, or use only what is saved |
 | 10 | Dialable peers carry more, and some epochs are slow | Have more peers that can be dialled |
 | 11 | The swarm says that it waits for a voter, for a minute | Start every voter |
+| 12 | Those voters train on a branch that is given up when they meet the others | Keep a peer that took part in the recovery online, at an address that they know |

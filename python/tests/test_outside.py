@@ -140,6 +140,12 @@ def drop_good_batches(story):
         story.batch(1, 12, "any", nan)
 
 
+def drop_good_batches_of_all_peers(story):
+    for peer in PEERS:
+        for nan in [True, False]:
+            story.batch(peer, 13, "any", nan)
+
+
 def lag_after_a_minute(story):
     since = story.t
     story.train(58)
@@ -307,7 +313,7 @@ PLANTED = {
         steps(compute_on(10), lambda it: it.last("run").update(staleness=0)),
     ],
     "replicas_have_the_same_bits": [lambda it: it.answer(1, state="s11"), scale_update("nan")],
-    "good_batches_count_beside_bad_ones": [drop_good_batches],
+    "good_batches_count_beside_bad_ones": [drop_good_batches, drop_good_batches_of_all_peers],
     "calm_brings_all_into_step": [
         lambda it: it.calm(peers=[0, 1]),
         lambda it: it.calm(backed=False),
