@@ -82,6 +82,7 @@ fn to_json(audit: &Audit) -> Value {
         "seals": audit.entries.iter().map(entry).collect::<Value>(),
         "gaps": audit.gaps.iter().map(gap).collect::<Value>(),
         "totals": by_peer(audit.totals()),
+        "names": audit.names.iter().map(|(peer, name)| (peer.to_string(), name.as_str())).collect::<Value>(),
         "torn_bytes": audit.torn_bytes,
     })
 }
@@ -111,10 +112,10 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
         writeln!(out, "the log ends in {} bytes of an unfinished write, which are left out", audit.torn_bytes)?;
     }
     let (sum, shares) = ranked(audit.totals());
-    let seen = audit.kept().filter(|entry| entry.seal.update.is_some()).count();
-    let closed = audit.kept().last().map_or(0, |tip| tip.seal.closed);
+    let (seen, closed) = audit.epochs_seen_and_closed();
     writeln!(out, "\n{sum} samples in {seen} of the {closed} epochs closed on this peer's history")?;
-    shares.iter().try_for_each(|(peer, samples)| writeln!(out, "{peer} {samples:>12}"))
+    let name = |peer| audit.names.get(peer).map(|name| format!("  {name}")).unwrap_or_default();
+    shares.iter().try_for_each(|(peer, samples)| writeln!(out, "{peer} {samples:>12}{}", name(peer)))
 }
 
 /// The sum, and the largest share first.

@@ -1,4 +1,6 @@
-//! `swarmstep invite`: prints one volunteer's invitation.
+//! `swarmstep invite`: gives one volunteer's invitation, or those of a whole list.
+
+mod list;
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -12,15 +14,19 @@ use swarmstep_node::trust::{Invitation, Name, Place};
 use swarmstep_node::{Member, Scouted, find_members};
 use tempfile::NamedTempFile;
 
-use crate::Failure;
+use self::list::{Form, List};
+use crate::{Failure, print};
 
 /// No invitation is longer.
 const MAX_INVITATION_BYTES: u64 = 16 << 10;
+/// So many of the names that a list leaves out are told.
+const SHOWN_NAMES: usize = 5;
 
 #[derive(Args)]
 pub struct Command {
     /// The volunteer, as all members will see them. Each needs a name of their own: inviting a name again renews its invitation
-    name: Name,
+    #[arg(required_unless_present = "from")]
+    name: Option<Name>,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
     dir: PathBuf,
@@ -39,6 +45,14 @@ pub struct Command {
     /// Write it to a file that only you can read, instead of printing it. It replaces only an invitation of theirs
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Invite everybody new in a spreadsheet that is saved as CSV. Gives their rows again, with a column of invitations
+    #[arg(long, value_name = "FILE", conflicts_with = "name")]
+    from: Option<PathBuf>,
+    #[command(flatten)]
+    form: Form,
+    /// Also give those in the list who were invited before their invitations again, with today's addresses
+    #[arg(long, conflicts_with = "name")]
+    renew: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -50,6 +64,8 @@ enum Problem {
          revoked: invite them again once a peer answers"
     )]
     Later(PathBuf, Name),
+    #[error("{0} is there already, so nobody was invited: choose another name")]
+    Exists(PathBuf),
     #[error("cannot write {0}: {1}")]
     Unwritable(PathBuf, io::Error),
 }
@@ -57,66 +73,114 @@ enum Problem {
 impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let office = Office::open(&self.dir)?;
-        let invite = match (self.vote, self.no_vote) {
-            (true, _) => Office::invite_with_vote,
-            (_, true) => Office::invite_without_vote,
-            _ => Office::invite,
-        };
-        // Each further turn takes a revocation that the key has signed.
-        let (invitation, is_renewal) = loop {
-            let is_renewal = office.has_invited(&self.name)?;
-            let invitation = invite(&office, &self.name, &office.peers_or(&self.peers)?)?;
-            let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
-            let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
-            leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
-            let found = match find_members(&invitation, &leads, &office.revoked()?)? {
-                Scouted::Members(found) => Some(found),
-                Scouted::Nobody => None,
-                Scouted::Revoked => {
-                    eprintln!("The swarm has a revocation of {} that this folder lacked.", self.name);
-                    office.catch_up_with_revocation(&self.name)?;
-                    continue;
-                }
-            };
-            break (with_members(invitation, found, known, &office)?, is_renewal);
-        };
-        match &self.out {
-            Some(file) => keep(file, &invitation, &office)?,
-            None => writeln!(io::stdout(), "{invitation}")?,
-        }
-        let advice = format!("To invite somebody else, give them a name of their own, such as \"{} 2\".", self.name);
-        if is_renewal {
-            eprintln!("This is a RENEWAL: {} was invited before, and it has the same secret. {advice}", self.name);
-        } else if !office.knows_all_volunteers()? {
-            eprintln!(
-                "If {} was invited since this folder was copied, this is a RENEWAL with the same secret. {advice}",
-                self.name
-            );
-        }
-        eprintln!("Send this to {0} privately: whoever has it can join the run as {0}.", self.name);
-        if !invitation.volunteer().may_vote {
-            eprintln!("It has no vote. To give {} one, revoke it and invite them again.", self.name);
-        }
-        if self.no_vote && !office.knows_all_volunteers()? {
-            eprintln!("If {} was given a vote since this folder was copied, they keep it until revoked.", self.name);
-        }
-        if office.has_revoked(&self.name)? {
-            eprintln!(
-                "It is not the one that was revoked, which stays so. Revoking {} again would end this one.",
-                self.name
-            );
+        match (&self.name, &self.from) {
+            (Some(name), _) => self.invite_one(&office, name)?,
+            (None, file) => self.invite_list(&office, file.as_ref().expect("clap demands a name or a file"))?,
         }
         Ok(ExitCode::SUCCESS)
     }
+
+    /// Gives the invitations, and whether the first is a renewal. The swarm is asked for its members with that one.
+    fn issue(&self, office: &Office, names: &[Name]) -> Result<(Vec<Invitation>, bool), Failure> {
+        let Some(first) = names.first() else { return Ok((Vec::new(), false)) };
+        let vote = (self.vote || self.no_vote).then_some(self.vote);
+        // Each further turn takes a revocation that the key has signed.
+        loop {
+            let is_renewal = office.has_invited(first)?;
+            let invitations = office.invite_all(names, vote, &office.peers_or(&self.peers)?)?;
+            let known = if self.peers.is_empty() { office.members()? } else { Vec::new() };
+            let mut leads: Vec<_> = known.iter().map(|it| it.address).collect();
+            leads.extend(office.seen_by_first_peer().into_iter().filter(|_| self.peers.is_empty()));
+            let found = match find_members(&invitations[0], &leads, &office.revoked()?)? {
+                Scouted::Members(found) => Some(found),
+                Scouted::Nobody => None,
+                Scouted::Revoked => {
+                    eprintln!("The swarm has a revocation of {first} that this folder lacked.");
+                    office.catch_up_with_revocation(first)?;
+                    if self.from.is_some() {
+                        return self.issue(office, &names[1..]);
+                    }
+                    continue;
+                }
+            };
+            let peers = with_members(invitations[0].peers(), found, known, office)?;
+            return Ok((invitations.into_iter().map(|it| it.with_peers(peers.clone())).collect(), is_renewal));
+        }
+    }
+
+    fn invite_list(&self, office: &Office, file: &Path) -> Result<(), Failure> {
+        let (list, volunteers) = (List::read(file, &self.form)?, office.volunteers()?);
+        let (revoked, others): (Vec<_>, Vec<_>) =
+            list.names.iter().cloned().partition(|name| volunteers.get(name) == Some(&None));
+        let (names, earlier): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|name| self.renew || !volunteers.contains_key(name));
+        tell_of_left_out(&revoked, "revoked", "To let one back in, invite them by name");
+        tell_of_left_out(&earlier, "invited before", "--renew gives them too, and a namesake needs another name");
+        if names.is_empty() {
+            eprintln!("Nobody is left to invite, so nothing was written.");
+            return Ok(());
+        }
+        if let Some(path) = self.out.as_ref().filter(|path| path.symlink_metadata().is_ok()) {
+            return Err(Problem::Exists(path.clone()).into());
+        }
+        // First, so that a mistyped folder leaves nobody listed as invited.
+        let draft = self.out.as_deref().map(Draft::new).transpose()?;
+        let (invitations, _) = self.issue(office, &names)?;
+        match (list.with_invitations(&invitations), draft) {
+            (bytes, Some(draft)) => draft.finish(&bytes)?,
+            (bytes, None) => print(bytes)?,
+        }
+        eprintln!("Invited {}. Send each their own privately: whoever has it can join as them.", invitations.len());
+        if !office.knows_all_volunteers()? {
+            eprintln!("This folder is a copy. Those invited since have the same secret, and those revoked stay so.");
+        }
+        Ok(())
+    }
+
+    fn invite_one(&self, office: &Office, name: &Name) -> Result<(), Failure> {
+        let (mut invitations, is_renewal) = self.issue(office, std::slice::from_ref(name))?;
+        let invitation = invitations.remove(0);
+        match &self.out {
+            Some(file) => keep(file, &invitation, office)?,
+            None => writeln!(io::stdout(), "{invitation}")?,
+        }
+        let advice = format!("To invite somebody else, give them a name of their own, such as \"{name} 2\".");
+        if is_renewal {
+            eprintln!("This is a RENEWAL: {name} was invited before, and it has the same secret. {advice}");
+        } else if !office.knows_all_volunteers()? {
+            eprintln!(
+                "If {name} was invited since this folder was copied, this is a RENEWAL with the same secret. {advice}"
+            );
+        }
+        eprintln!("Send this to {name} privately: whoever has it can join the run as {name}.");
+        if !invitation.volunteer().may_vote {
+            eprintln!("It has no vote. To give {name} one, revoke it and invite them again.");
+        }
+        if self.no_vote && !office.knows_all_volunteers()? {
+            eprintln!("If {name} was given a vote since this folder was copied, they keep it until revoked.");
+        }
+        if office.has_revoked(name)? {
+            eprintln!("It is not the one that was revoked, which stays so. Revoking {name} again would end this one.");
+        }
+        Ok(())
+    }
 }
 
-/// Fills an invitation's spare places with the members `found` just now, or else with those `known` from before.
+fn tell_of_left_out(names: &[Name], why: &str, advice: &str) {
+    let mut shown: Vec<_> = names.iter().take(SHOWN_NAMES).map(|name| format!("\"{name}\"")).collect();
+    shown.extend((names.len() > SHOWN_NAMES).then(|| format!("and {} more", names.len() - SHOWN_NAMES)));
+    if !names.is_empty() {
+        eprintln!("Left out as {why}: {}. {advice}.", shown.join(", "));
+    }
+}
+
+/// The `given` places, and then the members `found` just now, or else those `known` from before.
 fn with_members(
-    invitation: Invitation,
+    given: &[Place],
     found: Option<Vec<Member>>,
     known: Vec<Member>,
     office: &Office,
-) -> Result<Invitation, Failure> {
+) -> Result<Vec<Place>, Failure> {
     match &found {
         Some(found) if *found != known => office.keep_members(found).unwrap_or_else(|error| eprintln!("{error}")),
         Some(_) => {}
@@ -129,10 +193,9 @@ fn with_members(
             }
         }
     }
-    let given = invitation.peers().to_vec();
     let members =
         found.unwrap_or(known).into_iter().map(|it| Place::from(it.address)).filter(|place| !given.contains(place));
-    Ok(invitation.with_peers(given.iter().cloned().chain(members)))
+    Ok(given.iter().cloned().chain(members).collect())
 }
 
 /// Writes an invitation to a file that only its owner can read, and touches no other.
@@ -150,12 +213,26 @@ fn keep(path: &Path, invitation: &Invitation, office: &Office) -> Result<(), Fai
             return Err(Problem::Later(path.into(), name).into());
         }
     }
-    let write = || {
-        let mut draft = NamedTempFile::new_in(std::path::absolute(path)?.parent().unwrap_or(path))?;
-        writeln!(draft, "{invitation}")?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        sync_name(path)
-    };
-    Ok(write().map_err(|cause| Problem::Unwritable(path.into(), cause))?)
+    Ok(Draft::new(path)?.finish(format!("{invitation}\n").as_bytes())?)
+}
+
+/// A file that only its owner can read, and that appears whole or not at all.
+struct Draft<'a>(&'a Path, NamedTempFile);
+
+impl<'a> Draft<'a> {
+    fn new(path: &'a Path) -> Result<Self, Problem> {
+        let file = std::path::absolute(path).and_then(|whole| NamedTempFile::new_in(whole.parent().unwrap_or(path)));
+        file.map(|file| Self(path, file)).map_err(|cause| Problem::Unwritable(path.into(), cause))
+    }
+
+    fn finish(self, bytes: &[u8]) -> Result<(), Problem> {
+        let Self(path, mut file) = self;
+        let write = || {
+            file.write_all(bytes)?;
+            file.as_file().sync_all()?;
+            file.persist(path)?;
+            sync_name(path)
+        };
+        write().map_err(|cause| Problem::Unwritable(path.into(), cause))
+    }
 }

@@ -5,6 +5,7 @@
 mod allocator;
 mod audit;
 mod claim;
+mod credit;
 mod dashboard;
 mod export;
 mod in_python;
@@ -14,11 +15,13 @@ mod join;
 mod meter;
 mod orders;
 mod revoke;
+mod sheet;
 mod status;
+mod volunteers;
 mod warrants;
 
 use std::ffi::OsString;
-use std::io::Write;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 pub use allocator::share_one_pool;
@@ -41,8 +44,10 @@ pub enum Command {
     Shard(in_python::Command),
     /// Make a run from a TOML file: the organiser's key, the signed charter and the first peer's folder
     Init(init::Command),
-    /// Make a volunteer's invitation: one string to paste, good for all of their machines
+    /// Make a volunteer's invitation, or a whole list's: one string to paste, good for all of their machines
     Invite(invite::Command),
+    /// List who is invited, who has been seen, and who is revoked
+    Volunteers(volunteers::Command),
     /// Expel a volunteer from the running swarm
     Revoke(revoke::Command),
     /// Let the voters who are online go on without the others. Without --force it gives up nothing saved
@@ -71,6 +76,8 @@ pub enum Command {
     Dashboard(dashboard::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
+    /// Give everybody's samples by name: printed, for a spreadsheet, or as a page to publish
+    Credit(credit::Command),
 }
 
 /// A command that could not be carried out. Its error prints as one line.
@@ -96,6 +103,7 @@ impl Command {
             | Self::Service(command) => command.execute(),
             Self::Init(command) => command.execute(),
             Self::Invite(command) => command.execute(),
+            Self::Volunteers(command) => command.execute(),
             Self::Revoke(command) => command.execute(),
             Self::Recover(command) => command.execute(),
             Self::Rollback(command) => command.execute(),
@@ -106,7 +114,16 @@ impl Command {
             Self::Status(command) => command.execute(),
             Self::Dashboard(command) => command.execute(),
             Self::Audit(command) => command.execute(),
+            Self::Credit(command) => command.execute(),
         })
+    }
+}
+
+/// Writes to standard output, whose reader may have had enough, as `head` does.
+fn print(bytes: impl AsRef<[u8]>) -> io::Result<()> {
+    match io::stdout().write_all(bytes.as_ref()) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result,
     }
 }
 

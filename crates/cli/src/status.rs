@@ -1,6 +1,5 @@
 //! `swarmstep status`: prints what a peer on this machine is doing, for people or as JSON.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -8,7 +7,7 @@ use clap::Args;
 use swarmstep_node::disk::default_folder;
 use swarmstep_watch::Summary;
 
-use crate::Failure;
+use crate::{Failure, print};
 
 #[derive(Args)]
 pub struct Command {
@@ -24,10 +23,7 @@ impl Command {
     pub fn execute(self) -> Result<ExitCode, Failure> {
         let status = swarmstep_watch::find(&self.dir.map_or_else(|| default_folder(None), Ok)?)?;
         let text = if self.json { serde_json::to_string_pretty(&status)? + "\n" } else { Summary(&status).to_string() };
-        match io::stdout().write_all(text.as_bytes()) {
-            // A reader such as `head` has had enough.
-            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
-            _ => Ok(ExitCode::SUCCESS),
-        }
+        print(text)?;
+        Ok(ExitCode::SUCCESS)
     }
 }

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, Epoch, PeerKey, Samples, Seal, SealError};
 use swarmstep_tensor::Hash;
+use swarmstep_trust::Name;
 
 use crate::Ed25519Verifier;
-use crate::disk::{FolderError, read_seals, read_signed_charter, read_votes};
+use crate::disk::{Dossier, FolderError, read_seals, read_signed_charter, read_votes};
+use crate::status::Ledger;
 
 /// What a folder's seals prove.
 #[derive(Debug)]
@@ -23,6 +25,8 @@ pub struct Audit {
     pub gaps: Vec<Gap>,
     /// What an unfinished write left at the end of the log.
     pub torn_bytes: u64,
+    /// See [`names_in`]. The seals do not prove these.
+    pub names: BTreeMap<PeerKey, Name>,
 }
 
 /// One verified seal.
@@ -121,12 +125,18 @@ impl Audit {
         let is_left = |seal: &&Seal| undone.as_ref().is_some_and(|it| seal.epoch <= it.floor.rank.epoch);
         let tip = newest_first.iter().copied().filter(is_left).find(|it| tip.has_behind_it(it.rank())).unwrap_or(&tip);
         let (entries, gaps) = place(tip, &newest_first, &seals)?;
-        Ok(Self { charter, entries, gaps, torn_bytes })
+        Ok(Self { charter, entries, gaps, torn_bytes, names: names_in(folder) })
     }
 
     /// The seals on the peer's history.
     pub fn kept(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter().filter(|entry| entry.standing == Standing::Kept)
+    }
+
+    /// How many updates the kept seals have, and how many lead to the last of them.
+    pub fn epochs_seen_and_closed(&self) -> (u64, u64) {
+        let seen = self.kept().filter(|entry| entry.seal.update.is_some()).count();
+        (seen as u64, self.kept().last().map_or(0, |tip| tip.seal.closed))
     }
 
     /// How many samples each peer contributed to the kept seals. What was closed in the gaps is not in this.
@@ -137,6 +147,14 @@ impl Audit {
         }
         totals
     }
+}
+
+/// The volunteer of each peer that the one in `folder` has met or heard of.
+pub fn names_in(folder: &Path) -> BTreeMap<PeerKey, Name> {
+    // The oldest passes are forgotten, but the ledger keeps its contributors' names.
+    let mut names = Ledger::file(folder).read().map(|ledger| ledger.names()).unwrap_or_default();
+    names.extend(Dossier::borrowed_from(folder).passes().into_iter().map(|pass| (pass.peer, pass.volunteer.name)));
+    names
 }
 
 /// Walks back from `tip`: by hash where the parent is there, and by lineage across a gap.

@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use swarmstep_protocol::{Charter, InvitationId};
@@ -94,7 +95,7 @@ pub struct Office {
 }
 
 /// One name's lines in the list of volunteers.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Standing {
     revocations: u32,
     /// How their newest invitation was given, unless it has been revoked.
@@ -176,38 +177,53 @@ impl Office {
     /// volunteer again, without a vote if they had none; after a revocation it gives a new one. A folder that may
     /// have forgotten an invitation gives only those that it lists.
     pub fn invite(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        if self.standing(name)?.invited.is_none() && !self.knows_all_volunteers()? {
-            return Err(OfficeError::VoteUnknown(name.clone()));
-        }
-        self.invite_as(Deed::Invited, name, peers)
-    }
-
-    /// The same for a volunteer who is to have a vote.
-    pub fn invite_with_vote(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        if self.standing(name)?.invited == Some(Deed::InvitedWithoutVote) {
-            return Err(OfficeError::HasNoVote(name.clone()));
-        }
-        self.invite_as(Deed::Invited, name, peers)
+        Ok(self.invite_all(from_ref(name), None, peers)?.remove(0))
     }
 
     /// The same for a volunteer whose machines never become voters.
     pub fn invite_without_vote(&self, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        if self.standing(name)?.invited == Some(Deed::Invited) {
-            return Err(OfficeError::HasVote(name.clone()));
+        Ok(self.invite_all(from_ref(name), Some(false), peers)?.remove(0))
+    }
+
+    /// The same for many, who may be told to have a vote or none. If one is refused, nobody is invited.
+    pub fn invite_all(&self, names: &[Name], vote: Option<bool>, peers: &[Place]) -> Result<Vec<Invitation>, OfficeError> {
+        let (standings, knows_all) = (self.standings()?, self.knows_all_volunteers()?);
+        for name in names {
+            match (standings.get(name).and_then(|standing| standing.invited), vote) {
+                (None, None) if !knows_all => return Err(OfficeError::VoteUnknown(name.clone())),
+                (Some(Deed::InvitedWithoutVote), Some(true)) => return Err(OfficeError::HasNoVote(name.clone())),
+                (Some(Deed::Invited), Some(false)) => return Err(OfficeError::HasVote(name.clone())),
+                _ => {}
+            }
         }
-        self.invite_as(Deed::InvitedWithoutVote, name, peers)
+        self.issue(if vote == Some(false) { Deed::InvitedWithoutVote } else { Deed::Invited }, names, peers)
     }
 
     fn invite_as(&self, deed: Deed, name: &Name, peers: &[Place]) -> Result<Invitation, OfficeError> {
-        let (peers, Standing { revocations, invited }) = (self.or_usual(peers)?, self.standing(name)?);
-        if invited.is_none() {
-            self.note(deed, name)?;
+        Ok(self.issue(deed, from_ref(name), peers)?.remove(0))
+    }
+
+    fn issue(&self, deed: Deed, names: &[Name], peers: &[Place]) -> Result<Vec<Invitation>, OfficeError> {
+        let (peers, standings) = (self.or_usual(peers)?, self.standings()?);
+        let standing = |name: &Name| standings.get(name).copied().unwrap_or_default();
+        let new: Vec<_> = names.iter().filter(|name| standing(name).invited.is_none()).collect();
+        if !new.is_empty() {
+            self.note(deed, &new)?;
         }
-        let invitation = match invited.unwrap_or(deed) {
-            Deed::Invited => self.organiser.invite(name, revocations),
-            _ => self.organiser.invite_without_vote(name, revocations),
+        let issue = |name| {
+            let Standing { revocations, invited } = standing(name);
+            let invitation = match invited.unwrap_or(deed) {
+                Deed::Invited => self.organiser.invite(name, revocations),
+                _ => self.organiser.invite_without_vote(name, revocations),
+            };
+            invitation.with_peers(peers.clone())
         };
-        Ok(invitation.with_peers(peers))
+        Ok(names.iter().map(issue).collect())
+    }
+
+    /// Everybody in the list, with whether their open invitation may vote. Those who are revoked have none.
+    pub fn volunteers(&self) -> Result<BTreeMap<Name, Option<bool>>, OfficeError> {
+        Ok(self.standings()?.into_iter().map(|(name, it)| (name, it.invited.map(|deed| deed == Deed::Invited))).collect())
     }
 
     /// False if the folder has been copied or restored, or is known to be out of date.
@@ -229,7 +245,7 @@ impl Office {
     /// Takes note that a peer has proved `name`'s open invitation to be revoked. That shows the folder to be out of date.
     pub fn catch_up_with_revocation(&self, name: &Name) -> Result<(), OfficeError> {
         Certainty::default().write(&self.folder)?;
-        self.note(Deed::Revoked, name)
+        self.note(Deed::Revoked, &[name])
     }
 
     /// The members that [`Self::keep_members`] was last given, but for those revoked since. They are only hints, so damage
@@ -322,7 +338,7 @@ impl Office {
         if !self.has_heard_of(name)? && self.knows_all_volunteers()? {
             return Err(OfficeError::Unknown { name: name.clone(), list: self.folder.join(VOLUNTEERS_FILE) });
         }
-        self.note(Deed::Revoked, name)?;
+        self.note(Deed::Revoked, &[name])?;
         let sign = |serial| self.organiser.revoke(self.organiser.invite(name, serial).volunteer().key);
         let earlier = (0..revocations).map(sign).collect();
         Ok(Notice { run: self.charter().run(), revocation: sign(revocations), earlier, peers })
@@ -354,15 +370,22 @@ impl Office {
     }
 
     fn standing(&self, name: &Name) -> Result<Standing, OfficeError> {
-        Ok(self.deeds()?.into_iter().filter(|(_, whom)| whom == name).fold(Standing::default(), |so_far, (deed, _)| {
-            let invited = Some(deed).filter(|&deed| deed != Deed::Revoked);
-            Standing { revocations: so_far.revocations + u32::from(invited.is_none()), invited }
-        }))
+        Ok(self.standings()?.remove(name).unwrap_or_default())
     }
 
-    fn note(&self, deed: Deed, name: &Name) -> Result<(), OfficeError> {
+    fn standings(&self) -> Result<BTreeMap<Name, Standing>, OfficeError> {
+        let mut standings = BTreeMap::<Name, Standing>::new();
+        for (deed, name) in self.deeds()? {
+            let standing = standings.entry(name).or_default();
+            standing.invited = Some(deed).filter(|&deed| deed != Deed::Revoked);
+            standing.revocations += u32::from(deed == Deed::Revoked);
+        }
+        Ok(standings)
+    }
+
+    fn note(&self, deed: Deed, names: &[&Name]) -> Result<(), OfficeError> {
         let (mut lines, certainty) = (self.volunteer_lines()?, self.certainty()?);
-        lines.push(format!("{} {name}\n", deed.word()));
+        lines.extend(names.iter().map(|name| format!("{} {name}\n", deed.word())));
         // First, so that no crash can leave a short list looking whole again.
         certainty.write(&self.folder)?;
         file::write(&self.folder.join(VOLUNTEERS_FILE), lines.concat().as_bytes())?;

@@ -55,6 +55,7 @@ struct State {
     present: HashMap<(PeerKey, VolunteerKey), usize>,
     unannounced: Vec<Revocation>,
     saved_revocations: usize,
+    has_new_passes: bool,
     wanted: Wanted,
     directory: Directory,
     has_met_anybody: bool,
@@ -119,6 +120,7 @@ impl Admission {
         let saved_revocations = gate.revocations().len();
         let state = State {
             saved_revocations,
+            has_new_passes: true,
             gate,
             present: HashMap::new(),
             unannounced: Vec::new(),
@@ -180,6 +182,7 @@ impl Admission {
         *state.present.entry(bearer).or_default() += 1;
         state.has_met_anybody |= pass.peer != self.pass.peer;
         state.wanted.found(&pass.peer);
+        state.has_new_passes |= state.gate.pass_of(&pass.peer) != Some(&pass);
         state.gate.remember(pass);
         Presence(self.clone(), bearer)
     }
@@ -266,7 +269,13 @@ impl Admission {
         let (mut state, peer) = (self.state(), pass.peer);
         if state.wanted.contains(&peer) && state.gate.hear_of(pass) {
             state.wanted.found(&peer);
+            state.has_new_passes = true;
         }
+    }
+
+    /// Whether it has learned of a peer since the last call.
+    pub(crate) fn take_has_new_passes(&self) -> bool {
+        std::mem::take(&mut self.state().has_new_passes)
     }
 
     pub(crate) fn has_unsaved_revocations(&self) -> bool {
@@ -288,6 +297,10 @@ impl Admission {
     /// Blocks until all that a later life should know is synced.
     pub(crate) fn save(&self) -> Result<(), FolderError> {
         self.save_revocations()?;
+        self.save_passes()
+    }
+
+    pub(crate) fn save_passes(&self) -> Result<(), FolderError> {
         let passes: Vec<_> = self.gate(|gate| gate.passes().cloned().collect());
         self.dossier.lock().expect("nothing panics while it holds this").write_passes(&passes)
     }

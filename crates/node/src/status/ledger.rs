@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE, Lineage, PeerKey, Rank, Seal};
 use swarmstep_tensor::Stage;
+use swarmstep_trust::Name;
 
 use super::report::{Contributor, EpochRecord, Run, SavedCheckpoint, Status};
 use crate::disk::Jotting;
@@ -140,6 +141,10 @@ impl Ledger {
                 self.names.extend(name_of(key).map(|name| (*key, name)));
             }
         }
+    }
+
+    pub(crate) fn names(&self) -> BTreeMap<PeerKey, Name> {
+        self.names.iter().filter_map(|(key, name)| Some((*key, name.parse().ok()?))).collect()
     }
 
     /// Moves on to the seal of this rank and lineage. False if that is one of the past.

@@ -18,6 +18,7 @@ mod waits;
 mod watcher;
 
 pub(crate) use board::Board;
+pub(crate) use ledger::Ledger;
 pub use report::{
     CatchUp, Contributor, Cpu, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning,
 };

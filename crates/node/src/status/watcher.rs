@@ -28,6 +28,8 @@ use crate::{Config, MonthlyCap, StopError};
 
 /// The ledger is written at most this often, so a kill loses the epochs of this long.
 const LEDGER_GAP: Duration = Duration::from_secs(5);
+/// After the passes are written, the next writing waits this long for each of them: a minute for 3,000.
+const GAP_PER_PASS: Duration = Duration::from_millis(20);
 /// Without a cap, the month's count is written this often.
 const USAGE_GAP: Duration = Duration::from_secs(30);
 /// A trainer is warned when so many of its gradients in a row have been refused.
@@ -55,6 +57,7 @@ impl Settings {
 pub(crate) struct Paperwork {
     folder: PathBuf,
     ledger: Option<Arc<Ledger>>,
+    passes: Option<Arc<Admission>>,
     usage: Option<Usage>,
     usage_failed: Arc<AtomicBool>,
     last_epoch: Option<u64>,
@@ -64,6 +67,7 @@ impl Paperwork {
     /// Takes over whatever `later` has. Each file is written whole, so only its newest contents matter.
     pub(crate) fn update(&mut self, later: Self) {
         self.ledger = later.ledger.or(self.ledger.take());
+        self.passes = later.passes.or(self.passes.take());
         self.usage = later.usage.or(self.usage.take());
         self.last_epoch = later.last_epoch.or(self.last_epoch);
     }
@@ -72,6 +76,9 @@ impl Paperwork {
         if let Some(Err(error)) = self.usage.map(|usage| TrafficFile::of(&self.folder).write(&usage)) {
             warn!("{error}");
             self.usage_failed.store(true, Relaxed);
+        }
+        if let Some(Err(error)) = self.passes.map(|admission| admission.save_passes()) {
+            warn!("{error}");
         }
         self.ledger.inspect(|ledger| Ledger::file(&self.folder).write(ledger));
         self.last_epoch.inspect(|&epoch| last_epoch::write(&self.folder, epoch));
@@ -95,6 +102,7 @@ pub(crate) struct Watcher {
     ledger: Arc<Ledger>,
     unwritten: bool,
     ledger_due: Time,
+    passes_due: Time,
     usage_due: Time,
     /// Raised by the disk's thread.
     usage_failed: Arc<AtomicBool>,
@@ -143,6 +151,7 @@ impl Watcher {
             ledger: Arc::new(Ledger::open(folder, charter, me)),
             unwritten: true,
             ledger_due: Time::default(),
+            passes_due: Time::default(),
             usage_due: Time::default(),
             usage_failed: Arc::default(),
             rhythm: Rhythm::default(),
@@ -171,6 +180,8 @@ impl Watcher {
             let ledger = Arc::make_mut(&mut self.ledger);
             ledger.enter(seal, self.rhythm.duration_of(seal.hash()));
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
+            // This asks around for those who only help, so that they count as seen.
+            seal.roster.0.iter().for_each(|member| _ = admission.volunteer_of(&member.info.contact.id.key));
             self.unwritten = true;
         }
     }
@@ -384,9 +395,14 @@ impl Watcher {
             (self.unwritten, self.ledger_due) = (false, now + LEDGER_GAP);
             self.ledger.clone()
         });
-        (usage.is_some() || ledger.is_some()).then(|| Paperwork {
+        let passes = (keeps && now >= self.passes_due && self.admission.take_has_new_passes()).then(|| {
+            self.passes_due = now + GAP_PER_PASS * self.admission.gate(|gate| gate.passes().count() as u32);
+            self.admission.clone()
+        });
+        (usage.is_some() || ledger.is_some() || passes.is_some()).then(|| Paperwork {
             folder: self.folder.clone(),
             ledger,
+            passes,
             usage,
             usage_failed: self.usage_failed.clone(),
             last_epoch: None,
@@ -400,6 +416,8 @@ impl Watcher {
         Paperwork {
             folder: self.folder.clone(),
             ledger: keeps_status.then(|| self.ledger.clone()),
+            // The driver writes them as it leaves.
+            passes: None,
             usage: (keeps_status || max_monthly_bytes.is_some()).then(|| self.account.usage()),
             usage_failed: self.usage_failed.clone(),
             last_epoch: self.board.backing().announced().map(|seal| seal.epoch.0),
