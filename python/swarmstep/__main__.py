@@ -15,6 +15,7 @@ _IN_PYTHON = {
     "pause": ("pauses", "pause"),
     "resume": ("pauses", "resume"),
     "service": ("service", "main"),
+    "tensorboard": ("tensorboard", "main"),
 }
 _NOT_CARRIED_OUT = 2
 

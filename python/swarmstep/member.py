@@ -283,6 +283,16 @@ class Member:
         """
         return [_seal(text, plane, self.run) for text, plane in self._node.take_seals()]
 
+    def report_held_out_loss(self, loss: SupportsFloat) -> None:
+        """Shows the loss of `epoch`'s parameters on every member's dashboard, under your name. Does not wait.
+
+        Of several reports in one second only the last is sent, and an epoch is reported only once.
+        """
+        if math.isfinite(number := float(loss)):
+            self._node.report_held_out_loss(self._last_turn, number)
+        else:
+            warnings.warn(f"a held-out loss of {number} is not reported: the run may have diverged", stacklevel=2)
+
     def rows_of(self, ids: Iterable[int]) -> list[int]:
         """The rows of the data set that these sample ids stand for, whichever peer drew them."""
         return self._node.rows_of(list(ids))

@@ -53,7 +53,8 @@ impl Command {
             sheet::write_report(file, page(&audit, &summary, &credits).as_bytes())?;
         }
         if self.csv.is_none() && self.html.is_none() {
-            let line = |[name, samples, share, count]: [String; 4]| format!("{samples:>14} {share:>9} {count:>9}  {name}\n");
+            let line =
+                |[name, samples, share, count]: [String; 4]| format!("{samples:>14} {share:>9} {count:>9}  {name}\n");
             print(rows().map(line).collect::<String>())?;
         }
         eprintln!("{summary}");

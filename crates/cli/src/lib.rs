@@ -74,6 +74,8 @@ pub enum Command {
     Status(status::Command),
     /// Serve a page on localhost that shows the run as a peer on this machine sees it
     Dashboard(dashboard::Command),
+    /// Write the dashboard's curves and warnings as events for TensorBoard
+    Tensorboard(in_python::Command),
     /// Verify the chain of seals in a peer's folder, and say who contributed to each epoch
     Audit(audit::Command),
     /// Give everybody's samples by name: printed, for a spreadsheet, or as a page to publish
@@ -100,6 +102,7 @@ impl Command {
             | Self::Train(command)
             | Self::Pause(command)
             | Self::Resume(command)
+            | Self::Tensorboard(command)
             | Self::Service(command) => command.execute(),
             Self::Init(command) => command.execute(),
             Self::Invite(command) => command.execute(),

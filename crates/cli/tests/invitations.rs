@@ -346,3 +346,46 @@ fn an_organisers_key_is_never_replaced() {
     assert_eq!(fs::read(home.path().join(KEY_FILE)).unwrap(), key);
     assert!(complaint(swarmstep(home.path(), &["invite", "ada"])).contains("--peer"));
 }
+
+fn cells(csv: &str, delimiter: u8) -> Vec<Vec<String>> {
+    let reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(csv.as_bytes());
+    reader.into_records().map(|row| row.unwrap().iter().map(String::from).collect()).collect()
+}
+
+#[test]
+fn three_thousand_people_are_invited_from_a_spreadsheet_and_listed() {
+    let (home, _peer) = run();
+    let run = |words: &[&str]| swarmstep(home.path(), words);
+    let save = |people| {
+        let rows: String = (0..people).map(|at| format!("=mail{at};Zoë {at}\r\n")).collect();
+        fs::write(home.path().join("list.csv"), format!("Mail;Name\r\n{rows}")).unwrap();
+    };
+    let invite = |more: &[&str]| run(&[&["invite", "--from", "list.csv", "--no-vote"], more].concat());
+    save(3000);
+    assert!(complaint(invite(&["--out", "list.csv"])).contains("is there already"));
+    assert!(complaint(invite(&["--out", "no/such.csv"])).contains("cannot write"));
+    printed(invite(&["--out", "out.csv"]));
+    let rows = cells(&fs::read_to_string(home.path().join("out.csv")).unwrap(), b';');
+    assert_eq!((rows.len(), &rows[7][..2]), (3000, &["'=mail7", "Zoë 7"].map(String::from)[..]));
+    assert!(rows.iter().all(|row| row[2].parse::<Invitation>().unwrap().volunteer().name.as_str() == row[1]));
+    assert_eq!(printed(run(&["invite", "Zoë 7"])).trim(), rows[7][2]);
+
+    printed(run(&["revoke", "Zoë 0"]));
+    assert!(!is_welcome(&rows[0][2]) && is_welcome(&rows[2999][2]));
+    save(3001);
+    assert_eq!(cells(&printed(invite(&[])), b';').iter().map(|row| &row[1]).collect::<Vec<_>>(), ["Zoë 3000"]);
+    assert_eq!(cells(&printed(invite(&["--renew"])), b';')[..2999], rows[1..], "the revoked stay out");
+
+    let usual = Config::new(home.path().join("zoe"), rows[1][2].parse::<Invitation>().unwrap());
+    let _zoe = Node::start(Config { listen: ([127, 0, 0, 1], 0).into(), ..usual }, None::<NoTrainer>, ()).unwrap();
+    let list = || {
+        printed(run(&["volunteers", "--seen-by", "first", "--csv", "people.csv"]));
+        cells(&fs::read_to_string(home.path().join("people.csv")).unwrap(), b',')
+    };
+    let began = Instant::now();
+    let mut lists = std::iter::repeat_with(list).take_while(|_| began.elapsed().as_secs() < 60);
+    let people = lists.find(|people| people[1][1] == "seen").expect("she is never seen");
+    let first = [["Zoë 0", "revoked", "", "0"], ["Zoë 1", "seen", "no", "1"], ["Zoë 10", "invited", "no", "0"]];
+    assert!(people.len() == 3002 && people[..3] == first, "{:?}", &people[..3]);
+    assert!(complaint(run(&["volunteers", "--csv", "list.csv"])).contains("did not write it"));
+}

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use crate::admission::Admission;
 use crate::driver::Driver;
+use crate::net::evaluations::Evaluation;
 use crate::status::{Board, DropReason};
 use crate::{Config, Counters, Observer, RowDigests, StartError, Status, StopError, Trainer, join};
 
@@ -138,6 +139,12 @@ impl Handle {
     /// at first: others are then asked for the proof, so try again later.
     pub fn volunteer_of(&self, key: &PeerKey) -> Option<Volunteer> {
         self.admission.volunteer_of(key)
+    }
+
+    /// Has every member's status show the loss of a seal's state, under this volunteer's name. Returns at once. Only the
+    /// last report in each second counts, and only if it is finite and of a later seal than the volunteer's last.
+    pub fn report_held_out_loss(&self, seal: &Seal, loss: f32) {
+        self.admission.evaluations.report(Evaluation { rank: seal.rank(), loss });
     }
 
     /// The digests by which trainers compare their data sets.

@@ -186,7 +186,12 @@ impl Office {
     }
 
     /// The same for many, who may be told to have a vote or none. If one is refused, nobody is invited.
-    pub fn invite_all(&self, names: &[Name], vote: Option<bool>, peers: &[Place]) -> Result<Vec<Invitation>, OfficeError> {
+    pub fn invite_all(
+        &self,
+        names: &[Name],
+        vote: Option<bool>,
+        peers: &[Place],
+    ) -> Result<Vec<Invitation>, OfficeError> {
         let (standings, knows_all) = (self.standings()?, self.knows_all_volunteers()?);
         for name in names {
             match (standings.get(name).and_then(|standing| standing.invited), vote) {
@@ -223,7 +228,11 @@ impl Office {
 
     /// Everybody in the list, with whether their open invitation may vote. Those who are revoked have none.
     pub fn volunteers(&self) -> Result<BTreeMap<Name, Option<bool>>, OfficeError> {
-        Ok(self.standings()?.into_iter().map(|(name, it)| (name, it.invited.map(|deed| deed == Deed::Invited))).collect())
+        Ok(self
+            .standings()?
+            .into_iter()
+            .map(|(name, it)| (name, it.invited.map(|deed| deed == Deed::Invited)))
+            .collect())
     }
 
     /// False if the folder has been copied or restored, or is known to be out of date.

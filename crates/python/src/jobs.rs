@@ -62,6 +62,13 @@ pub fn default_folder() -> PyResult<PathBuf> {
     disk::default_folder(None).map_err(errors::of_folder)
 }
 
+/// As JSON, the status of the peer in `folder`, whether it is running or not.
+#[pyfunction]
+pub fn status_of(py: Python<'_>, folder: PathBuf) -> PyResult<String> {
+    let status = py.detach(|| swarmstep_watch::find(&folder)).map_err(errors::of_folder)?;
+    Ok(swarmstep_watch::json_with_texts(&status))
+}
+
 /// A cap as `swarmstep join` takes it, in bytes or in bytes a second. 0 stands for none.
 #[pyfunction]
 pub fn parse_cap(text: &str, is_speed: bool) -> PyResult<u64> {

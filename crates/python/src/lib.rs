@@ -70,7 +70,7 @@ mod _core {
     #[pymodule_export]
     use super::{call_without_handlers, command, fingerprint};
     #[pymodule_export]
-    use crate::jobs::{default_folder, parse_cap, preview};
+    use crate::jobs::{default_folder, parse_cap, preview, status_of};
     #[pymodule_export]
     use crate::node::PyNode;
     #[pymodule_export]

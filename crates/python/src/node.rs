@@ -135,6 +135,10 @@ impl PyNode {
         Ok(self.life()?.handle.saved_before(&turn.seal))
     }
 
+    fn report_held_out_loss(&self, turn: &Turn, loss: f32) -> PyResult<()> {
+        self.life().map(|life| life.handle.report_held_out_loss(&turn.seal, loss))
+    }
+
     fn waiting(&self) -> PyResult<Option<String>> {
         Ok(self.life()?.handle.waiting())
     }

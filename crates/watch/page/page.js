@@ -1,6 +1,6 @@
 // Fetches the peer's status and fills in the page. Names are other people's, so all text goes in as text, never as markup.
 
-import { drawChart } from "./chart.js";
+import { drawChart, label, stretches } from "./chart.js";
 
 const REFRESH_MS = 1000;
 const PHASES = {
@@ -16,48 +16,13 @@ const PHASES = {
   not_answering: "not answering (it may be paused)",
 };
 const isLive = (phase) => !["stopped", "not_answering"].includes(phase);
-const WARNINGS = {
-  uplink_too_slow: (warning) =>
-    `Your samples are not being counted: this peer uploads ${bytes(warning.bytes_per_s)}/s, and a gradient an epoch takes ` +
-    `more than ${bytes(warning.needed_bytes_per_s)}/s. Raise its upload cap, use a faster link, or help without training.`,
-  not_counted: () =>
-    "Your samples are not being counted: epochs close before this peer has computed and sent a batch. " +
-    "Use smaller batches, and see that the loop hands in gradients.",
-  unsound_gradients: (warning) =>
-    `Your batches are being dropped: their gradients are ${warning.are_finite ? "over the run's gradient_limit" : "NaN or infinite"}.`,
-  same_batches: () =>
-    "Another peer computed identical gradients, so both train on the same rows, and only one's work counts. " +
-    "Draw rows with sampler() or draw(), or give each peer a seed of its own.",
-  standstill: (warning) => warning.lacks_trainers
-    ? "No epoch has closed for over a minute: no trainer is handing in sound batches."
-    : "This epoch is taking far longer than those before it. See whether trainers have left, or links slowed.",
-  not_saved: (warning) =>
-    `No checkpoint of the last ${warning.epochs} epochs is saved: ` +
-    (warning.lacks_voters ? "that takes three peers that may vote." : "no three voters hold the same one. Check their disks."),
-  not_backed: ({ present, needed, voters }) =>
-    `No quorum backs this peer's epochs, so they are not being saved and may be lost: it takes ${needed} of the ${voters} voters, ` +
-    `and this peer reaches ${present}. ` +
-    (present < needed ? "Start the absent ones, or check this machine's connection. " : "Check that they still run, that one peer can be dialled, and that their disks have room. ") +
-    "If voters are gone for good, the organiser can run swarmstep recover.",
-  lacks_backed: ({ epoch }) =>
-    `This peer's epochs are not being saved and may be lost: the voters wait for a peer that has the backed epoch ${epoch}, which this branch lacks. ` +
-    "Start the peers that were online last. If they are gone for good, the organiser can run swarmstep recover --force, which gives up the epochs that only they had.",
-  conflict: () =>
-    "Another peer's anchors conflict with this one's, so the run has two histories that will not merge. " +
-    "The organiser can choose one with swarmstep recover.",
-  set_aside: ({ epoch, seal, checkpoints }) =>
-    `The run has gone on without a checkpoint that may have been saved, and this peer keeps it: epoch ${epoch}, the newest of ${checkpoints} set aside. ` +
-    `Take it out with swarmstep export --seal ${seal}, or have the organiser go back to it with swarmstep rollback --seal ${seal}.`,
-  cannot_mark: () =>
-    "This peer cannot write its epoch to its folder, so it goes to no new epoch and offers no gradients. " +
-    "Free some space on that disk, or check it.",
-  went_back: ({ had, kept }) =>
-    `The run had ${count(had, "update")}, and has gone on from ${kept ? `update ${kept}` : "its first weights"}, ` +
-    "as no later state was left undamaged on a disk in reach. If you have a sound copy of a folder, stop the peers and start from that.",
-  discarded: (warning) =>
-    `This peer's branch has lost, in a split of the swarm or by the organiser's order, with ${count(warning.epochs, "epoch")} discarded. ` +
-    "It goes on from the other branch's parameters.",
-};
+// From the bottom of the chart up.
+const STAGES = [
+  { key: "updating_s", name: "fetching and applying the update", tone: "tone-1" },
+  { key: "gathering_s", name: "gathering samples", tone: "tone-0" },
+  { key: "closing_s", name: "summing and sealing", tone: "tone-3" },
+  { key: "waiting_s", name: "waiting for a round or trainers", tone: "tone-2" },
+];
 const DROP_REASONS = {
   not_finite: "the gradient or the loss was NaN or infinite",
   too_large: "the gradient was over the run's gradient_limit",
@@ -76,8 +41,13 @@ const say = (id, text) => { if (byId(id).textContent !== text) byId(id).textCont
 const number = (value) => value.toLocaleString("en");
 const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 const percent = (part, whole) => `${((100 * part) / (whole || 1)).toFixed(1)}%`;
-const seconds = (value) => (value < 120 ? `${value.toFixed(value < 10 ? 1 : 0)} s` : `${Math.round(value / 60)} min`);
+const sum = (values) => values.reduce((total, value) => total + value, 0);
 const sentence = (...parts) => parts.filter(Boolean).join(", ");
+
+function seconds(value) {
+  const [unit, size] = [["days", 86400], ["h", 3600], ["min", 60]].find(([, size]) => value >= 2 * size) ?? ["s", 1];
+  return `${(value / size).toFixed(value < 10 ? 1 : 0)} ${unit}`;
+}
 
 function bytes(value) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(value, 1)) / 3));
@@ -123,6 +93,8 @@ function showTiles(status) {
   say("saved-note", status.saved === null ? "no checkpoint yet" : "only later epochs can be lost");
   say("loss", losses.at(-1)?.loss.toFixed(3) ?? "–");
   say("loss-note", losses.length ? `${losses[0].loss.toFixed(3)} at epoch ${number(losses[0].epoch)}` : "none reported yet");
+  say("left", status.time_left_s === null ? "–" : seconds(status.time_left_s));
+  say("left-note", !running ? "" : status.epochs_left === null ? "the run has no last epoch" : `${count(status.epochs_left, "epoch")} to go`);
   say("peers", running ? number(status.peers_online) : "–");
   say("peers-note", !running ? "" : status.dialable_at ? `they can dial you at ${status.dialable_at}` : "they cannot dial you");
   say("own", number(status.samples_counted));
@@ -136,13 +108,33 @@ function showTiles(status) {
   ));
 }
 
-function showCharts({ history }) {
-  const waiting = "No epoch yet";
-  drawChart(byId("loss-chart"), history, {
-    value: (record) => record.loss, format: (loss) => loss.toFixed(4), empty: history.length ? "The trainers report no loss" : waiting,
-  });
-  drawChart(byId("time-chart"), history, { value: (record) => record.duration_s, format: seconds, empty: waiting, fromZero: true });
-  drawChart(byId("peers-chart"), history, { value: (record) => record.peers, format: number, empty: waiting, fromZero: true, leastStep: 1 });
+function showLegend(id, entries) {
+  byId(id).replaceChildren(...entries.map(({ tone, name, note }) => element("li", tone, element("bdi", "", name), " ", element("span", "faint", note))));
+}
+
+function showCharts({ history, measures, held_out }) {
+  const log = byId("log").checked;
+  const draw = (id, series, options) => drawChart(byId(id), history, series, { empty: history.length ? "None reported" : "No epoch yet", ...options });
+  const of = (value) => ({ lines: stretches(history, (record) => value({ ...record, ...measures[record.epoch] })) });
+  const short = (value) => label(value, 3);
+
+  const evaluators = Object.entries(held_out).map(([name, points], index) => ({
+    name, tone: `tone-${index + 1}`, dots: true, lines: stretches(points, (point) => point.loss),
+    note: `held out: ${points.at(-1).loss.toFixed(4)} at epoch ${number(points.at(-1).epoch)}`,
+  }));
+  draw("loss-chart", [of((epoch) => epoch.loss), ...evaluators], { format: (loss) => loss.toFixed(4), log });
+  showLegend("loss-legend", [{ tone: "tone-0", name: "training", note: "" }, ...evaluators]);
+  draw("rate-chart", [of((epoch) => epoch.learning_rate)], { format: short, fromZero: true });
+  draw("norm-chart", [of((epoch) => epoch.gradient_norm)], { format: short, log });
+  draw("peers-chart", [of((epoch) => epoch.peers)], { format: (peers) => number(peers), fromZero: true, leastStep: 1 });
+
+  // Each stage's area reaches down to zero, and those below it are painted over it.
+  const took = (time, stages) => sum(stages.map(({ key }) => time?.[key]));
+  const stacked = STAGES.map(({ tone }, index) => ({ tone, ...of(({ time }) => took(time, STAGES.slice(0, index + 1))) }));
+  draw("time-chart", stacked.reverse(), { format: (_, epoch) => seconds(took(measures[epoch].time, STAGES)), fromZero: true });
+  const times = Object.values(measures).map(({ time }) => time).filter(Boolean);
+  const total = (stages) => sum(times.map((time) => took(time, stages)));
+  showLegend("time-legend", STAGES.map((stage) => ({ ...stage, note: times.length ? percent(total([stage]), total(STAGES)) : "" })));
 }
 
 function showTables({ contributors, contributor_count, samples_seen, checkpoints }) {
@@ -179,9 +171,10 @@ function show(status) {
   showPhase(`This peer is ${PHASES[status.phase]}`, ["training", "helping", "averaging"].includes(status.phase));
   const stopped = isLive(status.phase) ? [] : [`This peer is ${PHASES[status.phase]}, so the page shows what it last saw. The swarm may have gone on.`];
   const waiting = status.waiting === null ? [] : [`This peer is ${status.waiting}.`];
-  showNotices([...stopped, ...waiting, ...status.warnings.map((warning) => WARNINGS[warning.kind](warning))]);
+  showNotices([...stopped, ...waiting, ...status.warning_texts.map((text) => `${text[0].toUpperCase()}${text.slice(1)}.`)]);
   showTiles(status);
   showCharts(status);
+  byId("log").onchange = () => showCharts(status);
   showTables(status);
   say("seen", status.epochs_seen >= status.epochs_closed
     ? `Peer ${status.peer.slice(0, 8)} has seen every one of the run's ${count(status.epochs_closed, "epoch")}.`

@@ -4,6 +4,7 @@
 //! `swarmstep dashboard` can [`find`] the peer from another process.
 
 mod folder;
+mod json;
 mod metrics;
 mod narrator;
 mod server;
@@ -13,6 +14,7 @@ mod terminal;
 mod words;
 
 pub use folder::{NoPeer, Published, find, publish};
+pub use json::json_with_texts;
 pub use server::Server;
 pub use stderr::AboveBar;
 pub use summary::Summary;

@@ -14,7 +14,7 @@ use axum::routing::get;
 use swarmstep_node::Status;
 use tokio::sync::oneshot;
 
-use crate::metrics;
+use crate::{json_with_texts, metrics};
 
 const FILES: [(&str, &str, &str); 4] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
@@ -72,9 +72,8 @@ impl Drop for Server {
 }
 
 fn routes(source: Source) -> Router {
-    let json = |status: &Status| serde_json::to_string(status).expect("plain data always encodes");
     let router = Router::new()
-        .route("/status.json", get(move |State(source)| answer(source, "application/json", json)))
+        .route("/status.json", get(|State(source)| answer(source, "application/json", json_with_texts)))
         .route("/metrics", get(|State(source)| answer(source, metrics::CONTENT_TYPE, metrics::encode)));
     let router = FILES.into_iter().fold(router, |router, (path, kind, text)| {
         router.route(path, get(move || async move { ([(header::CONTENT_TYPE, kind)], text) }))

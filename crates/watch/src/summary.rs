@@ -23,6 +23,13 @@ impl fmt::Display for Summary<'_> {
         row("epoch", epoch(status))?;
         row("saved", saved(status))?;
         row("swarm", swarm(status))?;
+        if let Some(epochs) = status.epochs_left.filter(|&epochs| epochs > 0) {
+            let time = status.time_left_s.map(|left_s| format!(", about {}", seconds(left_s))).unwrap_or_default();
+            row("to go", count(epochs, "epoch") + &time)?;
+        }
+        for (name, last) in status.held_out.iter().filter_map(|(name, points)| Some((name, points.last()?))) {
+            row("held out", format!("loss {:.4} at epoch {}, says {}", last.loss, last.epoch, harmless(name)))?;
+        }
         if status.epochs_discarded > 0 {
             row("discarded", format!("{} since it started", count(status.epochs_discarded, "epoch")))?;
         }

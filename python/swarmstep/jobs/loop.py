@@ -1,6 +1,7 @@
 """The training loop of a language model's job."""
 
 import time
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 import torch
@@ -11,6 +12,7 @@ from . import machine, models
 from .cache import Shards
 from .consent import Preview
 from .description import LanguageModel
+from .held_out import HeldOut
 from .pauses import Pauses
 from .terminal import say
 
@@ -25,9 +27,15 @@ class Trainer:
     """A model on its device, with a batch size that fits. Raises `JobError` if the machine will not do."""
 
     def __init__(
-        self, preview: Preview, job: LanguageModel, shards: Shards, device: str | None, batch_size: int | None
+        self,
+        preview: Preview,
+        job: LanguageModel,
+        shards: Shards,
+        device: str | None,
+        batch_size: int | None,
+        held_out: HeldOut | None = None,
     ) -> None:
-        self._shards, self._rows = shards, job.index.rows
+        self._shards, self._rows, self._held_out = shards, job.index.rows, held_out
         self._device = machine.find_device(device)
         room = machine.room_for_batches(self._device, preview.parameters, preview.memory_bytes)
         self._model: torch.nn.Module = models.build(models.configure(job.config))
@@ -49,6 +57,9 @@ class Trainer:
                     optimizer.skip()
                 elif (loss := self._compute(torch.from_numpy(rows))) is not None:
                     optimizer.step(loss=loss)
+                    if self._held_out is not None:
+                        with suppress(torch.cuda.OutOfMemoryError):
+                            self._held_out.report_if_due(self._model, optimizer, self._batch_size)
                 else:
                     self._halve_batches()
                     optimizer.skip()

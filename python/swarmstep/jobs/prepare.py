@@ -74,7 +74,7 @@ def _script(path: Path) -> Script:
 
 def _language_model(table: dict[str, Any], folder: Path, weights: str | None) -> LanguageModel:
     with _blaming("shards"):
-        index = _index(folder / table["shards"])
+        index = read_index(folder / table["shards"])
     named = table.get("sources", [table["shards"]])
     if any("://" in source and not is_url(source) for source in named):
         raise _Refusal("sources", "a URL must begin with https:// or http://")
@@ -98,7 +98,7 @@ def _language_model(table: dict[str, Any], folder: Path, weights: str | None) ->
     return LanguageModel(models.plain(json.loads(config.to_json_string(use_diff=False))), index, sources)
 
 
-def _index(folder: Path) -> Index:
+def read_index(folder: Path) -> Index:
     try:
         return Index(**_json(folder / INDEX_FILE))
     except (TypeError, ValueError) as error:

@@ -40,6 +40,8 @@ def make_parser() -> argparse.ArgumentParser:
     add("--shards", action="append", metavar="PLACE", help="a folder or URL to try before the run's own")
     add("--cache", type=options.cap, default="2GB", metavar="SIZE", help="the disk for shards, or none [default: 2GB]")
     add("--until-epoch", type=options.count, metavar="EPOCH", help="leave once the run is there [default: never]")
+    add("--held-out", type=Path, metavar="DIR", help="shards of other text, whose loss every dashboard then shows")
+    add("--evaluate-every", type=options.count, default=20, metavar="EPOCHS", help="with --held-out [default: 20]")
     add = parser.add_argument_group("the network, as for `swarmstep join`").add_argument
     add("--listen", metavar="IP:PORT")
     add("--public-address", metavar="IP:PORT")
@@ -64,7 +66,7 @@ def main(words: list[str]) -> None:
     job = description.read(preview.job)
     if isinstance(job, LanguageModel):
         extras.require(*extras.FOR_MODELS)
-    elif given.hours or given.device or given.batch_size or given.shards or given.until_epoch:
+    elif given.hours or given.device or given.batch_size or given.shards or given.until_epoch or given.held_out:
         raise JobError("this run's job is a script, so the options for a language model do not apply: leave them out")
     consent.describe(preview, job)
     settings = {
@@ -93,11 +95,13 @@ def _language_model(preview: Preview, job: LanguageModel, given: argparse.Namesp
     # The config is in the charter and the weights are in the swarm. So nothing in a config can have anything fetched.
     os.environ.update(HF_HUB_OFFLINE="1", USE_HUB_KERNELS="0")
     os.environ.setdefault("TRANSFORMERS_VERBOSITY", "error")
+    from .held_out import HeldOut
     from .loop import Trainer
 
     folder = Path(preview.folder)
     shards = Shards(job.index, [*(given.shards or []), *job.sources], folder / "shards", given.cache)
-    trainer = Trainer(preview, job, shards, given.device, given.batch_size)
+    held_out = HeldOut(given.held_out, job, given.evaluate_every) if given.held_out else None
+    trainer = Trainer(preview, job, shards, given.device, given.batch_size, held_out)
     return functools.partial(trainer.train, pauses.Pauses(folder, given.hours), given.until_epoch or math.inf)
 
 

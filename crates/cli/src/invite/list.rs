@@ -76,7 +76,9 @@ impl List {
         let is_guess = form.encoding.is_none() && used.output_encoding() != UTF_8;
         if let Some((line, text)) = texts.iter().find(|(_, text)| is_guess && !text.is_ascii()) {
             let used = used.name();
-            eprintln!("The file is read as {used}, which makes line {line} {text:?}. If that is wrong, give --encoding.");
+            eprintln!(
+                "The file is read as {used}, which makes line {line} {text:?}. If that is wrong, give --encoding."
+            );
         }
         let (mut names, mut flaws, mut lines) = (Vec::new(), Vec::new(), HashMap::new());
         for (line, text) in texts {
@@ -124,7 +126,11 @@ fn as_typed(cells: &[String], columns: &[usize]) -> String {
 mod tests {
     use super::*;
 
-    fn names(bytes: impl AsRef<[u8]>, columns: &[&str], encoding: Option<&'static Encoding>) -> Result<Vec<String>, String> {
+    fn names(
+        bytes: impl AsRef<[u8]>,
+        columns: &[&str],
+        encoding: Option<&'static Encoding>,
+    ) -> Result<Vec<String>, String> {
         let form = Form { columns: columns.iter().map(ToString::to_string).collect(), encoding };
         let list = List::parse(bytes.as_ref(), &form).map_err(|flaw| flaw.to_string())?;
         Ok(list.names.iter().map(Name::to_string).collect())

@@ -1,16 +1,12 @@
 //! `swarmstep dashboard` in headless Chromium, beside a peer that lives in another process, as a Python trainer's does.
 
-use std::process::Command;
-
-use fantoccini::{Client, ClientBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
 use serde_json::{Value, json};
-use tokio::runtime::Runtime;
 
+use crate::browser::Browser;
 use crate::program::{Program, eventually, swarmstep};
 use crate::swarm::Swarm;
 
-const HOSTILE_NAME: &str = "<img src=x onerror=\"document.title='broken into'\"> & <b>co</b>";
+pub const HOSTILE_NAME: &str = "<img src=x onerror=\"document.title='broken into'\"> & <b>co</b>";
 
 /// What a reader sees, all at one moment.
 const READ_PAGE: &str = r##"
@@ -31,50 +27,6 @@ const READ_PAGE: &str = r##"
     };
 "##;
 
-struct Browser {
-    runtime: Runtime,
-    client: Client,
-    _driver: Program,
-}
-
-impl Browser {
-    fn open(url: &str) -> Self {
-        let mut command = Command::new("chromedriver");
-        command.arg("--port=0");
-        let mut driver = Program::start(command);
-        let port = driver.says("started successfully on port ");
-        // A container has no sandbox to offer, and little shared memory. The browser is to call nobody but the page.
-        let arguments = [
-            "--headless=new",
-            "--no-sandbox",
-            "--disable-dev-shm-usage",
-            "--no-proxy-server",
-            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-            "--window-size=1280,900",
-        ];
-        let options = [("goog:chromeOptions".to_owned(), json!({ "args": arguments }))];
-        let runtime = Runtime::new().unwrap();
-        let mut builder = ClientBuilder::new(HttpConnector::new());
-        let address = format!("http://127.0.0.1:{}", port.trim_end_matches('.'));
-        let client = runtime.block_on(builder.capabilities(options.into_iter().collect()).connect(&address)).unwrap();
-        let browser = Self { runtime, client, _driver: driver };
-        browser.runtime.block_on(browser.client.goto(url)).unwrap();
-        browser
-    }
-
-    fn page_when(&self, what: &str, wanted: impl Fn(&Value) -> bool) -> Value {
-        eventually(what, || {
-            Some(self.runtime.block_on(self.client.execute(READ_PAGE, vec![])).unwrap()).filter(&wanted)
-        })
-    }
-}
-
-impl Drop for Browser {
-    fn drop(&mut self) {
-        let _ = self.runtime.block_on(self.client.clone().close());
-    }
-}
-
 fn number(text: &Value) -> f64 {
     text.as_str().unwrap().replace(',', "").parse().unwrap_or(f64::NAN)
 }
@@ -89,7 +41,7 @@ fn the_page_follows_a_running_swarm_and_says_what_this_member_has_missed() {
     let mut dashboard =
         Program::start(swarmstep(&folder, &["dashboard", "--port=0", "--dir", folder.to_str().unwrap()]));
     let url = dashboard.says("The dashboard is at ").split(' ').next().unwrap().to_owned();
-    let browser = Browser::open(&url);
+    let browser = Browser::open(&url, READ_PAGE);
 
     let first = browser.page_when("three peers and a checkpoint", |page| {
         let named = |name: &str| page["contributors"].as_array().unwrap().iter().any(|row| row[1] == name);

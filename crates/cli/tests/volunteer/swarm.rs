@@ -22,7 +22,7 @@ fn model() -> Model {
 /// Every sample's loss is half the parameters' mean square.
 pub struct Bowl;
 
-pub struct Slope(Vec<f32>);
+pub struct Slope(pub Vec<f32>);
 
 impl Trainer for Bowl {
     type Gradient = Slope;
@@ -97,7 +97,11 @@ impl Swarm {
 
     /// Adds a trainer.
     pub fn train(&mut self, config: Config) -> Handle {
-        let node = Node::start(config, Some(Bowl), ()).unwrap();
+        self.train_with(config, Bowl)
+    }
+
+    pub fn train_with(&mut self, config: Config, trainer: impl Trainer) -> Handle {
+        let node = Node::start(config, Some(trainer), ()).unwrap();
         let handle = node.handle();
         self.nodes.push(node);
         handle
@@ -106,11 +110,15 @@ impl Swarm {
     pub fn ada(&self) -> Handle {
         self.nodes[0].handle()
     }
+
+    pub fn stop(&mut self) {
+        self.nodes.iter().for_each(|node| node.handle().leave());
+        self.nodes.drain(..).for_each(|node| _ = node.wait());
+    }
 }
 
 impl Drop for Swarm {
     fn drop(&mut self) {
-        self.nodes.iter().for_each(|node| node.handle().leave());
-        self.nodes.drain(..).for_each(|node| _ = node.wait());
+        self.stop();
     }
 }

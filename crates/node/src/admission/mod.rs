@@ -26,6 +26,7 @@ use self::pool::{Pool, WhenFair};
 use self::wanted::Wanted;
 use crate::disk::{Dossier, FolderError};
 use crate::keys::Identity;
+use crate::net::evaluations::Evaluations;
 use crate::net::row_digests::RowDigests;
 
 /// How many newcomers are attended to at once, and how many couriers.
@@ -41,6 +42,8 @@ pub(crate) struct Admission {
     pub news: Notify,
     /// What members say of their data sets.
     pub row_digests: RowDigests,
+    /// And of their held-out losses.
+    pub evaluations: Evaluations,
     /// By the invitation that each shows.
     newcomers: Pool<VolunteerKey>,
     /// By the invitation whose revocation each brings.
@@ -136,6 +139,7 @@ impl Admission {
             state: state.into(),
             news: Notify::new(),
             row_digests: RowDigests::default(),
+            evaluations: Evaluations::default(),
             newcomers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             couriers: Pool::new(MAX_ERRANDS, WhenFair::Refuse),
             dossier: dossier.into(),

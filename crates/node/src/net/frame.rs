@@ -9,12 +9,12 @@ use std::net::SocketAddr;
 
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Signature};
+use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Rank, Signature};
 use swarmstep_tensor::{Coded, CodedBuffer, Format, Hash, WrongLength};
 use swarmstep_trust::{Pass, Revocation};
 
 /// Raise this with any change to the frames, the signals or the streams.
-const TRANSPORT_VERSION: u32 = 2;
+const TRANSPORT_VERSION: u32 = 3;
 /// The transport's version and the protocol's, as the one number that is compared at admission: 1020 is 1 and 20.
 pub(crate) const VERSION: u32 = 1000 * TRANSPORT_VERSION + swarmstep_protocol::VERSION;
 
@@ -67,6 +67,7 @@ pub(super) enum Signal {
         signature: Signature,
     },
     Rows(RowSignal),
+    Evaluation(Box<SignedEvaluation>),
 }
 
 /// The signals by which trainers learn of each other's data sets.
@@ -84,6 +85,20 @@ pub(super) enum RowSignal {
 pub(super) struct SignedDigest {
     pub pass: Pass,
     pub digest: String,
+    pub signature: Signature,
+}
+
+/// The held-out loss of one seal's state.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Evaluation {
+    pub rank: Rank,
+    pub loss: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SignedEvaluation {
+    pub pass: Pass,
+    pub evaluation: Evaluation,
     pub signature: Signature,
 }
 
@@ -144,6 +159,7 @@ impl Frame {
             Self::Signal(Signal::WhoIs(peers)) => size_of_val(&peers[..]),
             Self::Signal(Signal::Pass(_)) => size_of::<Pass>(),
             Self::Signal(Signal::Rows(RowSignal::Show(_) | RowSignal::Relay(_))) => MAX_SIGNAL_BYTES,
+            Self::Signal(Signal::Evaluation(_)) => size_of::<SignedEvaluation>(),
             Self::Signal(_) => 0,
             Self::Message { body, .. } => body.len(),
         };

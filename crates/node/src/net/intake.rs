@@ -132,6 +132,7 @@ impl Network {
             Signal::Revocation(revocation) => self.on_revocation(id, revocation),
             Signal::WhoIs(peers) => self.on_who_is(id, &peers),
             Signal::Pass(pass) => self.admission.hear_of(*pass),
+            Signal::Evaluation(signed) => self.on_evaluation(id, *signed),
             Signal::Keep => self.sessions.receive_on(from, id),
             Signal::Greet => {
                 self.sessions.receive_on(from, id);

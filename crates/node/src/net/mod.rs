@@ -3,6 +3,7 @@
 mod allowance;
 mod copies;
 mod dials;
+pub(crate) mod evaluations;
 mod event;
 mod frame;
 mod handshakes;
@@ -242,6 +243,7 @@ impl Network {
                 _ = self.seconds.tick() => {
                     self.review_members();
                     self.review_row_digests();
+                    self.spread_evaluations();
                     self.review_probes();
                     self.sessions.pass_second();
                     self.reach.pass_second();

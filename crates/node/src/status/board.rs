@@ -24,6 +24,8 @@ pub(super) struct Present {
     pub epochs_discarded: u64,
     pub batches_dropped: Drops,
     pub closed: u64,
+    pub epochs_left: Option<u64>,
+    pub time_left_s: Option<f64>,
     pub progress: Option<Progress>,
     pub catch_up: Option<CatchUp>,
     pub peers_online: u32,
@@ -97,12 +99,14 @@ impl Board {
             batches_dropped: drops.total(),
             drop_reasons: reasons.map(|reason| (reason, drops[reason])).collect(),
             epochs_closed: present.closed.max(past.epochs_closed),
+            epochs_left: present.epochs_left,
+            time_left_s: present.time_left_s,
             progress: present.progress,
             catch_up: present.catch_up,
             peers_online: present.peers_online,
             dialable_at: present.dialable_at,
             traffic: present.traffic,
-            warnings: present.warnings.into_iter().flatten().collect(),
+            warnings: present.warnings.into_iter().flatten().chain(past.warnings).collect(),
             ..past
         }
     }

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -10,8 +11,11 @@ use swarmstep_protocol::{AnchorBody, Charter, Checkpoint, Epoch, HOLDERS_TO_SAVE
 use swarmstep_tensor::Stage;
 use swarmstep_trust::Name;
 
-use super::report::{Contributor, EpochRecord, Run, SavedCheckpoint, Status};
+use super::curves::Curves;
+use super::report::{Contributor, EpochRecord, HeldOutLoss, Measures, Run, SavedCheckpoint, Status};
+use super::spike;
 use crate::disk::Jotting;
+use crate::net::evaluations::Evaluation;
 
 /// So many epochs are kept one by one, and at most as many again as a sample of those before.
 const MAX_RECENT: usize = 500;
@@ -48,6 +52,8 @@ pub(crate) struct Ledger {
     checkpoints: VecDeque<(Checkpoint, u32)>,
     /// Why the peer left, if it has, and was not asked to.
     pub(super) ending: Option<String>,
+    #[serde(deserialize_with = "Curves::or_empty")]
+    curves: Curves,
 }
 
 impl Ledger {
@@ -83,11 +89,12 @@ impl Ledger {
             names: BTreeMap::new(),
             checkpoints: VecDeque::new(),
             ending: None,
+            curves: Curves::default(),
         }
     }
 
     /// Takes the next seal of the peer's history. One that it has had before, as after a restart, changes nothing.
-    pub(super) fn enter(&mut self, seal: &Seal, duration: Option<Duration>) {
+    pub(super) fn enter(&mut self, seal: &Seal, duration: Option<Duration>, measures: Measures) {
         let update = seal.update.as_ref().map(|update| {
             let mut shares = BTreeMap::<PeerKey, u64>::new();
             for contribution in update.contributions() {
@@ -102,12 +109,27 @@ impl Ledger {
             (record, shares)
         });
         if self.advance(seal.rank(), &seal.lineage, update) {
+            self.curves.measures.insert(seal.epoch.0, measures);
+            self.curves.keep_measures_of(&self.history().map(|record| record.epoch).collect());
             // A roster is drawn up before its seal, so the first after a checkpoint may not list the holders yet.
             for (saved, holders) in self.checkpoints.iter_mut().filter(|(it, _)| it.rank.closed + 1 < seal.closed) {
                 let holding = seal.roster.0.iter().filter(|member| member.info.checkpoints.contains(saved));
                 *holders = holding.map(|member| member.info.contact.id.key).collect::<BTreeSet<_>>().len() as u32;
             }
         }
+    }
+
+    fn history(&self) -> impl Iterator<Item = &EpochRecord> {
+        self.older.iter().chain(self.recent.iter().map(|entry| &entry.record))
+    }
+
+    /// Takes a member's held-out loss, if that is news and is of this peer's history. Only then is the ledger copied.
+    pub(super) fn evaluate(self: &mut Arc<Self>, name: &str, Evaluation { rank, loss }: Evaluation) -> bool {
+        let is_news = self.newest.1.includes(self.newest.0, rank) && self.curves.is_news(name, rank.epoch.0);
+        if is_news {
+            Arc::make_mut(self).curves.add(name, HeldOutLoss { epoch: rank.epoch.0, loss: loss.into() });
+        }
+        is_news
     }
 
     pub(super) fn saved(&self) -> Option<Checkpoint> {
@@ -197,6 +219,9 @@ impl Ledger {
             is_exact &= self.older.last().is_none_or(|record| record.epoch <= shared.0);
             self.older.retain(|record| record.epoch <= shared.0);
         }
+        if has_discarded {
+            self.curves.discard_after(self.history().last().map_or(0, |record| record.epoch));
+        }
         if !is_exact {
             std::mem::take(&mut self.recent).into_iter().for_each(|entry| self.retire(entry.record));
             self.retired = 0;
@@ -272,6 +297,8 @@ impl Ledger {
             state: saved.state.to_string(),
             holders,
         };
+        let losses = self.recent.iter().filter_map(|Entry { record, .. }| Some((record.epoch, record.loss?)));
+        let spike = spike::find(losses, self.checkpoints.iter().map(|(saved, _)| saved.rank.epoch.0));
         Status {
             run: self.run.clone(),
             peer: self.me.to_string(),
@@ -282,7 +309,10 @@ impl Ledger {
             epochs_closed: self.newest.0.closed,
             epochs_seen: self.retired + self.recent.len() as u64,
             samples_counted: self.totals.get(&self.me).copied().unwrap_or(0),
-            history: self.older.iter().chain(self.recent.iter().map(|entry| &entry.record)).copied().collect(),
+            history: self.history().copied().collect(),
+            measures: self.curves.measures.clone(),
+            held_out: self.curves.held_out.clone(),
+            warnings: spike.into_iter().collect(),
             checkpoints: self.checkpoints.iter().map(checkpoint).collect(),
             contributors,
             contributor_count,

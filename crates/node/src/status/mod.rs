@@ -6,11 +6,13 @@
 
 mod backing;
 mod board;
+mod curves;
 mod ledger;
 mod outliers;
 mod report;
 mod rhythm;
 mod slow_link;
+mod spike;
 mod stalls;
 #[cfg(test)]
 mod tests;
@@ -20,7 +22,8 @@ mod watcher;
 pub(crate) use board::Board;
 pub(crate) use ledger::Ledger;
 pub use report::{
-    CatchUp, Contributor, Cpu, EpochRecord, Phase, Progress, Run, SavedCheckpoint, Status, Traffic, Warning,
+    CatchUp, Contributor, Cpu, EpochRecord, EpochTime, HeldOutLoss, Measures, Phase, Progress, Run, SavedCheckpoint,
+    Status, Traffic, Warning,
 };
 pub use swarmstep_protocol::DropReason;
 pub use waits::Wait;

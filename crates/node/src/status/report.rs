@@ -68,6 +68,16 @@ pub struct Status {
     pub epochs_seen: u64,
     /// The epochs that it has seen, oldest first: the last few hundred, and a sample of those before.
     pub history: Vec<EpochRecord>,
+    /// What it has measured of those, by epoch.
+    #[serde(default)]
+    pub measures: BTreeMap<u64, Measures>,
+    /// The losses that members have reported on data of their own, by volunteer and oldest first. Nothing checks them.
+    #[serde(default)]
+    pub held_out: BTreeMap<String, Vec<HeldOutLoss>>,
+    /// How many epochs the run has to go, if it has an end.
+    pub epochs_left: Option<u64>,
+    /// How long they take at the pace of the last few.
+    pub time_left_s: Option<f64>,
     /// The last few checkpoints that it has known to be saved, oldest first.
     pub checkpoints: Vec<SavedCheckpoint>,
     /// Who has contributed most to the epochs that it has seen, the most first.
@@ -283,6 +293,15 @@ pub enum Warning {
         /// How many it went on from.
         kept: u64,
     },
+    /// The loss has jumped, and has not come down again.
+    LossSpike {
+        /// The first with a high loss.
+        epoch: u64,
+        /// The last epoch whose state is known to have had the usual loss.
+        sound: u64,
+        /// The newest saved checkpoint up to that, if this peer remembers one.
+        checkpoint: Option<u64>,
+    },
     /// Its branch lost to another a short while ago.
     Discarded {
         /// How many of its epochs were given up.
@@ -321,6 +340,14 @@ impl fmt::Display for Warning {
                 "the samples of {name}{} were left out, as their gradient was far larger than the other trainers': if \
                  that goes on, that machine or its training loop is faulty",
                 if others == 0 { String::new() } else { format!(" and {others} more") },
+            ),
+            Self::LossSpike { epoch, sound, checkpoint } => write!(
+                f,
+                "the loss jumped at epoch {epoch}, and has stayed high: if it does not recover, the organiser can go back {}",
+                match checkpoint {
+                    Some(checkpoint) => format!("to the checkpoint before that, with swarmstep rollback --to {checkpoint}"),
+                    None => format!("with swarmstep rollback, if a checkpoint of epoch {sound} or earlier is still kept"),
+                }
             ),
             Self::SameBatches => f.write_str(
                 "another peer computed identical gradients, so both train on the same rows, and only one's work \
@@ -406,6 +433,39 @@ pub struct EpochRecord {
     pub peers: u32,
     /// Whether this peer missed the epoch before.
     pub after_gap: bool,
+}
+
+/// What a seal does not say of its epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Measures {
+    /// The rate of its step, which each parameter group may scale.
+    pub learning_rate: f64,
+    /// The norm of a trainer's own mean gradient, before clipping: the median of the trainers' largest of late.
+    pub gradient_norm: Option<f64>,
+    /// Where its [duration](EpochRecord::duration_s) went.
+    pub time: Option<EpochTime>,
+}
+
+/// An epoch's stages as this peer saw them. They add up to its duration.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EpochTime {
+    /// This peer was fetching and applying the last update. With staleness 1, trainers gather meanwhile.
+    pub updating_s: f64,
+    /// Trainers were computing and sending the samples.
+    pub gathering_s: f64,
+    /// The samples were due, and were being summed and sealed.
+    pub closing_s: f64,
+    /// There was no working round, or no forecast from its trainers.
+    pub waiting_s: f64,
+}
+
+/// One point of an evaluator's curve.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldOutLoss {
+    /// The epoch whose state was evaluated.
+    pub epoch: u64,
+    /// As it was reported.
+    pub loss: f64,
 }
 
 /// A checkpoint for which three voters or more have signed that they hold it.

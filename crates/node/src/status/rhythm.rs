@@ -7,11 +7,11 @@ use std::time::Duration;
 use swarmstep_protocol::{BytesPerSecond, PeerKey, Snapshot, Time};
 use swarmstep_tensor::Hash;
 
-use super::report::Warning;
+use super::report::{EpochTime, Warning};
 
 const MAX_BEATS: usize = 64;
 const MONTH: Duration = Duration::from_secs(30 * 86_400);
-/// Monthly traffic is not forecast from fewer epochs than this.
+/// Nothing is forecast from fewer epochs than this.
 const MIN_FORECAST_EPOCHS: usize = 3;
 /// A trainer is warned when so many epochs in a row have closed without it.
 const UNCOUNTED_EPOCHS: usize = 10;
@@ -22,6 +22,7 @@ const ASLEEP: Duration = Duration::from_secs(5);
 struct Beat {
     seal: Hash,
     took: Duration,
+    time: EpochTime,
     moved_bytes: u64,
     /// Whether the peer had a seat and a state in it and was not held back, and whether it was counted.
     seated: bool,
@@ -32,10 +33,24 @@ struct Beat {
 struct Current {
     parent: Hash,
     began: Time,
+    time: EpochTime,
+    /// As of the last look, and when that was.
+    stage: (Stage, Time),
     moved_before: u64,
     /// Whether `began` is truly when its parent was sealed, and not just when the peer heard of it.
     exact: bool,
     seated: bool,
+}
+
+type Stage = fn(&mut EpochTime) -> &mut f64;
+
+fn stage_of(peer: &Snapshot) -> Stage {
+    match peer.round.and_then(|round| round.due_in) {
+        Some(Duration::ZERO) => |time| &mut time.closing_s,
+        _ if peer.held.as_ref().is_none_or(|held| held.closed < peer.tip.closed) => |time| &mut time.updating_s,
+        Some(_) => |time| &mut time.gathering_s,
+        None => |time| &mut time.waiting_s,
+    }
 }
 
 #[derive(Default)]
@@ -48,7 +63,11 @@ pub(super) struct Rhythm {
 
 impl Rhythm {
     pub(super) fn look(&mut self, now: Time, peer: &Snapshot, me: PeerKey, moved_bytes: u64) {
-        let tip = &peer.tip;
+        let (tip, stage) = (&peer.tip, (stage_of(peer), now));
+        if let Some(current) = &mut self.current {
+            let (seconds_of, since) = std::mem::replace(&mut current.stage, stage);
+            *seconds_of(&mut current.time) += (now - since).as_secs_f64();
+        }
         if self.current.as_ref().is_none_or(|current| current.parent != tip.hash()) {
             let present = self.in_round_at.is_some_and(|at| now - at < ASLEEP);
             let ended = self.current.take().filter(|ended| present && ended.parent == tip.parent);
@@ -56,15 +75,23 @@ impl Rhythm {
                 self.beats.push_back(Beat {
                     seal: tip.hash(),
                     took: now - ended.began,
+                    time: ended.time,
                     moved_bytes: moved_bytes - ended.moved_before,
                     seated: ended.seated,
                     counted: update.contributions().any(|contribution| contribution.contributor == me),
                 });
                 self.beats.drain(..self.beats.len().saturating_sub(MAX_BEATS));
             }
-            let exact = ended.is_some();
-            self.current =
-                Some(Current { parent: tip.hash(), began: now, moved_before: moved_bytes, exact, seated: false });
+            let (exact, time) = (ended.is_some(), EpochTime::default());
+            self.current = Some(Current {
+                parent: tip.hash(),
+                began: now,
+                time,
+                stage,
+                moved_before: moved_bytes,
+                exact,
+                seated: false,
+            });
         }
         if let (Some(round), Some(current)) = (peer.round, &mut self.current) {
             self.in_round_at = Some(now);
@@ -75,6 +102,16 @@ impl Rhythm {
 
     pub(super) fn duration_of(&self, seal: Hash) -> Option<Duration> {
         self.beats.iter().rfind(|beat| beat.seal == seal).map(|beat| beat.took)
+    }
+
+    pub(super) fn time_of(&self, seal: Hash) -> Option<EpochTime> {
+        self.beats.iter().rfind(|beat| beat.seal == seal).map(|beat| beat.time)
+    }
+
+    /// The mean of all but the longest, which may have been a pause or an outage.
+    pub(super) fn usual(&self) -> Option<Duration> {
+        let rest = self.beats.iter().map(|beat| beat.took).sum::<Duration>() - self.longest()?;
+        (self.beats.len() >= MIN_FORECAST_EPOCHS).then(|| rest / (self.beats.len() as u32 - 1))
     }
 
     /// How long the peer has been in the epoch that is under way.

@@ -1,10 +1,14 @@
 //! The ledger, through restarts, gaps, branches and long runs.
 
+use std::sync::Arc;
+
 use swarmstep_protocol::{Epoch, Lineage, PeerKey, Rank, RoundId};
 use swarmstep_tensor::Hash;
 
+use super::curves::Curves;
 use super::ledger::Ledger;
 use super::{EpochRecord, Run};
+use crate::net::evaluations::Evaluation;
 
 const ME: PeerKey = PeerKey([1; 32]);
 const OTHER: PeerKey = PeerKey([2; 32]);
@@ -107,4 +111,48 @@ fn a_volunteers_peers_are_ranked_as_one() {
     ledger.name(|key| (*key != OTHER).then(|| "ada".into()));
     let ranking: Vec<_> = ledger.status().contributors.into_iter().map(|it| (it.name, it.samples, it.own)).collect();
     assert_eq!(ranking, [(Some("ada".into()), 40, true), (None, 30, false)]);
+}
+
+fn evaluate(ledger: Ledger, name: &str, lineage: &Lineage, epochs: impl IntoIterator<Item = u64>) -> Ledger {
+    let mut ledger = Arc::new(ledger);
+    for epoch in epochs {
+        ledger.evaluate(name, Evaluation { rank: rank(lineage, epoch), loss: 1.0 });
+    }
+    Arc::unwrap_or_clone(ledger)
+}
+
+fn evaluated(ledger: &Ledger, name: &str) -> Vec<u64> {
+    ledger.status().held_out[name].iter().map(|point| point.epoch).collect()
+}
+
+#[test]
+fn held_out_losses_show_once_and_only_for_this_peers_history() {
+    let (mut ledger, trunk) = begin();
+    let branch = fork(&trunk, 2, 3);
+    enter(&mut ledger, &trunk, 1..=3, ME);
+    enter(&mut ledger, &branch, 4..=6, ME);
+    let mut ledger = evaluate(evaluate(ledger, "ada", &trunk, [2, 2, 4]), "ada", &branch, [5, 7]);
+    assert_eq!(evaluated(&ledger, "ada"), [2, 5]);
+    enter(&mut ledger, &trunk, 8..=9, OTHER);
+    assert_eq!(evaluated(&evaluate(ledger, "ada", &branch, [5]), "ada"), [2]);
+}
+
+#[test]
+fn held_out_losses_take_bounded_room_and_cover_the_whole_run() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, [5000], ME);
+    let ledger = (1..100).fold(ledger, |ledger, epoch| evaluate(ledger, &epoch.to_string(), &trunk, [epoch]));
+    let ledger = evaluate(ledger, "ada", &trunk, 100..=5000);
+    let epochs = evaluated(&ledger, "ada");
+    assert_eq!((ledger.status().held_out.len(), epochs.len(), epochs[0], epochs[499]), (8, 500, 100, 5000));
+    assert!(epochs.windows(2).all(|pair| pair[1] - pair[0] <= 20));
+}
+
+#[test]
+fn a_ledger_that_was_stored_without_curves_opens() {
+    let (mut ledger, trunk) = begin();
+    enter(&mut ledger, &trunk, 1..=3, ME);
+    let (whole, curves) = (postcard::to_stdvec(&ledger).unwrap(), postcard::to_stdvec(&Curves::default()).unwrap());
+    let opened: Ledger = postcard::from_bytes(whole.strip_suffix(&curves[..]).unwrap()).unwrap();
+    assert_eq!(opened.status(), ledger.status());
 }

@@ -15,7 +15,7 @@ use tracing::warn;
 use super::board::{Board, Present};
 use super::ledger::Ledger;
 use super::outliers::Outliers;
-use super::report::{CatchUp, Phase, Progress, Traffic, Warning};
+use super::report::{CatchUp, Measures, Phase, Progress, Traffic, Warning};
 use super::rhythm::Rhythm;
 use super::slow_link::{Judge, Look};
 use super::stalls::{self, Stalls};
@@ -177,8 +177,14 @@ impl Watcher {
             let snapshot = peer.snapshot();
             self.rhythm.look(now, &snapshot, self.me, self.meter.moved_bytes());
             self.outliers.look(now, self.me, &snapshot.outliers, |key| Some(admission.volunteer_of(key)?.name));
+            let norm = snapshot.gradient_norm.filter(|norm| snapshot.outliers.0 == seal.epoch && norm.is_finite());
+            let measures = Measures {
+                learning_rate: self.charter.model.rate(seal.closed),
+                gradient_norm: norm.map(f64::from),
+                time: self.rhythm.time_of(seal.hash()),
+            };
             let ledger = Arc::make_mut(&mut self.ledger);
-            ledger.enter(seal, self.rhythm.duration_of(seal.hash()));
+            ledger.enter(seal, self.rhythm.duration_of(seal.hash()), measures);
             ledger.name(|key| Some(admission.volunteer_of(key)?.name.to_string()));
             // This asks around for those who only help, so that they count as seen.
             seal.roster.0.iter().for_each(|member| _ = admission.volunteer_of(&member.info.contact.id.key));
@@ -217,6 +223,9 @@ impl Watcher {
         if self.settings.keeps_status {
             self.assure(now, protocol, &peer);
             self.describe(now, &peer, protocol.anchors().voters());
+            for (name, evaluation) in self.admission.evaluations.newest() {
+                self.unwritten |= self.ledger.evaluate(name.as_str(), evaluation);
+            }
         }
         self.post();
         self.account.review(Account::today())?;
@@ -293,8 +302,11 @@ impl Watcher {
             Progress { fraction, due_in_s: due_in.as_secs_f64() }
         });
         let warnings = self.warnings(now, peer, voters);
+        let epochs_left: Option<u64> = None; // SEAM
         self.present = Present {
             phase,
+            epochs_left,
+            time_left_s: epochs_left.zip(self.rhythm.usual()).map(|(epochs, each)| epochs as f64 * each.as_secs_f64()),
             swarm_epoch: peer.tip.epoch.0,
             batches_dropped: peer.batches_dropped,
             closed: peer.tip.closed,
@@ -322,12 +334,13 @@ impl Watcher {
 
     fn warnings(&mut self, now: Time, peer: &Snapshot, voters: &Voters) -> [Option<Warning>; 8] {
         let rows = self.same_batches(now, peer);
+        let only_evaluates = self.admission.evaluations.has_reported() && peer.batches_dropped.total() == 0;
         let trainers = match peer.refusals {
             Some((REFUSALS.., unsound)) => Some(Warning::UnsoundGradients { are_finite: unsound == Unsound::TooLarge }),
             _ => self
                 .rhythm
                 .uncounted(peer.uplink, self.contribution_bytes)
-                .filter(|_| self.settings.trains && !peer.cannot_mark && rows.is_none()),
+                .filter(|_| self.settings.trains && !only_evaluates && !peer.cannot_mark && rows.is_none()),
         };
         let trainers = match self.outliers.warning(now) {
             own @ Some(Warning::OutlyingGradients) => own,

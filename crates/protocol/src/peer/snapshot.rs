@@ -49,6 +49,8 @@ pub struct Snapshot {
     pub shared_epochs: u64,
     /// The last epoch whose close it followed, and some of the peers whose gradients that left out as too large.
     pub outliers: (Epoch, Vec<PeerKey>),
+    /// The median trainer's usual norm of its mean gradient, as last heard at an epoch's close.
+    pub gradient_norm: Option<f32>,
     /// What it is in the middle of.
     pub doing: Vec<Activity>,
     /// Whether it has been asked to leave.
@@ -140,6 +142,7 @@ impl Peer {
             batches_dropped: self.training.batches_dropped,
             shared_epochs: self.training.shared_epochs,
             outliers: self.outliers.clone(),
+            gradient_norm: self.round.as_ref().and_then(|round| round.past.median_norm).map(|median| median.length()),
             doing: Activity::ALL
                 .into_iter()
                 .zip(self.doing)

@@ -65,7 +65,7 @@ pub(crate) struct Round {
     pub entered_at: Time,
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
-    past: Past,
+    pub past: Past,
     /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.

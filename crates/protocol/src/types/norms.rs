@@ -60,6 +60,11 @@ pub struct MedianNorm {
 }
 
 impl MedianNorm {
+    /// The Euclidean length of a mean gradient.
+    pub(crate) fn length(self) -> f32 {
+        f32::from_bits(self.norm.per_weight)
+    }
+
     /// One trainer's.
     pub(crate) fn single(usual: Norm) -> Self {
         Self { norm: usual, trainers: 1 }

@@ -7,7 +7,7 @@ mod costs;
 mod crowding;
 mod moves;
 mod quic;
-mod rig;
+pub(super) mod rig;
 mod scouting;
 
 use std::time::Duration;

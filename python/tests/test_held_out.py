@@ -1,0 +1,61 @@
+"""Held-out losses, from an evaluator's loop to another member's status and TensorBoard."""
+
+import json
+import math
+import subprocess
+
+import pytest
+from runs import COMMAND, command, wait_until
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+from test_train import CONFIG, MODEL_JOB, ON_LOOPBACK, RUN, TEXT, attempt
+
+
+def test_tensorboard_gets_another_members_held_out_loss_the_warnings_and_each_epoch_once(office, tmp_path):
+    office.init(4, '[optimizer]\nkind = "sgd"\nlr = 0.5\n[schedule]\nwarmup_epochs = 1000\n')
+    first = office.first()
+    zoe = office.join("Zoë O'Brien", first.address)
+
+    def train(epochs, loss):
+        last = zoe.epoch + epochs
+        while zoe.epoch < last:
+            zoe.step([3, 4, 0, 1e-6 * zoe.epoch], 16, loss=loss)
+        zoe.report_held_out_loss(loss + 1)
+        point = {"epoch": zoe.epoch, "loss": loss + 1}
+        wait_until(lambda: point in first.status()["held_out"].get("Zoë O'Brien", []))
+        command("tensorboard", tmp_path / "events", "--dir", first.folder, "--once")
+        return zoe.epoch, loss + 1
+
+    reports = [train(14, 2.0), train(5, 9.0)]
+    with pytest.warns(UserWarning, match="nan is not reported"):
+        zoe.report_held_out_loss(math.nan)
+    events = EventAccumulator(str(tmp_path / "events")).Reload()
+
+    def curve(tag):
+        return [(point.step, point.value) for point in events.Scalars(tag)]
+
+    assert curve("held-out loss/Zoë O'Brien") == reports
+    seals = [seal for seal in first.seals() if seal.contributions and seal.epoch <= zoe.epoch]
+    assert curve("loss/swarm")[: len(seals)] == [(seal.epoch, seal.loss) for seal in seals]
+    rates = [(seal.epoch, pytest.approx(0.5 * seal.steps / 1000)) for seal in seals]
+    assert curve("optimizer/learning_rate")[: len(seals)] == rates
+    assert curve("optimizer/gradient_norm")[-1][1] == pytest.approx(5)
+    assert curve("time/gathering_s")
+    assert b"the loss jumped" in events.Tensors("warnings/loss_spike/text_summary")[0].tensor_proto.string_val[0]
+
+
+def test_a_trainer_with_held_out_shards_reports_a_falling_loss_and_refuses_the_runs_own(office, tmp_path):
+    for name, text in [("shards", TEXT * 2000), ("held-out", "the lazy fox jumps over the quick dog\n" * 20)]:
+        (tmp_path / "text.txt").write_text(text)
+        command("shard", tmp_path / "text.txt", "--tokenizer=bytes", "--length=16", "--out", tmp_path / name)
+    (tmp_path / "config.json").write_text(json.dumps(CONFIG))
+    (tmp_path / "run.toml").write_text(RUN + MODEL_JOB)
+    command("init", tmp_path / "run.toml", "--dir", office.dir)
+    first = office.first()
+    words = ["train", office.invite("ada", first.address), "--yes", "--max-monthly=none", *ON_LOOPBACK]
+    assert "the run trains on the shards" in attempt(*words, "--held-out", tmp_path / "shards").stderr
+
+    office.spawn(COMMAND, *words, "--held-out", tmp_path / "held-out", "--evaluate-every=5", stdin=subprocess.DEVNULL)
+    wait_until(lambda: len(first.status()["held_out"].get("ada", [])) >= 4)
+    points = first.status()["held_out"]["ada"]
+    assert min(point["loss"] for point in points) < 0.6 * math.log(CONFIG["vocab_size"])
+    assert points[1]["epoch"] - points[0]["epoch"] >= 5
