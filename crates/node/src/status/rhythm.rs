@@ -63,6 +63,8 @@ pub(super) struct Rhythm {
 
 impl Rhythm {
     pub(super) fn look(&mut self, now: Time, peer: &Snapshot, me: PeerKey, moved_bytes: u64) {
+        // A tick's look has the time of its start, which is before any seal that was entered during it.
+        let now = self.current.as_ref().map_or(now, |current| now.max(current.stage.1));
         let (tip, stage) = (&peer.tip, (stage_of(peer), now));
         if let Some(current) = &mut self.current {
             let (seconds_of, since) = std::mem::replace(&mut current.stage, stage);
