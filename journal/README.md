@@ -110,6 +110,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [recovering-by-warrant](recovering-by-warrant.md) | what `recover` and `revoke` sign, and why late floors went |
 | [superseding-orders](superseding-orders.md) | which of two orders counts, with no clock |
 | [telling-users](telling-users.md) | what is backed, saved and waited for, as users see it |
+| [watching-and-crediting](watching-and-crediting.md) | how held-out losses spread, which norm is shown, and lists of volunteers |
 | [independent-check](independent-check.md) | the promises, checked from outside |
 | [limits-of-any-system](limits-of-any-system.md) | which bugs no design can mend, and how the lab recovers and checks warrants |
 | [changed-tests](changed-tests.md) | tests that were wrong, and the review of their replacements |

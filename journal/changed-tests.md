@@ -552,6 +552,7 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | The checker lets a backed update be left though a signer ran, if no copy of it was left anywhere (`check/backing.rs`) | In seed 10000136 all three peers that had the update came back on older states. The fourth had signed while it was still fetching it, as promise 7 allows | The same seeds. It still blames if a running peer has the update, or a voter's disk has it, or there was a blackout | |
 | `two_fast_peers_with_three_slow_ones_give_no_round_up`, an expected failure for LATE 8, allows a late save | That is LATE 16, which has its own expected failure on the same swarm. It now came first | The same seeds, and any other violation still fails it | |
 | Two new tests in `crates/tensor/tests/owners.rs` keep the settings that they were written with, after the defaults changed | With the new defaults they failed, one at 0.0604 against 0.06 | The same thresholds, but they no longer test the defaults | Not reviewed |
+| `Browser` moved from `volunteer/dashboard.rs` to `volunteer/browser.rs`, and takes its script as an argument | Two new tests use it | The same script and assertions | Not reviewed |
 | `Hosts::play` in `hosts.rs` waits until every thread of the killed peers has ended | It waited only for the first. Under load, 2 of 16 runs then restarted a peer whose folder was still locked, which no power cut can do | The same faults and assertions | Not reviewed |
 | In outside/, `recovered-by-warrant` and `shifts-with-a-warrant` recover seven of twelve, not five (73e05f54) | Since WRONG 49, `recover` refuses five | The same checks. The second also demands the refusal of five and of six | Read once, with no objection |
 | Under Muon, outside's `updates_are_the_mean…` checks only that whole, sound batches count (73e05f54) | A coded step cannot be recomputed | The same under SGD. Under Muon a partial mean would pass | Read once, with no objection |

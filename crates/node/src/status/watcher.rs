@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Activity, Assurance, Charter, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
+    Activity, Assurance, Change, Charter, Halt, Peer, PeerKey, Seal, SealName, Snapshot, Time, Unsound, Voters,
 };
 use swarmstep_tensor::Stage;
 use tracing::warn;
@@ -179,7 +179,7 @@ impl Watcher {
             self.outliers.look(now, self.me, &snapshot.outliers, |key| Some(admission.volunteer_of(key)?.name));
             let norm = snapshot.gradient_norm.filter(|norm| snapshot.outliers.0 == seal.epoch && norm.is_finite());
             let measures = Measures {
-                learning_rate: self.charter.model.rate(seal.closed),
+                learning_rate: seal.charter(&self.charter).model.rate(seal.closed),
                 gradient_norm: norm.map(f64::from),
                 time: self.rhythm.time_of(seal.hash()),
             };
@@ -302,7 +302,7 @@ impl Watcher {
             Progress { fraction, due_in_s: due_in.as_secs_f64() }
         });
         let warnings = self.warnings(now, peer, voters);
-        let epochs_left: Option<u64> = None; // SEAM
+        let epochs_left = epochs_left(&peer.tip, &self.charter);
         self.present = Present {
             phase,
             epochs_left,
@@ -447,6 +447,15 @@ impl Drop for Watcher {
             Present { phase: Phase::Stopped, trains, epochs_discarded, batches_dropped, traffic, ..Present::default() };
         self.post();
     }
+}
+
+/// Until the schedule reaches 0, or an amendment ends the run.
+fn epochs_left(tip: &Seal, charter: &Arc<Charter>) -> Option<u64> {
+    let by_schedule = tip.next_charter(charter).model.last_step().map(|last| last.saturating_sub(tip.closed));
+    let pending = tip.course().entries().filter(|(_, onset)| onset.is_none()).map(|(amendment, _)| amendment);
+    let ends = pending.filter(|it| matches!(it.change, Change::Halt(halt) if halt >= Some(Halt::Ended)));
+    let by_amendments = ends.map(|end| end.from.0.saturating_sub(tip.epoch.next().0));
+    by_amendments.chain(by_schedule).chain((tip.halt() >= Some(Halt::Ended)).then_some(0)).min()
 }
 
 fn phase(peer: &Snapshot, trains: bool, waits: bool) -> Phase {

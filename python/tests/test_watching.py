@@ -1,11 +1,11 @@
-"""Held-out losses, from an evaluator's loop to another member's status and TensorBoard."""
+"""Watching a run: held-out losses, the time left, and TensorBoard."""
 
 import json
 import math
 import subprocess
 
 import pytest
-from runs import COMMAND, command, wait_until
+from runs import COMMAND, SGD, command, wait_until
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 from test_train import CONFIG, MODEL_JOB, ON_LOOPBACK, RUN, TEXT, attempt
 
@@ -59,3 +59,14 @@ def test_a_trainer_with_held_out_shards_reports_a_falling_loss_and_refuses_the_r
     points = first.status()["held_out"]["ada"]
     assert min(point["loss"] for point in points) < 0.6 * math.log(CONFIG["vocab_size"])
     assert points[1]["epoch"] - points[0]["epoch"] >= 5
+
+
+def test_the_status_counts_down_to_the_end_of_the_schedule(office):
+    office.init(1, SGD + '[schedule]\nwarmup_epochs = 0\ndecay = "linear"\ndecay_epochs = 100\nfinal_lr = 0.0\n')
+    peer = office.first()
+    while peer.epoch < 8:
+        peer.step([peer.epoch + 1], 16)
+    status = wait_until(lambda: (it := peer.status())["epochs_left"] == 92 and it)
+    durations = [record["duration_s"] for record in status["history"] if record["duration_s"] is not None]
+    assert 92 * min(durations) <= status["time_left_s"] <= 92 * max(durations)
+    assert "92 epochs, about" in command("status", "--dir", peer.folder)
