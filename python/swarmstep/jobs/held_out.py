@@ -38,7 +38,7 @@ class HeldOut:
         model.eval()
         try:
             with torch.no_grad():
-                batches = self._rows.to(next(model.parameters()).device).split(batch_size)
+                batches = torch.split(self._rows.to(next(model.parameters()).device), batch_size)
                 total = sum(len(rows) * float(machine.loss_of(model, rows)) for rows in batches)
         finally:
             model.train()
