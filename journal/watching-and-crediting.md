@@ -33,7 +33,8 @@ High losses never become usual, so the warning lasts. The thresholds were chosen
 
 Credit comes from the seals. The dashboard's totals would be instant, but begin anew after a rollback over more than 20,000 shares, which is 25 epochs of 800 trainers.
 
-Names had no apostrophes, commas or combining marks, which would have refused "O'Brien" and most names in Hindi. Replacing those characters would have credited people under names that are not theirs, so they are allowed.
+Names had no apostrophes or combining marks, which would have refused "O'Brien" and most names in Hindi. Replacing those characters would have credited people under names that are not theirs, so they are allowed.
+Commas were allowed at first too. But `rollback` then listed "O'Brien, Pat" as if it were two voters, so a list's commas become spaces.
 
 | inviting 3,000 people, debug build, busy machine | time |
 | --- | --- |

@@ -14,7 +14,7 @@ pub struct Name(String);
 
 /// A text that is not fit to be a [`Name`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a name is 1 to {MAX_BYTES} bytes of letters, digits and . _ - @ +, with spaces, commas and ' only inside it")]
+#[error("a name is 1 to {MAX_BYTES} bytes of letters, digits and . _ - @ +, with spaces and ' only inside it")]
 pub struct NameError;
 
 impl Name {
@@ -30,8 +30,8 @@ impl TryFrom<String> for Name {
     fn try_from(text: String) -> Result<Self, NameError> {
         // Unicode's identifiers add the combining marks, without which Hindi or Thai cannot be written.
         let is_letter = |letter: char| letter.is_alphanumeric() || unicode_ident::is_xid_continue(letter);
-        let plain = text.chars().all(|letter| is_letter(letter) || " ,'._-@+".contains(letter));
-        let trimmed = text.trim_matches([' ', ',', '\'']) == text;
+        let plain = text.chars().all(|letter| is_letter(letter) || " '._-@+".contains(letter));
+        let trimmed = text.trim_matches([' ', '\'']) == text;
         (plain && trimmed && (1..=MAX_BYTES).contains(&text.len())).then_some(Self(text)).ok_or(NameError)
     }
 }

@@ -116,9 +116,10 @@ impl List {
     }
 }
 
-/// A row's name as a keyboard gives it, so that `revoke` can be told it.
+/// A row's name as a keyboard gives it, so that `revoke` can be told it. A comma would make it two in a list of voters.
 fn as_typed(cells: &[String], columns: &[usize]) -> String {
-    let words: Vec<_> = columns.iter().flat_map(|&column| cells[column].split_whitespace()).collect();
+    let text: String = columns.iter().map(|&column| cells[column].replace(',', " ") + " ").collect();
+    let words: Vec<_> = text.split_whitespace().collect();
     words.join(" ").replace('\u{2019}', "'").nfc().collect()
 }
 
@@ -148,7 +149,7 @@ mod tests {
             " NAME \tnote\nJose\u{301}\u{a0} Müller \t\"two\nlines\"\n\n NAME \tnote\nO'Brien, Pat".into(),
         ];
         for file in files {
-            assert_eq!(names(&file, &["name"], None).unwrap(), ["José Müller", "O'Brien, Pat"], "{file:?}");
+            assert_eq!(names(&file, &["name"], None).unwrap(), ["José Müller", "O'Brien Pat"], "{file:?}");
         }
         assert_eq!(names("Last,First\nशर्मा,प्रिया\n", &["first", "last"], None).unwrap(), ["प्रिया शर्मा"]);
         assert_eq!(names(b"name\nJos\x8e\n", &["name"], Some(encoding_rs::MACINTOSH)).unwrap(), ["José"]);

@@ -11,7 +11,7 @@ use crate::browser::Browser;
 use crate::program::eventually;
 use crate::swarm::{Bowl, PARAMETERS, Slope, Swarm};
 
-const EVALUATOR: &str = "O'Brien, Zoë";
+const EVALUATOR: &str = "Zoë O'Brien";
 
 const READ_PAGE: &str = r##"
     const text = (selector) => document.querySelector(selector).innerText;
