@@ -23,6 +23,7 @@ mod only_way_in;
 mod patches;
 mod rendezvous;
 mod resignations;
+mod restarts;
 mod round_endings;
 mod shared_invitations;
 mod short_uplinks;

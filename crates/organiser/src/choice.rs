@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use swarmstep_protocol::MAX_DAILY_WRITES;
 use swarmstep_tensor::{Bits, Codec, Model};
 
 use crate::Estimate;
@@ -17,8 +18,6 @@ const LADDER: [Codec; 4] = [
 /// An epoch that is this short already would gain too little from the ladder's next rung.
 const SHORT_EPOCH: Duration = Duration::from_secs(10);
 
-/// At this many bytes a day, a drive that is rated for 600 TB lasts eight years.
-pub const MAX_DAILY_WRITES: u64 = 200_000_000_000;
 /// A swarm may be this many times as fast as its estimate.
 const PACE_SLACK: f64 = 1.25;
 /// With fewer checkpoints a run would be saved too seldom, and its updates would be most of what is written anyway.

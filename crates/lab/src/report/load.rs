@@ -17,6 +17,9 @@ pub struct Load {
     pub connections: Spread,
     /// The same in the second half of the run, when those of the launch have had time to close.
     pub late_connections: Spread,
+    /// What it wrote to its disk, for each epoch's time online.
+    #[serde(default)]
+    pub written_mb_per_epoch: Spread,
 }
 
 impl Load {
@@ -29,6 +32,7 @@ impl Load {
             control_share: spread(|load, _| load.control_bytes() as f64 / load.bytes.max(1) as f64),
             connections: spread(|load, _| load.connections as f64),
             late_connections: spread(|load, _| load.late_connections as f64),
+            written_mb_per_epoch: spread(|load, epochs| load.written_bytes as f64 / 1e6 / epochs),
         })
     }
 }

@@ -28,7 +28,7 @@ pub struct PeerMeasurements {
     pub load: Option<PeerLoad>,
 }
 
-/// What one peer's link has carried, in both directions.
+/// What one peer's link has carried, in both directions, and its disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PeerLoad {
     /// Everything.
@@ -39,6 +39,9 @@ pub struct PeerLoad {
     pub connections: usize,
     /// The same in the second half of the run, counted once a second.
     pub late_connections: usize,
+    /// What it has asked its disk to write.
+    #[serde(default)]
+    pub written_bytes: u64,
 }
 
 impl PeerLoad {

@@ -164,6 +164,7 @@ fn measurements_are_spread_over_the_peers_that_were_online() {
         peak_rss_bytes: Some(n * 100_000_000),
         cpu_s: Some(6.0 * n as f64),
         load: Some(PeerLoad {
+            written_bytes: 0,
             bytes: n * 100_000_000,
             tensor_bytes: 98_000_000 * n.min(1),
             connections: n as usize,

@@ -16,6 +16,7 @@ impl Shift<'_> {
     /// Does what the machine's process asks, as far as the machine can by itself.
     pub fn perform(&mut self, action: Action) -> Result<(), Errand> {
         let (now, charter, machine) = (self.machine.now, self.commons.charter, &mut *self.machine);
+        machine.meter.count_writes(&action);
         let process = machine.process.as_mut().expect("only a process acts");
         match action {
             Action::Send { to, .. } if to.id == process.id => return Err(Breach::Unsendable.into()),

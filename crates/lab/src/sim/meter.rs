@@ -1,8 +1,14 @@
-//! Counts what the report needs of one machine's traffic.
+//! Counts what the report needs of one machine's traffic and writes.
 
 use std::time::Duration;
 
-use crate::report::PeerMeasurements;
+use serde::Serialize;
+use swarmstep_protocol::{Action, Payload, Work};
+
+use crate::report::{PeerLoad, PeerMeasurements};
+
+/// What a sync costs beside the bytes: a partly filled block, and the file system's own records.
+const SYNC_BYTES: u64 = 16 << 10;
 
 #[derive(Default)]
 pub struct Meter {
@@ -11,6 +17,7 @@ pub struct Meter {
     link_bytes: u64,
     second: u64,
     dht_requests: u64,
+    written_bytes: u64,
 }
 
 impl Meter {
@@ -33,8 +40,29 @@ impl Meter {
         self.measured.dht_requests_per_s = self.measured.dht_requests_per_s.max(self.dht_requests);
     }
 
-    /// Gives what it has measured, and starts afresh.
-    pub fn take(&mut self) -> PeerMeasurements {
-        std::mem::take(&mut self.measured)
+    pub fn count_writes(&mut self, action: &Action) {
+        let size = |chunks: &[Payload]| chunks.iter().map(Payload::bytes).sum::<u64>();
+        self.written_bytes += match action {
+            Action::Run(_, Work::Store { seal, state: chunks, .. } | Work::StoreUpdate { seal, update: chunks }) => {
+                synced_size(&seal.unchecked()) + size(chunks)
+            }
+            Action::Run(_, Work::Votes { file, handovers }) => synced_size(&(file, handovers)),
+            Action::Run(_, Work::Mark(epoch)) => synced_size(epoch),
+            Action::Log(seal) => synced_size(&seal.unchecked()),
+            Action::Remember(addresses) => synced_size(addresses),
+            Action::Shelve(chunks) => size(chunks),
+            _ => 0,
+        };
     }
+
+    /// Gives what it has measured, with the link's `load`, and starts afresh.
+    pub fn take(&mut self, load: PeerLoad) -> PeerMeasurements {
+        let load = Some(PeerLoad { written_bytes: std::mem::take(&mut self.written_bytes), ..load });
+        PeerMeasurements { load, ..std::mem::take(&mut self.measured) }
+    }
+}
+
+fn synced_size(value: &impl Serialize) -> u64 {
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    SYNC_BYTES + size.expect("plain data always encodes") as u64
 }

@@ -362,10 +362,7 @@ impl<'a> World<'a> {
     /// What has been measured of each machine since this was last asked.
     fn take_measurements(&mut self) -> Vec<PeerMeasurements> {
         self.read_links();
-        let take = |(index, machine): (usize, &mut Machine)| PeerMeasurements {
-            load: Some(self.net.take_load(index)),
-            ..machine.meter.take()
-        };
+        let take = |(index, machine): (usize, &mut Machine)| machine.meter.take(self.net.take_load(index));
         self.machines.iter_mut().enumerate().map(take).collect()
     }
 

@@ -71,6 +71,8 @@ impl Peer {
             (Message::Round(round, message), None) => self.on_round_message(from, round, *message),
             (Message::Hail(hail), None) => self.on_hail(from, *hail),
             (Message::AskPapers(anchor, tip), None) => self.on_ask_papers(from, anchor, tip),
+            (Message::AskSeal(hash), None) => self.on_ask_seal(from, hash),
+            (Message::MissedSeal(seal), None) => self.on_missed_seal(from, seal),
             (Message::Anchoring(message), None) => self.on_anchoring(from, *message),
             (Message::Papers(papers), None) => self.on_papers(from, papers),
             (Message::Visit(visit), None) => {

@@ -7,6 +7,7 @@ mod broadcast;
 mod fork_choice;
 mod inbox;
 pub(crate) mod lender;
+mod missed_seals;
 mod snapshot;
 mod startup;
 mod status_exchange;
@@ -21,6 +22,7 @@ use swarmstep_tensor::Format;
 
 use self::backfill::Filling;
 use self::lender::Lender;
+use self::missed_seals::MissedSeals;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
 use self::startup::{Clearance, Hearsay};
 use self::sync::Desk;
@@ -83,6 +85,7 @@ pub struct Peer {
     filling: Filling,
     /// In which round it last told which leaders of how many amendments.
     amendments_timer: ReportTimer<(RoundId, Vec<PeerId>, usize)>,
+    missed_seals: MissedSeals,
     /// The round on the replica's tip, if this peer knows of one.
     round: Option<Round>,
     lobby: Lobby,
@@ -147,6 +150,7 @@ impl Peer {
             refused_logs: BTreeMap::new(),
             filling: Filling::default(),
             amendments_timer: ReportTimer::default(),
+            missed_seals: MissedSeals::default(),
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             rendezvous: Rendezvous::default(),
@@ -356,6 +360,7 @@ impl Peer {
         if self.life == Life::Running {
             self.assure();
         }
+        self.fetch_missed_seals();
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));

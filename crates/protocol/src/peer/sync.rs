@@ -89,10 +89,15 @@ impl Peer {
         if bytes > BULKY_BYTES && self.is_stranger(from) {
             self.desk.given_until = self.desk.given_until.max(self.cx.now) + CHARITY.time_for(bytes);
         }
-        let time = self.uplink.speed().max(ASSUMED_UPLINK).time_for(2 * bytes);
-        self.desk.free_at = self.desk.free_at.max(self.cx.now) + time;
+        self.occupy_desk(bytes);
         self.send_anchors(from, anchor);
         self.cx.send(from.into(), papers);
+    }
+
+    /// Counts seals that it hands out to one who asked.
+    pub(super) fn occupy_desk(&mut self, bytes: u64) {
+        let time = self.uplink.speed().max(ASSUMED_UPLINK).time_for(2 * bytes);
+        self.desk.free_at = self.desk.free_at.max(self.cx.now) + time;
     }
 
     pub(super) fn on_papers(&mut self, from: PeerId, papers: Papers) {
@@ -133,6 +138,7 @@ impl Peer {
             }
         }
         if moved && asked {
+            self.missed_seals.donor = Some(from.into());
             self.lobby.spread_news(&mut self.cx, tip.plan());
             // The sender may be the only one with this state that can be reached.
             self.tick(self.cx.now);

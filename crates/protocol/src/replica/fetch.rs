@@ -26,6 +26,26 @@ const BACKLOG_BYTES: u64 = 256_000_000;
 const OUTDATED_AFTER: Duration = ms(3000);
 /// With one state, donors have none to serve while they step. So the waits for them allow for a step at this pace.
 const SLOW_STEP_BYTES_PER_S: f64 = 400e6;
+/// A peer that has missed up to so many updates fetches them from others' journals. A [`Chain`](crate::types::chain::Chain)
+/// must have room for their seals.
+const MAX_REACH: u64 = 40;
+/// It fetches so many at a time, since each must be in its donors' memory.
+const FETCHED_AHEAD: usize = 3;
+
+/// How many missed updates are worth fetching from journals. None unless a download would take long and updates are small
+/// enough for every peer to keep them.
+pub(crate) fn reach(cx: &Context) -> u64 {
+    let is_long = || cx.one_state || cx.charter.state_bytes() > KEPT_BYTES;
+    match !cx.shards.is_empty() && is_long() {
+        true => (cx.charter.state_bytes() / 2 / cx.charter.bytes(Stage::Update).max(1)).min(MAX_REACH),
+        false => 0,
+    }
+}
+
+/// Whether fewer than `reach` updates lead from one seal to the other.
+pub(crate) fn is_in_reach(reach: u64, from: &Seal, to: &Seal) -> bool {
+    to.closed.saturating_sub(from.closed) < reach && to.descends_from(from.rank())
+}
 
 impl Replica {
     /// Says what to fetch and what to keep for others. True if it has given up the tip and gone back to its own state.
@@ -46,7 +66,8 @@ impl Replica {
         if self.carry.is_none() {
             let as_large_as_the_state = (state_bytes / update_bytes.max(1)) as usize;
             let at_least = if self.has_announced() { ALWAYS_REPLAYED } else { 1 };
-            self.choose_target(cx, exchange, (kept_updates + 1).min(as_large_as_the_state.max(at_least)));
+            let from_memory = (kept_updates + 1).min(as_large_as_the_state.max(at_least));
+            self.choose_target(cx, exchange, from_memory.max(reach(cx) as usize));
         }
 
         // One epoch behind, the update is still looked for beside the state: either will do.
@@ -63,7 +84,9 @@ impl Replica {
         let is_state_alone = is_state_first
             && since.len() < kept_updates
             && target.is_some_and(|target| exchange.is_scarce(cx, target.state_root()));
-        for seal in since {
+        let is_from_journals = self.target.is_none() && since.len() > kept_updates + 1 && reach(cx) > 0;
+        let most = if is_from_journals { FETCHED_AHEAD } else { usize::MAX };
+        for seal in since.iter().filter(|seal| seal.update.is_some()).take(most) {
             if let Some((root, manifest)) = seal.update_root().zip(seal.update_manifest()) {
                 if exchange.want(cx, root, manifest, guest) {
                     exchange.introduce(cx, root, mates.iter().copied());
@@ -142,7 +165,7 @@ impl Replica {
             }
             (None, None) => true,
         };
-        if download {
+        if download && !(self.may_replay && self.target.is_none()) {
             self.target = Some(self.tip().clone());
         }
     }

@@ -54,9 +54,13 @@ impl Mark {
         self.writing.is_some()
     }
 
+    pub fn has_failed(&self) -> bool {
+        self.failed_at.is_some()
+    }
+
     /// Whether the last write failed, or the present one takes far too long even for this disk.
     pub fn is_failing(&self, cx: &Context) -> bool {
-        self.failed_at.is_some() || self.is_writing() && cx.since(self.began) > work_patience(0).max(2 * self.took)
+        self.has_failed() || self.is_writing() && cx.since(self.began) > work_patience(0).max(2 * self.took)
     }
 
     /// Moves toward allowing `epoch`, unless the mark is above it.

@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+pub(crate) use self::fetch::{is_in_reach, reach};
 use self::high_water_mark::Mark;
 use self::in_place::Carry;
 use self::origin::Origin;
@@ -81,6 +82,8 @@ pub(crate) struct Replica {
     pub is_held_back: bool,
     /// Whether its user has asked it to leave, and so is told nothing more.
     pub is_leaving: bool,
+    /// Whether a state of its own may yet lead to the tip, once the disk has been read or the seals since have come.
+    pub may_replay: bool,
     /// What goes with each announcement.
     pub assurance: Assurance,
     /// When it first came within one epoch of the swarm, and whether it has since been free to say where it is.
@@ -121,6 +124,7 @@ impl Replica {
             shown: None,
             is_held_back: false,
             is_leaving: false,
+            may_replay: false,
             assurance: Assurance::default(),
             near_since: None,
             has_arrived: false,

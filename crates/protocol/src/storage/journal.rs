@@ -1,4 +1,4 @@
-//! A holder's journal: a stored state, its *base*, and every update since. With it a blackout costs one epoch at most.
+//! A journal: a stored state, its *base*, and every update since. With it a blackout costs one epoch at most.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -9,7 +9,7 @@ use swarmstep_tensor::Stage;
 
 use super::resume::has_fresh_head;
 use super::{Checkpoints, Condition, Stored};
-use crate::replica::Held;
+use crate::replica::{Held, is_in_reach, reach};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::anchor::{AnchorId, Tier};
@@ -78,6 +78,16 @@ impl Journal {
         self.updates.contains_key(&update)
     }
 
+    /// Whether `seal`'s update would go on from its end.
+    pub fn leads_up_to(&self, seal: &Seal) -> bool {
+        self.end.is_some_and(|end| end.seal == seal.parent)
+    }
+
+    /// Those of the updates that are on the disk, oldest first.
+    pub fn synced_seals(&self) -> impl Iterator<Item = &Seal> {
+        self.updates.values().filter(|entry| entry.writing.is_none()).map(|entry| &entry.seal)
+    }
+
     /// The synced updates that follow from `base` without a gap, on every branch, each after its parent.
     pub fn after<'a>(&'a self, base: &'a Seal) -> impl Iterator<Item = &'a Seal> {
         self.reached(base, |_| true)
@@ -132,8 +142,11 @@ impl Journal {
 }
 
 impl Checkpoints {
-    /// How long an update has been waiting to be synced, if one is, and not for far too long even for this disk.
+    /// How long a holder's update has been waiting to be synced, if one is, and not for far too long even for this disk.
     pub fn syncing_for(&self, cx: &Context) -> Option<Duration> {
+        if reach(cx) > 0 && self.holder(cx.me.id).is_none() {
+            return None;
+        }
         let limit = work_patience(cx.charter.bytes(Stage::Update)).max(2 * self.journal.took);
         self.journal.backlog().min().map(|since| cx.since(since)).filter(|&time| time <= limit)
     }
@@ -168,7 +181,7 @@ impl Checkpoints {
             return self.disk_failed_at = Some(cx.now);
         }
         let update = seal.update_root().map_or(Some(Arc::from([])), |root| exchange.whole(root).cloned());
-        let update = update.filter(|_| journal.end.is_some_and(|end| end.seal == seal.parent));
+        let update = update.filter(|_| journal.leads_up_to(seal));
         journal.end = update.map(|update| {
             let job = cx.run(Work::StoreUpdate { seal: seal.clone(), update });
             journal
@@ -303,7 +316,13 @@ impl Checkpoints {
             is_replaced && !guarded.contains(&old.seal.rank()) && merit(cx, &old.seal) < merit(cx, seal)
         });
         let is_kept = |update: Rank| kept.contains(&update) || stays(update);
-        self.journal.delete(cx, |cx, update| !is_kept(update.rank()) && merit(cx, update) <= merit(cx, seal));
+        // Peers that are away need the last updates before a base as much as those after it.
+        let serves = self.journals_for_itself(cx);
+        self.journal.delete(cx, |cx, update| {
+            !is_kept(update.rank())
+                && merit(cx, update) <= merit(cx, seal)
+                && !(serves && is_in_reach(reach(cx), update, seal))
+        });
     }
 
     pub(super) fn on_update_stored(&mut self, cx: &mut Context, job: JobId, succeeded: bool) {

@@ -3,8 +3,10 @@
 //! A voter signs that it holds a checkpoint only while that is synced and verified, and none is deleted before an anchor
 //! has three such receipts for another (promise 5). A holder also keeps a [`journal`] of the updates since, from which it
 //! can [`resume`], and [`copies`] its checkpoint to those who take the place of holders that have left. It [`checks`]
-//! its files for as long as it runs.
+//! its files for as long as it runs. Where updates are far smaller than the state, every peer keeps such a journal, within a
+//! limit on [`wear`], and serves others from this [`archive`].
 
+mod archive;
 mod journal;
 mod records;
 mod repair;
@@ -14,6 +16,7 @@ mod scrub;
 mod stride;
 #[cfg(test)]
 mod tests;
+mod wear;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,16 +24,19 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use self::archive::Archive;
 use self::journal::Journal;
 use self::records::Outlook;
 use self::repair::Copies;
 use self::resume::Resume;
 use self::scrub::Checks;
 use self::stride::{MAX_WRITING, NEWEST, STRIDES, Stride};
+pub use self::wear::MAX_DAILY_WRITES;
+use self::wear::Wear;
 #[cfg(test)]
 use crate::format::checkpoint_record::Record;
 use crate::format::checkpoint_record::Records;
-use crate::replica::{Held, Replica};
+use crate::replica::{Held, Replica, reach};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
 use crate::types::anchor::{AnchorId, Voters};
@@ -85,6 +91,8 @@ pub(crate) struct Checkpoints {
     copies: Copies,
     checks: Checks,
     stride: Stride,
+    wear: Wear,
+    archive: Archive,
     /// The holders, and of which round and voters.
     holders: Option<((RoundId, Voters), Vec<Contact>)>,
     /// The last state for which this peer has done its duties as a holder, and the last anchor that it has tidied up for.
@@ -236,7 +244,10 @@ impl Checkpoints {
         let outlook = Outlook { tip: replica.tip(), plan, pinned, backed: replica.assurance.has_quorum };
         self.review(cx, &outlook);
         let has_new_holders = self.choose_holders(cx, plan);
-        let is_holder = self.holders.iter().flat_map(|(_, holders)| holders).any(|holder| holder.id == cx.me.id);
+        let is_holder = self.holder(cx.me.id).is_some();
+        // A full disk costs its peer the seat, and the roster perhaps its quorum, until something has been deleted.
+        let is_full = replica.mark.is_failing(cx);
+        self.wear.was_full |= replica.mark.has_failed();
         if let Some(held) = replica.held().filter(|held| held.seal.epoch.0 > 0 && !self.is_reading()) {
             let is_new = self.attended.replace(held.seal.hash()) != Some(held.seal.hash());
             if is_holder && (is_new || has_new_holders) {
@@ -249,18 +260,18 @@ impl Checkpoints {
                 self.keep(cx, held, exchange);
             } else if is_holder {
                 self.mend_journal(cx, held);
+            } else if is_new && self.journals_for_itself(cx) {
+                self.keep_for_itself(cx, replica, held, exchange);
             }
         }
         if has_new_holders {
             self.recruit(cx, replica.tip(), plan);
         }
-        // A full disk costs its peer the seat, and the roster perhaps its quorum, until something has been deleted.
-        let is_full = replica.mark.is_failing(cx);
         let is_kept_from_quorum = self.is_in_touch && (is_full || !cx.anchors.voters().have_quorum_in(plan));
         let may_delete = replica.assurance.has_quorum || is_kept_from_quorum;
         if may_delete && std::mem::replace(&mut self.tidied, cx.anchors.id()) != cx.anchors.id() {
-            self.delete_superseded(cx, replica.tip(), pinned, is_holder);
-            if is_full {
+            self.delete_superseded(cx, replica.tip(), pinned, is_holder || self.journals_for_itself(cx));
+            if is_full || reach(cx) > 0 && self.is_in_touch {
                 self.delete_spent_bases(cx);
             }
         }
@@ -281,6 +292,7 @@ impl Checkpoints {
         self.time_reading(cx);
         self.remind(cx, replica, plan);
         self.advance_copies(cx, replica, exchange);
+        self.advance_archive(cx, exchange);
         self.review(cx, &outlook);
     }
 
@@ -342,6 +354,7 @@ impl Checkpoints {
         }
         self.on_listed(cx, job, output);
         self.stride.on_finished(job);
+        self.archive.on_finished(cx, exchange, job, output);
         self.on_replayed(cx, replica, job, output);
         self.on_update_stored(cx, job, output.is_some());
         let Some((&rank, stored)) = self.stored.iter_mut().find(|(_, it)| it.condition == Condition::Writing(job))

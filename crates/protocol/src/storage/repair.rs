@@ -110,7 +110,7 @@ fn is_current(cx: &Context, tip: &Seal, name: &Checkpoint) -> bool {
 }
 
 impl Checkpoints {
-    fn holder(&self, peer: PeerId) -> Option<Contact> {
+    pub(super) fn holder(&self, peer: PeerId) -> Option<Contact> {
         self.holders.iter().flat_map(|(_, holders)| holders).find(|holder| holder.id == peer).copied()
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::scrub::Retry;
 use super::{Checkpoints, Condition};
-use crate::replica::Replica;
+use crate::replica::{Replica, is_in_reach, reach};
 use crate::runtime::context::Context;
 use crate::types::anchor::{Tier, is_far_behind};
 use crate::types::branch::Rank;
@@ -124,8 +124,12 @@ impl Resume {
     }
 }
 
-/// Replaying is slow, and for nothing if the swarm is known to be further on.
+/// Replaying is slow, and for nothing if the swarm is known to be further on than updates can be fetched for.
 fn is_worth_it(cx: &Context, replica: &Replica, end: &Seal) -> bool {
+    is_newest(cx, replica, end) || is_in_reach(reach(cx), end, replica.tip())
+}
+
+fn is_newest(cx: &Context, replica: &Replica, end: &Seal) -> bool {
     cx.anchors.merit(end) >= cx.anchors.merit(replica.tip())
 }
 
@@ -138,6 +142,13 @@ impl Checkpoints {
     /// Whether the disk may yet turn out to hold a better state than the peer has.
     pub fn is_reading(&self) -> bool {
         !matches!(self.resume.stage, Stage::Idle)
+    }
+
+    /// The seal to which the disk is being read, while that goes well.
+    pub fn resuming_to(&self) -> Option<&Seal> {
+        let is_busy = !matches!(self.resume.stage, Stage::Idle | Stage::Planning) && !self.resume.has_hung;
+        let base = || self.seal_of(self.resume.wants()?);
+        self.resume.updates.back().or_else(base).filter(|_| is_busy && self.resume.awaited.is_none())
     }
 
     /// Whether it is reading, and its disk has hung meanwhile.
@@ -195,7 +206,7 @@ impl Checkpoints {
             let replayed = self.journal.after(&base.seal).filter(|end| is_worth_it(cx, replica, end));
             replayed.chain([&base.seal]).map(move |end| (&base.seal, end))
         });
-        let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_worth_it(cx, replica, end));
+        let ends = ends.filter(|(_, end)| needs || !lacks_backed(end) && is_newest(cx, replica, end));
         let better = ends.filter(|(_, end)| replica.position().is_none_or(|ours| merit(end) > merit(ours)));
         let updates = |base, end| self.journal.between(base, end).into_iter();
         let retries = |base, end| {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::{Checkpoints, Condition, DISK_DOUBTED_FOR, Stored, check_found};
+use crate::replica::reach;
 use crate::runtime::context::Context;
 use crate::types::branch::Rank;
 use crate::types::ids::{BytesPerSecond, Epoch};
@@ -66,6 +67,8 @@ impl Retry {
 pub(super) struct Checks {
     listing: Option<JobId>,
     listed_at: Time,
+    /// Whether a listing has ended in this life. With it comes word of the disk's room.
+    pub has_listed: bool,
     reread_at: Option<Time>,
     /// The states that are to be read again.
     doubted: BTreeMap<Rank, Retry>,
@@ -131,7 +134,8 @@ impl Checkpoints {
         }
         let is_written = |stored: &Stored| !matches!(stored.condition, Condition::Writing(_));
         self.checks.doubted.retain(|rank, _| self.stored.get(rank).is_some_and(is_written));
-        let is_needed = self.checks.unlisted.is_some()
+        let is_needed = reach(cx) > 0
+            || self.checks.unlisted.is_some()
             || !self.checks.missing.is_empty()
             || self.journal.base().is_some()
             || self.set_aside().next().is_some()
@@ -144,6 +148,7 @@ impl Checkpoints {
     /// Takes a job's result if the job is the listing. A state that is not in it stops counting, until a read decides.
     pub(super) fn on_listed(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
         let Some(listed) = self.checks.listing.take_if(|ours| *ours == job).and(output) else { return };
+        self.checks.has_listed = true;
         let is_writing = |rank| self.stored.get(&rank).is_some_and(|it| matches!(it.condition, Condition::Writing(_)));
         let is_back = |rank: Rank| !is_writing(rank) && listed.iter().any(|it| it.hash() == rank.seal);
         for (rank, back) in Vec::from_iter(self.checks.missing.extract_if(.., |&rank, _| is_back(rank))) {

@@ -87,6 +87,24 @@ impl Chain {
         Ok(())
     }
 
+    /// The hash of the seal before its first, if there is room for that.
+    pub fn lacks(&self) -> Option<Hash> {
+        (self.0.len() < MAX_KEPT).then(|| self.first().parent)
+    }
+
+    pub fn first(&self) -> &Seal {
+        &self.0[0]
+    }
+
+    /// Takes the seal that it [`lacks`](Self::lacks). False if this is another, or if the first does not follow from it.
+    pub fn prepend(&mut self, seal: Seal, staleness: Staleness) -> bool {
+        let fits = self.lacks() == Some(seal.hash()) && self.first().check_follows(&seal, staleness).is_ok();
+        if fits {
+            self.0.insert(0, seal);
+        }
+        fits
+    }
+
     /// Forgets what lies well before this seal.
     pub fn trim(&mut self, seal: Hash) {
         self.0.drain(..self.position(seal).unwrap_or(0).saturating_sub(KEPT_BEHIND));

@@ -63,6 +63,8 @@ pub(super) struct Blob {
     all_told: bool,
     pub catching_up: bool,
     pub is_state: bool,
+    /// Whether it can be read again, and so need not linger.
+    pub is_from_disk: bool,
     /// If it is a state that may be carried through a step, where each chunk's band comes in the order of fetching.
     turns: Vec<u32>,
     /// Whether its chunks go to the disk as they arrive, or have gone there.
@@ -102,6 +104,7 @@ impl Blob {
             all_told: false,
             catching_up: false,
             is_state: false,
+            is_from_disk: false,
             turns: Vec::new(),
             shelves: false,
             restraint: Restraint::new(now),

@@ -33,7 +33,8 @@ impl Exchange {
     pub fn sweep(&mut self, cx: &mut Context, uplink: &Uplink, mut donor: impl FnMut(&mut Context) -> Option<Contact>) {
         self.kept = std::mem::take(&mut self.wanted);
         let unwanted = self.blobs.iter().filter(|(root, _)| !self.kept.contains(root));
-        let mut unwanted: Vec<_> = unwanted.map(|(&root, blob)| (blob.wanted_at, root)).collect();
+        let mut unwanted: Vec<_> =
+            unwanted.map(|(&root, blob)| (blob.wanted_at.filter(|_| !blob.is_from_disk), root)).collect();
         unwanted.sort_unstable();
         for (newer, (wanted_at, root)) in unwanted.into_iter().rev().enumerate() {
             if newer >= MAX_LINGERING || wanted_at.is_none_or(|at| cx.now - at > LINGER) {

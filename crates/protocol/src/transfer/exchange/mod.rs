@@ -150,6 +150,24 @@ impl Exchange {
         }
     }
 
+    /// The roots that others have lately asked about, and that are not here.
+    pub fn asked_in_vain(&self) -> impl Iterator<Item = Hash> {
+        self.early.iter().map(|(.., have)| have.root).filter(|root| !self.blobs.contains_key(root))
+    }
+
+    /// When another peer last needed `root`.
+    pub fn asked_at(&self, root: Hash) -> Option<Time> {
+        self.blobs.get(&root)?.wanted_at
+    }
+
+    /// Serves an update that was read from the disk, for just as long as it is [kept](Self::keep).
+    pub fn lend(&mut self, cx: &Context, root: Hash, manifest: &Manifest, chunks: &[Payload]) {
+        if self.want(cx, root, manifest, false) {
+            self.blobs.get_mut(&root).expect("it is wanted").is_from_disk = true;
+        }
+        self.seed(cx, root, (0..).zip(chunks));
+    }
+
     pub fn introduce(&mut self, cx: &Context, root: Hash, contacts: impl IntoIterator<Item = Contact>) {
         if let Some(blob) = self.blobs.get_mut(&root) {
             contacts.into_iter().for_each(|contact| blob.introduce(cx, contact));

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use swarmstep_tensor::Hash;
 
 pub use self::anchor::*;
 pub use self::detour::*;
@@ -83,6 +84,10 @@ pub enum Message {
     Ping(#[serde(deserialize_with = "bounded::list::<PING_BYTES, _, _, _>")] Vec<u8>),
     /// Returns the padding of a `Ping`.
     Pong(#[serde(deserialize_with = "bounded::list::<PING_BYTES, _, _, _>")] Vec<u8>),
+    /// Asks for a seal from before those that papers bring. One who lacks it does not answer.
+    AskSeal(Hash),
+    /// That seal.
+    MissedSeal(UncheckedSeal),
 }
 
 /// Which of a connection's two queues a message waits in.

@@ -1,0 +1,70 @@
+//! Where owners step, every peer keeps a journal. So one that comes back fetches only the updates that it has missed.
+
+use swarmstep_lab::record::Entry;
+use swarmstep_lab::scenario::Scenario;
+use swarmstep_lab::sim::{Options, Played, play};
+use swarmstep_protocol::MAX_DAILY_WRITES;
+
+/// What the state takes on the link of the class `thin`, whose peers are no holders.
+const DOWNLOAD_S: f64 = 160.0;
+
+/// Ten peers close an epoch of a model of 100 MB every five seconds or so.
+fn club(duration_s: u32, events: &str, one_state: bool) -> Played {
+    let peer = "samples_per_s = 10, up_mbit = 50, latency_ms = 15";
+    let text = format!(
+        "seed = 1
+        duration_s = {duration_s}
+        class = [{{ name = 'open', count = 7, down_mbit = 100, {peer} }},
+                 {{ name = 'thin', count = 3, down_mbit = 5, reachable = false, {peer} }}]
+        event = [{events}]
+        [run]
+        target_samples = 400
+        padding_mb = 100
+        padding_width = 256
+        padding_optimizer = 'muon'
+        codec = 'fitted'
+        checkpoint_every = 5"
+    );
+    let played = play(&Scenario::parse(&text, &[]).unwrap(), &Options { one_state, ..Options::default() });
+    assert!(played.report.passed(), "{}", played.report);
+    played
+}
+
+#[test]
+fn peers_that_miss_more_updates_than_anybody_has_in_memory_download_no_state() {
+    for (deed, one_state) in [("kill", true), ("kill", false), ("quit", true), ("sleep", true)] {
+        let event = format!("{{ at_s = 100, do = '{deed}', class = 'thin', share = 1.0, for_s = 100 }}");
+        let report = club(400, &event, one_state).report;
+        let missed = report.closed_at_s.iter().filter(|at_s| (100.0..200.0).contains(*at_s)).count();
+        assert!(missed > 12 && report.catch_up_s.count == 3, "{deed}: {missed} missed, {report}");
+        assert!(report.catch_up_s.max < DOWNLOAD_S / 2.0, "{deed}: {report}");
+    }
+}
+
+#[test]
+fn a_peer_whose_disk_is_too_old_or_damaged_downloads_the_state() {
+    for deed in ["'restore', age_s = 190", "'corrupt'"] {
+        let event = format!("{{ at_s = 220, do = {deed}, class = 'open', count = 2, for_s = 30 }}");
+        let report = club(350, &event, true).report;
+        assert!(report.catch_up_s.count == 2 && report.state_sent_mb.max > 20.0, "{deed}: {report}");
+    }
+}
+
+#[test]
+fn after_a_power_cut_everybody_goes_on_from_their_own_disks() {
+    let played = club(250, "{ at_s = 150, do = 'kill', share = 1.0, for_s = 10 }", true);
+    let answers = played.lines.iter().filter(|line| matches!(line.entry, Entry::CaughtUp { .. }));
+    let mut back = Vec::from_iter(answers.filter(|line| (160.0..200.0).contains(&line.t)).map(|line| &line.peer));
+    back.sort();
+    back.dedup();
+    assert!(back.len() == 10 && played.report.state_sent_mb.max < 10.0, "{back:?}, {}", played.report);
+}
+
+#[test]
+fn a_peer_that_is_no_holder_keeps_to_the_limit_on_wear_however_many_checkpoints_there_are() {
+    let report = club(1500, "", true).report;
+    let written = report.load.unwrap().written_mb_per_epoch;
+    let share_of_limit = |mb: f64| mb * 1e6 * report.epochs_per_hour * 24.0 / MAX_DAILY_WRITES as f64;
+    // It may be up to three states ahead, which in so short a run is 9%.
+    assert!((0.8..1.05).contains(&share_of_limit(written.min)) && share_of_limit(written.max) > 1.1, "{written:?}");
+}

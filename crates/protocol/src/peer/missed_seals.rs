@@ -1,0 +1,80 @@
+//! Fetches the seals between a peer's own state and the tip, so that it can replay their updates and need not download.
+//!
+//! They are fetched from the newest back, since each names the one before it by hash.
+
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use super::{Peer, pick_donor};
+use crate::replica::{is_in_reach, reach};
+use crate::types::ids::{Contact, PeerId};
+use crate::types::seal::{Seal, UncheckedSeal};
+use crate::types::time::{Time, ms};
+use crate::wire::message::Message;
+
+/// Somebody else is asked if no seal has come after this long.
+const ASK_GAP: Duration = ms(1000);
+/// After this long the state is downloaded instead.
+const PATIENCE: Duration = ms(8000);
+
+#[derive(Default)]
+pub(super) struct MissedSeals {
+    /// The one that it asks for, and since when.
+    wanted: Option<(Hash, Time)>,
+    due_at: Time,
+    /// Whom to ask next: the last who sent any seal.
+    pub donor: Option<Contact>,
+}
+
+impl Peer {
+    pub(super) fn fetch_missed_seals(&mut self) {
+        let (cx, missed) = (&mut self.cx, &mut self.missed_seals);
+        let resuming = self.checkpoints.resuming_to();
+        let is_near = |own: &&Seal| is_in_reach(reach(cx), own, self.replica.tip());
+        let own = resuming.or(self.replica.position()).filter(is_near).cloned();
+        self.replica.may_replay = own.is_some() && resuming.is_some();
+        let chain = &mut self.replica.chain;
+        let Some(own) = own.filter(|own| own.epoch < chain.first().epoch) else { return };
+        let is_linked = chain.prepend(own, cx.charter.staleness);
+        let Some(wanted) = chain.lacks().filter(|_| !is_linked) else { return };
+        if missed.wanted.is_none_or(|(hash, _)| hash != wanted) {
+            (missed.wanted, missed.due_at) = (Some((wanted, cx.now)), cx.now);
+        }
+        if missed.wanted.is_some_and(|(_, since)| cx.since(since) > PATIENCE) {
+            return;
+        }
+        self.replica.may_replay = true;
+        if cx.now >= missed.due_at {
+            missed.due_at = cx.now + ASK_GAP;
+            let tip = self.replica.tip();
+            let plan = self.round.as_ref().map_or(tip.plan(), |round| &round.plan);
+            let donor = missed.donor.take().or_else(|| pick_donor(cx, tip, plan));
+            donor.into_iter().for_each(|donor| cx.send(donor, Message::AskSeal(wanted)));
+        }
+    }
+
+    pub(super) fn on_ask_seal(&mut self, from: PeerId, hash: Hash) {
+        let seal = self.replica.chain.get(hash).or_else(|| self.checkpoints.journaled_seal(hash));
+        if let Some(seal) = seal.filter(|_| !self.is_too_busy_for(from)) {
+            let answer = Message::MissedSeal(seal.unchecked());
+            self.occupy_desk(answer.encoded_len() as u64);
+            self.cx.send(from.into(), answer);
+        }
+    }
+
+    pub(super) fn on_missed_seal(&mut self, from: PeerId, seal: UncheckedSeal) {
+        if self.missed_seals.wanted.is_none_or(|(wanted, _)| wanted != seal.proposal.hash()) {
+            return;
+        }
+        match seal.check(&self.cx.charter, self.cx.anchors.organiser(), &*self.cx.signer) {
+            Ok(seal) => {
+                if self.replica.chain.prepend(seal, self.cx.charter.staleness) {
+                    self.missed_seals.donor = Some(from.into());
+                    self.cx.wake_soon();
+                }
+            }
+            Err(error) => self.cx.refuse(Some(from), error),
+        }
+    }
+}
