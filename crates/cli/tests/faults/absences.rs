@@ -12,6 +12,14 @@ played_both_ways! {
     a_swarm_that_quit_goes_on_where_it_left_off: "blackout-quit",
     the_swarm_outlives_everybody_in_the_invitation: "founders-gone",
     a_saved_checkpoint_gets_new_holders_as_its_holders_leave: "holders-leave",
+    a_restart_costs_no_download_where_every_peer_keeps_a_journal: "restart-journal",
+}
+
+fn a_restart_costs_no_download_where_every_peer_keeps_a_journal(run: &Run) {
+    let restart = Restart::at(run, 77.0);
+    assert!(restart.from.epoch + 1 >= restart.mark, "{}", run.report);
+    // One download would have some donor of the six send 11 MB.
+    assert!(run.report.catch_up_s.count == 9 && run.report.state_sent_mb.max < 11.0, "{}", run.report);
 }
 
 /// What became of a swarm that was all switched off at once.

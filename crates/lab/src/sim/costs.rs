@@ -64,6 +64,12 @@ pub fn step(charter: &Charter) -> Duration {
     shared(charter, decode_s + state_bytes as f64 / HASH_BYTES_PER_S)
 }
 
+/// So many steps of the owners, with the state hashed only after the last.
+pub fn replay(charter: &Charter, steps: usize) -> Duration {
+    let each_ns = Rates::of(charter.codec.format(Stage::Update)).decode_ns + Rates::of(Format::F32).add_ns;
+    step(charter) + shared(charter, (steps - 1) as f64 * charter.model.parameters() as f64 * each_ns / 1e9)
+}
+
 fn encoding_s(format: Format, values: usize) -> f64 {
     values as f64 * Rates::of(format).encode_ns / 1e9 + format.bytes(values) as f64 / HASH_BYTES_PER_S
 }

@@ -185,6 +185,15 @@ impl Process {
             Work::Carry { state, update, number, ref charter } => {
                 (Some(self.as_computed(job, audit::carry(charter, &state, &update, number)?)), costs::step(charter))
             }
+            Work::Replay { mut state, steps } => {
+                for (seal, update) in &steps {
+                    state = symbol::state(
+                        &charter.model,
+                        audit::step(&seal.charter(charter), &state, update, seal.closed)?,
+                    );
+                }
+                (Some(self.as_computed(job, state)), costs::replay(charter, steps.len()))
+            }
             Work::Recall(_) => unreachable!("no symbol is ever shelved"),
             Work::Mark(epoch) => {
                 self.use_disk(now, if_slow(SLOW_MARK_S), DiskWork::Write(Some(job), Write::Mark(epoch)));

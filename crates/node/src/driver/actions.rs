@@ -7,6 +7,7 @@ use swarmstep_protocol::{Action, Charter, Event, JobId, Note, Payload, Work};
 use swarmstep_tensor::{Chunk, Coded};
 use tracing::{debug, warn};
 
+use super::replaying::Replay;
 use super::stepping::{Manner, Step};
 use super::{Driver, arithmetic, shelving, storage, training};
 use crate::disk::{Page, WeakPage};
@@ -106,6 +107,12 @@ impl Driver {
             }
             Work::Carry { state, update, number, charter } => {
                 self.step(job, Manner::Carry, state, update, (number, charter))
+            }
+            Work::Replay { state, steps } => {
+                let pages = |chunks: Vec<Payload>| chunks.iter().map(page).collect();
+                let steps = steps.into_iter().map(|(seal, it)| (seal.closed, seal.charter(&self.charter), pages(it)));
+                let replay = Replay { state: pages(state), steps: steps.collect() };
+                self.arithmetic.submit(arithmetic::Task::Replay(job, replay));
             }
             Work::Mark(epoch) => self.storage.marks.submit((job, epoch)),
             Work::Store { seal, state, checkpoint } => {

@@ -8,6 +8,7 @@ use swarmstep_tensor::{Clip, Stage, StepOrder};
 
 use super::cores;
 use super::optimizing::Parts;
+use super::replaying::Replay;
 use super::stepping::{self, Step};
 use super::worker::{Reports, Worker, measured};
 use crate::counters::Labour;
@@ -15,6 +16,7 @@ use crate::disk::{Page, Shelf};
 use crate::{Counters, StopError};
 
 pub(super) enum Task {
+    Replay(JobId, Replay),
     Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage, charter: Arc<Charter> },
     Measure(JobId, Parts),
     Optimize { job: JobId, parts: Parts, state: Option<Payload>, number: u64, clip: Clip, charter: Arc<Charter> },
@@ -68,6 +70,7 @@ pub(super) fn spawn(
             let (shard, order) = (&shards[parts.shard as usize], StepOrder { number, clip, format, seed: 0, threads });
             finish_shard(reports, job, parts.optimize(&charter.model, shard, state, &order, &counters));
         }
+        Task::Replay(job, replay) => reports.finish_with(job, "replay steps", replay.take(&charter.model, &shelf)),
         Task::Step(job, step, charter) => {
             let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
             reports.finish_with(job, "take a step", next);

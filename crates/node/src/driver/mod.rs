@@ -4,6 +4,7 @@ mod actions;
 mod arithmetic;
 mod cores;
 mod optimizing;
+mod replaying;
 mod shelving;
 mod stepping;
 mod storage;

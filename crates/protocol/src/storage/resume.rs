@@ -23,6 +23,9 @@ use crate::wire::note::{Note, Refusal};
 
 /// A machine that has so often got another state from a sound update gives that update up.
 const MAX_WRONG_STEPS: u32 = 3;
+/// Hashing the state is much of a step's cost, so owners' steps are replayed in batches. With this a batch takes a tenth of
+/// the state's memory at most.
+const BATCHES_IN_REACH: u64 = 5;
 /// A peer waits this long for a file that cannot be read. Then it goes on from the best state that it can get.
 const FILE_PATIENCE: Duration = ms(20_000);
 
@@ -35,7 +38,8 @@ enum Stage {
     Loading(Rank),
     /// It has this seal's state, verified, and is reading the next update.
     Reading(JobId, Seal, Arc<[Payload]>),
-    Stepping(JobId),
+    /// It is taking so many updates.
+    Stepping(JobId, usize),
 }
 
 #[derive(Default)]
@@ -43,6 +47,8 @@ pub(super) struct Resume {
     stage: Stage,
     /// The seals that are still to be replayed.
     updates: VecDeque<Seal>,
+    /// The first few of them with their updates, which have been read and are to be taken together.
+    batch: Vec<(Seal, Vec<Payload>)>,
     /// The update that could not be read or applied, if one could not.
     unreadable_update: Option<(Rank, Retry)>,
     /// How often that one has led to a wrong state.
@@ -106,6 +112,21 @@ impl Resume {
             self.wrong_steps = 0;
         }
         &mut self.unreadable_update.get_or_insert((update.rank(), Retry::default())).1
+    }
+
+    /// Reads one more update, unless the batch is full or a skip comes next.
+    fn add_to_batch(&mut self, cx: &mut Context, seal: Seal, state: Arc<[Payload]>, step: (Seal, Vec<Payload>)) {
+        self.batch.push(step);
+        let has_room = (self.batch.len() as u64) < reach(cx) / BATCHES_IN_REACH;
+        match self.updates.get(self.batch.len()).filter(|next| has_room && next.update.is_some()) {
+            Some(next) => self.stage = Stage::Reading(cx.run(Work::LoadUpdate(next.clone())), seal, state),
+            None => self.take_batch(cx, &state),
+        }
+    }
+
+    fn take_batch(&mut self, cx: &mut Context, state: &[Payload]) {
+        let (count, steps) = (self.batch.len(), std::mem::take(&mut self.batch));
+        self.stage = Stage::Stepping(cx.run(Work::Replay { state: state.to_vec(), steps }), count);
     }
 
     /// Takes the next update on a verified state, or gives that to the replica if there is none worth taking.
@@ -239,7 +260,7 @@ impl Checkpoints {
             cx.wake_soon();
         }
         let updates = best.into_iter().flat_map(|(base, end)| updates(base, end)).cloned().collect();
-        self.resume = Resume { stage, updates, awaited, awaited_since, does_without, ..self.resume };
+        self.resume = Resume { stage, updates, batch: Vec::new(), awaited, awaited_since, does_without, ..self.resume };
     }
 
     /// Takes a job's result if the job is the reading of an update, or the step with it.
@@ -250,12 +271,17 @@ impl Checkpoints {
         job: JobId,
         output: Option<&[Payload]>,
     ) {
-        let (Stage::Reading(ours, ..) | Stage::Stepping(ours)) = self.resume.stage else { return };
-        let Some(next) = self.resume.updates.front().filter(|_| ours == job).cloned() else { return };
+        let (Stage::Reading(ours, ..) | Stage::Stepping(ours, _)) = self.resume.stage else { return };
+        let Some(next) = self.resume.updates.get(self.resume.batch.len()).filter(|_| ours == job).cloned() else {
+            return;
+        };
         let matching = |manifest: Option<&Manifest>| output.filter(|chunks| manifest == Some(&Manifest::of(chunks)));
         match std::mem::replace(&mut self.resume.stage, Stage::Planning) {
             Stage::Reading(_, seal, state) => match matching(next.update_manifest()) {
-                Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, &next)),
+                Some(update) if reach(cx) > 0 => self.resume.add_to_batch(cx, seal, state, (next, update.to_vec())),
+                Some(update) => self.resume.stage = Stage::Stepping(step(cx, state, update, &next), 1),
+                // This one is read again once those before it have been taken.
+                None if !self.resume.batch.is_empty() => self.resume.take_batch(cx, &state),
                 None if output.is_none() => {
                     self.resume.try_later(cx, &next);
                     replica.resume(cx, seal, state);
@@ -269,10 +295,10 @@ impl Checkpoints {
                     replica.resume(cx, seal, state);
                 }
             },
-            _ => match matching(Some(&next.state)) {
+            Stage::Stepping(_, count) => match matching(Some(&self.resume.updates[count - 1].state)) {
                 Some(state) => {
-                    self.resume.updates.pop_front();
-                    self.resume.go_on(cx, replica, next, state.into());
+                    let last = self.resume.updates.drain(..count).next_back().unwrap_or(next);
+                    self.resume.go_on(cx, replica, last, state.into());
                 }
                 // The state is still in its file, so a step reads from the disk too.
                 None if output.is_none() => self.resume.try_later(cx, &next),
@@ -285,6 +311,7 @@ impl Checkpoints {
                     }
                 }
             },
+            _ => unreachable!("no other stage has a job"),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use swarmstep_tensor::Stage;
 
-use super::{Checkpoints, is_due};
+use super::Checkpoints;
 use crate::replica::{Held, Replica, reach};
 use crate::runtime::context::Context;
 use crate::transfer::Exchange;
@@ -64,7 +64,7 @@ impl Checkpoints {
         let may_rebase = !self.wear.is_ahead_by(cx, 1) && replica.is_ready() && !self.is_writing();
         let base = self.journal.base();
         if self.journal.leads_up_to(&held.seal) && !self.wear.is_ahead_by(cx, MAX_STATES_AHEAD) {
-            self.journal(cx, held, may_rebase && is_due(cx, &held.seal), exchange);
+            self.journal(cx, held, may_rebase && held.seal.is_checkpoint(), exchange);
         } else if may_rebase {
             self.rebase(cx, held);
         }

@@ -177,6 +177,13 @@ pub enum Work {
         /// With the settings of its epoch.
         charter: Arc<Charter>,
     },
+    /// Several of the owners' steps on a whole state, each as in `Carry`. Only the last state is hashed.
+    Replay {
+        /// The state before.
+        state: Vec<Payload>,
+        /// Each step in order, with its seal.
+        steps: Vec<(Seal, Vec<Payload>)>,
+    },
     /// Writes the high-water mark atomically and syncs it. Gives nothing.
     Mark(Epoch),
     /// Writes a state and its seal atomically, and syncs them. Gives nothing.
