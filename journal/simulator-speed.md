@@ -43,3 +43,35 @@ segments between machines and waking threads cost as much. Where the cores are b
 slowest thread, and several runs with one core each (`taskset`) waste less.
 
 With 1,600 MB of padding, 200 peers played over 1,000 s in 150 s, and no function of ours had over 5% of the profile.
+
+## 400M with Muon: we wanted three times, and got 1.2
+
+Small codes made epochs five times shorter, and left a gradient its 1,526 chunks. So each peer now handles about a thousand
+messages a second. We timed the first 60 s of lexicon-400m at 200 online (`--set duration_s=21 --set event.0.at_s=20`), under a load of
+150 to 200 on 32 cores, in a development build unless it says otherwise:
+
+| | CPU, s |
+| --- | --- |
+| 1dba4433, one thread, two runs | 52, 54 |
+| the same on eight threads | 50 |
+| the same, release build | 36 |
+| 62cb571a, one run, with the same record bit for bit | 43 |
+
+`perf record -g`, with frame pointers, gave each change's own gain, in CPU seconds of that run:
+
+| change | before | after |
+| --- | --- | --- |
+| the uplink asks whether a receiver is open only if it would be chosen, and activities are worked out lazily | 7.5 | 4.5 |
+| a leader compares layouts by address first, and knows its owners without sorting 1,526 seats | 4.1 | 2.4 |
+| the rarest chunk is found by one integer key | 3.0 | 1.6 |
+| `drains_donors` stops at the first donor that settles it | 0.6 | under 0.2 |
+
+Hashes and keys are also compared by their first eight bytes now; `memcmp` had taken 1.4 s in all.
+
+What is left is flat, at 200 and at 800: messages 40%, ticks 25%, the simulated network 20%, the allocator 6%, and no function over 4%.
+It seems to wait for memory. A peer's second costs 1.6 ms among 20 peers and 4.1 ms among 200, and the top entries are first touches of a letter, a chunk or a table.
+The machine gave no cache counters to prove that.
+
+Two guesses were wrong: that threads waste CPU time on a busy machine, and that something grows with the roster at 800.
+Three times would need fewer messages, such as several small chunks under one order and one acknowledgement. That changes the protocol, and we have not tried it.
+Longer spans would keep each machine in the cache, but would make the simulated network less true.
