@@ -406,6 +406,7 @@ impl Peer {
             median_speed: round.plan.median_uplink,
             open_for: self.training.open_times.usual(),
             share: self.training.last_share(),
+            median_share: round.median_share,
             seats: round.plan.roster.0.len(),
         };
         formats::planned(&self.cx.charter, &situation)

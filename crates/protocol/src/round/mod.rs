@@ -27,6 +27,7 @@ use crate::commit::decider::Decider;
 use crate::commit::decision;
 use crate::replica::Replica;
 use crate::runtime::context::Context;
+use crate::training::formats;
 use crate::transfer::{Exchange, Uplink};
 use crate::types::chain::Chain;
 use crate::types::ids::{Contact, Epoch, PeerKey, Samples, Seat};
@@ -65,6 +66,8 @@ pub(crate) struct Round {
     pub entered_at: Time,
     /// The dialable members of its group, from whom it fetches updates first.
     pub mates: Vec<Contact>,
+    /// See [`formats::Situation::median_share`].
+    pub median_share: Option<Samples>,
     pub past: Past,
     /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
@@ -114,6 +117,7 @@ impl Round {
             seat,
             entered_at: cx.now,
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
+            median_share: chain.last_update().and_then(formats::median_share),
             past: Past::default(),
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,

@@ -9,8 +9,10 @@ use std::time::Duration;
 use swarmstep_tensor::{Bits, Format, Stage};
 
 use crate::types::charter::Charter;
+use crate::types::contribution::Contribution;
 use crate::types::ids::{BytesPerSecond, Samples};
 use crate::types::progress::Outlook;
+use crate::types::seal::Update;
 use crate::types::time::ms;
 
 /// A typical link plans for nothing coarser than this, however long it takes.
@@ -21,8 +23,11 @@ const TYPICAL_SPEED: f64 = 0.7;
 const UPLOAD_SHARE: f64 = 0.9;
 /// An upload that takes no longer is not worth making smaller.
 const SHORT_UPLOAD: Duration = ms(2000);
-/// A peer with less than this part of the mean share of the samples sends fewer bytes, in proportion.
+/// The epoch does not wait for a peer with less than this part of the mean share of the samples. With less than this part
+/// of the median too, it sends fewer bytes, in proportion. Beside a few servers, every home is far below the mean.
 const FEW_SAMPLES: f64 = 0.5;
+/// From this many times the mean share, a second bit buys more than the first does at the mean.
+const MANY_SAMPLES: f64 = 4.0;
 /// How late a contribution may be that the forecast does not count on.
 const UNPLANNED_SLACK: Duration = ms(300);
 
@@ -37,6 +42,8 @@ pub(crate) struct Situation<F> {
     pub open_for: Duration,
     /// Its share of the target, if it has been told one.
     pub share: Option<Samples>,
+    /// The size of the median contribution to the last update.
+    pub median_share: Option<Samples>,
     pub seats: usize,
 }
 
@@ -47,16 +54,24 @@ pub(crate) fn planned(charter: &Charter, situation: &Situation<impl Fn(u64) -> D
     let Some(speed) = situation.speed else { return formats.next() };
     let is_typical = f64::from(speed.0) >= TYPICAL_SPEED * f64::from(situation.median_speed.0);
     let time = situation.open_for.mul_f64(UPLOAD_SHARE).max(SHORT_UPLOAD);
-    let few = FEW_SAMPLES * charter.target.0 as f64 / situation.seats as f64;
-    let most_bytes =
-        situation.share.map_or(1.0, |share| share.0 as f64 / few) * charter.bytes(Stage::Contribution) as f64;
+    let mean = charter.target.0 as f64 / situation.seats as f64;
+    let [share, median] = [situation.share, situation.median_share].map(|it| it.map_or(mean, |it| it.0 as f64));
+    let most_bytes = share / (FEW_SAMPLES * mean.min(median)) * charter.bytes(Stage::Contribution) as f64;
+    let is_awaited = is_typical && situation.median_speed.0 > 0 && share >= FEW_SAMPLES * mean;
     let fits = |&format: &Format| {
         let bytes = charter.upload_bytes(Some(format));
-        let is_awaited =
-            is_typical && situation.median_speed.0 > 0 && format.added_variance() >= TYPICAL_FORMAT.added_variance();
-        speed.0 > 0 && bytes as f64 <= most_bytes && (is_awaited || (situation.time_for)(bytes) <= time)
+        let is_owed = is_awaited && format.added_variance() >= TYPICAL_FORMAT.added_variance();
+        speed.0 > 0 && bytes as f64 <= most_bytes && (is_owed || (situation.time_for)(bytes) <= time)
     };
-    Some(formats.find(fits).unwrap_or(coarsest))
+    let finer = charter.format_for_many_samples().filter(|_| share >= MANY_SAMPLES * mean);
+    Some(finer.into_iter().chain(formats).find(fits).unwrap_or(coarsest))
+}
+
+/// See [`Situation::median_share`].
+pub(crate) fn median_share(update: &Update) -> Option<Samples> {
+    let mut sizes = Vec::from_iter(update.contributions().map(Contribution::samples));
+    sizes.sort_unstable();
+    sizes.get(sizes.len() / 2).copied()
 }
 
 /// Whether an upload that the forecast counted on is still worth beginning. The forecast is a moment old, and counted on

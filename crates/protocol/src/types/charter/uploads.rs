@@ -1,6 +1,6 @@
 //! How a contribution is encoded: its format, its seed, and how much less a noisy one counts.
 
-use swarmstep_tensor::{Chunk, Codec, Coded, Format, Hash, Stage};
+use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Stage};
 
 use super::Charter;
 use crate::types::ids::Epoch;
@@ -37,6 +37,12 @@ impl Charter {
         self.codec.uploads().filter(move |_| has_choice)
     }
 
+    /// A finer format than those, for a contribution with so many of the samples that its noise would dominate the mean.
+    /// A codec that names its finest format has none.
+    pub(crate) fn format_for_many_samples(&self) -> Option<Format> {
+        (self.codec == Codec::FITTED).then_some(Format::Rot(Bits::Two))
+    }
+
     /// The format of a contribution that names this one, or none.
     pub fn upload_format(&self, named: Option<Format>) -> Format {
         named.unwrap_or(self.codec.format(Stage::Contribution))
@@ -49,7 +55,7 @@ impl Charter {
 
     /// Whether a chunk can be part `index` of an input at `stage` that names this format, or none.
     pub(crate) fn fits_input(&self, stage: Stage, named: Option<Format>, index: u32, chunk: &Payload) -> bool {
-        let mut allowed = self.upload_formats().filter(|_| stage == Stage::Contribution);
+        let mut allowed = self.upload_formats().chain(self.format_for_many_samples()).filter(|_| stage == Stage::Contribution);
         let Some(named) = named else { return allowed.next().is_none() && self.fits(stage, index, chunk) };
         allowed.any(|format| format == named)
             && chunk.format() == if self.model.holds_buffers(index) { Format::F32 } else { named }
