@@ -108,6 +108,20 @@ impl Placement {
         owners.flat_map(|(shard, place)| shard.chunks().map(move |_| candidates[place].seat)).collect()
     }
 
+    /// The layout that the only group of a swarm begins with. Its sum is the swarm's, so a chunk that its keeper has summed
+    /// need not be sent. Only a weak keeper, whose downlink could not take every member's part, leaves that to others.
+    pub fn for_lone_group(&self, plan: &Plan) -> Option<Layout> {
+        if plan.groups.len() > 1 || plan.median_uplink.0 == 0 {
+            return None;
+        }
+        let describe = |&seat: &Seat| Candidate { seat, uplink: plan.info(seat).uplink, slowness: None };
+        let mut candidates = Vec::from_iter(self.candidates.iter().map(describe));
+        let usual = median(candidates.iter().map(|it| f64::from(it.uplink.0)))?;
+        let keepers = self.deal(&candidates, None);
+        candidates.retain(|it| f64::from(it.uplink.0) >= usual / 2.0);
+        Some(self.deal(&candidates, Some(&keepers)))
+    }
+
     /// Leaves only as many candidates as can do all the work `within` some time, and at least `fewest`. Those who keep
     /// shards now come first.
     pub fn keep_few(

@@ -25,9 +25,11 @@ impl Round {
         let follower = &self.member.follower;
         match follower.key {
             Key::Group(group) if follower.is_led_by(plan, self.seat) => {
-                let layout = self.member.contributions.layout();
-                self.group_leader
-                    .get_or_insert_with(|| GroupLeader::new(cx, group, seat, follower.passed_over(plan), layout));
+                self.group_leader.get_or_insert_with(|| {
+                    let in_use = self.member.contributions.layout().cloned();
+                    let layout = in_use.or_else(|| self.placement.as_ref()?.for_lone_group(plan));
+                    GroupLeader::new(cx, group, seat, follower.passed_over(plan), layout.as_ref())
+                });
             }
             _ => self.group_leader = None,
         }

@@ -112,3 +112,20 @@ fn a_lone_peer_keeps_every_shard_though_it_cannot_be_dialled() {
         assert_eq!(swarm.round([info(9, false, 0)].into_iter()), [9; 144]);
     }
 }
+
+#[test]
+fn in_a_lone_group_each_keeper_but_a_weak_one_sums_its_own_chunks() {
+    let mut swarm = Swarm::new();
+    let present = |count| (0..count).map(|index| info(index, true, if index == 0 { CABLE / 4 } else { CABLE }));
+    let keepers = swarm.round(present(10));
+    let summers = |count| {
+        let plan = Plan::new(Hash::default(), 0, Roster::default().succeed(present(count), Epoch(0)));
+        let layout =
+            Placement::new(&swarm.charter, swarm.shards.clone(), &plan, &swarm.vouchers).for_lone_group(&plan)?;
+        let owner = |shard: &Shard| plan.contact(layout.owner(shard.chunks().start)).id.incarnation as u32;
+        Some(Vec::from_iter(swarm.shards.iter().map(owner)))
+    };
+    assert!(shards_of(&keepers, 0) > 0);
+    assert!(keepers.iter().zip(summers(10).unwrap()).all(|(&keeper, summer)| (summer == keeper) == (keeper != 0)));
+    assert_eq!(summers(300), None);
+}
