@@ -25,6 +25,11 @@ const HANDOVER: Duration = Duration::from_micros(100);
 /// How long a node that wakes reads its sockets before it ticks.
 const WAKING: Duration = Duration::from_millis(50);
 
+/// How long a sound disk takes for a state.
+pub fn state_write_s(charter: &Charter) -> f64 {
+    (charter.model.state_values() * size_of::<f32>() as u64) as f64 / DISK_BYTES_PER_S
+}
+
 enum DiskWork {
     /// Deleting is not a job, and is not answered.
     Write(Option<JobId>, Write),
@@ -146,7 +151,7 @@ impl Process {
         audit: &Audit,
         disk: &Disk,
     ) -> Result<(), Breach> {
-        let state_s = (charter.model.state_values() * size_of::<f32>() as u64) as f64 / DISK_BYTES_PER_S;
+        let state_s = state_write_s(charter);
         let update_s = charter.bytes(Stage::Update) as f64 / DISK_BYTES_PER_S;
         let if_slow = |added_s| if disk.slow { added_s } else { 0.0 };
         let is_trainers = matches!(work, Work::Gather { .. });

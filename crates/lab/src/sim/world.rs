@@ -15,6 +15,7 @@ use super::machine::{Invitation, Machine};
 use super::mischief::Trickster;
 use super::net::Network;
 use super::organiser::Organiser;
+use super::process::state_write_s;
 use super::symbol::{self, Lineage};
 use super::trace::Tracer;
 use super::{Options, Played};
@@ -332,10 +333,11 @@ impl<'a> World<'a> {
         if self.trickster.clock_s.is_some_and(|clock_s| 2.0 * clock_s >= self.scenario.duration_s) {
             self.net.count_late_connections();
         }
+        let is_too_large = state_write_s(&self.invitation.charter) > LEAVING_LIMIT.as_secs_f64();
         for index in 0..self.machines.len() {
             let machine = &mut self.machines[index];
             let has_lingered = |limit| machine.leaving_since.is_some_and(|since| self.now > since + limit);
-            if machine.disk.faults.ordered.stalled && has_lingered(LEAVING_LIMIT) {
+            if (machine.disk.faults.ordered.stalled || is_too_large) && has_lingered(LEAVING_LIMIT) {
                 self.stop(index, false)?;
                 continue;
             }
