@@ -12,15 +12,17 @@ use crate::runtime::context::Context;
 use crate::types::ids::{BytesPerSecond, PeerKey, Samples};
 use crate::types::plan::Plan;
 use crate::types::time::{Millis, Time, ms};
+use crate::types::timing::HEARTBEAT;
 use crate::wire::message::Churn;
 
-/// Churn is high once two owners have dropped out this far apart. Any closer, and they had one cause.
-const APART: std::ops::Range<Duration> = ms(500)..ms(20_000);
-/// It is low again after this long without a dropout.
+/// Owners that go at one moment are missed up to a heartbeat apart. Dropouts within twice that are one setback.
+const ONE_SETBACK: Duration = HEARTBEAT.saturating_mul(2);
+/// Churn is high once a round has had so many setbacks. Until then it is cheaper to redo only what was lost.
+const SETBACKS_FOR_HIGH: u32 = 3;
+/// Few owners are slow, and keepers that are dismissed lose their states. So that takes this many (journal/uneven-swarms.md).
+const SETBACKS_FOR_FEW: u32 = 5;
+/// Churn is low again after this long without a dropout.
 const CALM_AFTER: Duration = ms(30_000);
-/// Keepers that are dismissed lose their states, so none is until this many have dropped out of one round, each for a
-/// cause of its own (journal/keepers.md).
-const SETBACKS: u32 = 5;
 /// Few owners will do if their links can carry a sum's bytes in this long.
 pub(super) const SENDING_TIME: Duration = ms(8000);
 /// They are never fewer than this.
@@ -34,7 +36,7 @@ pub(crate) struct Dropouts {
     pub churn: Churn,
     /// Who last dropped out, and when.
     last: Option<(PeerKey, Time)>,
-    /// How many have under this leader, in this round.
+    /// How often some have under this leader, in this round.
     setbacks: u32,
 }
 
@@ -50,12 +52,11 @@ impl Dropouts {
 
     /// One who could own in the second round has gone. One that keeps going counts once, since it is only replaced.
     pub fn on_dropout(&mut self, now: Time, peer: PeerKey) {
-        if self.last.is_some_and(|(last, at)| last == peer || now - at < APART.start) {
+        if self.last.is_some_and(|(last, at)| last == peer || now - at < ONE_SETBACK) {
             return;
         }
-        self.setbacks += 1;
-        let is_second = self.last.replace((peer, now)).is_some_and(|(_, at)| APART.contains(&(now - at)));
-        if is_second && self.churn == Churn::Low {
+        (self.last, self.setbacks) = (Some((peer, now)), self.setbacks + 1);
+        if self.setbacks >= SETBACKS_FOR_HIGH && self.churn == Churn::Low {
             self.churn = Churn::High;
         }
     }
@@ -64,7 +65,7 @@ impl Dropouts {
     pub fn advance(&mut self, cx: &Context, plan: &Plan, uplinks: impl Iterator<Item = BytesPerSecond>) {
         if self.recent(cx.now).is_none() {
             self.churn = Churn::Low;
-        } else if self.churn == Churn::High && (cx.shards.is_empty() || self.setbacks >= SETBACKS) {
+        } else if self.churn == Churn::High && self.setbacks >= SETBACKS_FOR_FEW {
             let copies = (plan.groups.len() + plan.deciders.len()) as u64;
             if sendable(uplinks, few_owners(plan)) >= copies * cx.charter.bytes(Stage::Update) {
                 self.churn = Churn::FewOwners;
@@ -114,14 +115,16 @@ mod tests {
     use crate::fixtures::{context, peer, roster};
 
     #[test]
-    fn churn_is_high_after_two_dropouts_that_are_neither_together_nor_far_apart() {
-        let is_high = |times: &[u64]| {
-            let mut dropouts = Dropouts::default();
+    fn churn_is_high_after_three_dropouts_that_are_not_together_and_are_in_one_round() {
+        let after = |mut dropouts: Dropouts, times: &[u64]| {
             times.iter().zip(0..).for_each(|(&at, nth)| dropouts.on_dropout(Time(ms(at)), PeerKey([nth; 32])));
-            dropouts.churn == Churn::High
+            dropouts
         };
-        assert!(is_high(&[0, 5000]) && is_high(&[0, 300, 600]));
-        assert!(!is_high(&[0, 0, 300]) && !is_high(&[0, 25_000, 50_000]));
+        let churn = |times| after(Dropouts::default(), times).churn;
+        assert_eq!([churn(&[0, 5000, 10_000]), churn(&[0, 1000, 2000, 3000, 4000])], [Churn::High; 2]);
+        assert_eq!([churn(&[0, 5000]), churn(&[0, 300, 600, 1200, 1900, 5000])], [Churn::Low; 2]);
+        let (first, now) = (after(Dropouts::default(), &[0, 5000]), Time(ms(6000)));
+        assert_eq!(after(Dropouts::as_told(now, first.churn, first.recent(now)), &[10_000]).churn, Churn::Low);
     }
 
     #[test]
@@ -129,26 +132,25 @@ mod tests {
         let (mut dropouts, [one, other]) = (Dropouts::default(), [1, 2].map(|nth| PeerKey([nth; 32])));
         let mut on_dropout = |at, peer| {
             let now = Time(ms(at));
-            dropouts = Dropouts::as_told(now, dropouts.churn, dropouts.recent(now));
             dropouts.on_dropout(now, peer);
             (dropouts.churn, dropouts.recent(now + ms(15_000)).is_some())
         };
-        assert_eq!([on_dropout(0, one), on_dropout(5000, one)], [(Churn::Low, true); 2]);
-        assert_eq!([on_dropout(6000, other), on_dropout(25_000, other)], [(Churn::High, true), (Churn::High, false)]);
+        assert_eq!([0, 3000, 6000].map(|at| on_dropout(at, one)), [(Churn::Low, true); 3]);
+        on_dropout(7000, other);
+        assert_eq!([on_dropout(10_000, one), on_dropout(29_000, one)], [(Churn::High, true), (Churn::High, false)]);
     }
 
     #[test]
-    fn only_a_round_that_keeps_losing_keepers_leaves_its_work_to_a_few() {
+    fn only_a_round_that_keeps_losing_owners_leaves_its_work_to_a_few() {
         let (mut cx, plan, mut dropouts) =
             (context(peer(0)), Plan::new(Default::default(), 0, roster(9)), Dropouts::default());
-        cx.shards = cx.charter.model.shards().into();
         let churn = [1, 2, 3, 4, 5].map(|nth| {
             cx.now = cx.now + ms(2000);
             dropouts.on_dropout(cx.now, peer(nth).key);
             dropouts.advance(&cx, &plan, [BytesPerSecond(1000); 9].into_iter());
             dropouts.churn
         });
-        assert_eq!(churn, [Churn::Low, Churn::High, Churn::High, Churn::High, Churn::FewOwners]);
+        assert_eq!(churn, [Churn::Low, Churn::Low, Churn::High, Churn::High, Churn::FewOwners]);
     }
 
     #[test]
