@@ -528,7 +528,7 @@ impl Peer {
         let is_busy =
             self.round.as_ref().is_some_and(|round| round.is_doing(&self.cx, &self.exchange, Activity::Contributing));
         let (cx, uplink, exchange) = (&mut self.cx, &mut self.uplink, &mut self.exchange);
-        exchange.is_catch_up_turn() && exchange.serve(cx, uplink, true)
+        exchange.is_catch_up_turn(cx) && exchange.serve(cx, uplink, true)
             || self.lender.is_starved(cx) && self.lender.serve(cx, uplink)
             || is_busy && exchange.serve_starved(cx, uplink)
             || self.round.as_mut().is_some_and(|round| round.feed(cx, uplink))

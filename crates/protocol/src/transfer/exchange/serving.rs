@@ -126,9 +126,9 @@ impl Exchange {
     }
 
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
-    pub fn is_catch_up_turn(&mut self) -> bool {
+    pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
-        self.turn.is_multiple_of(CATCH_UP_TURN)
+        self.turn.is_multiple_of(CATCH_UP_TURN) && (!cx.one_state || self.precedence.is_left(cx.now))
     }
 
     /// Whether peers that are catching up go ahead of the round's orders. They never do of a decider's or a seeder's.
@@ -172,6 +172,7 @@ impl Exchange {
             if catching_up {
                 self.served_state_at = Some(cx.now);
                 self.quota.give(cx, chunk.format());
+                self.precedence.spend(cx.now, uplink.speed().time_for(chunk.bytes()));
             }
         }
         true

@@ -55,7 +55,8 @@ impl Charter {
 
     /// Whether a chunk can be part `index` of an input at `stage` that names this format, or none.
     pub(crate) fn fits_input(&self, stage: Stage, named: Option<Format>, index: u32, chunk: &Payload) -> bool {
-        let mut allowed = self.upload_formats().chain(self.format_for_many_samples()).filter(|_| stage == Stage::Contribution);
+        let mut allowed =
+            self.upload_formats().chain(self.format_for_many_samples()).filter(|_| stage == Stage::Contribution);
         let Some(named) = named else { return allowed.next().is_none() && self.fits(stage, index, chunk) };
         allowed.any(|format| format == named)
             && chunk.format() == if self.model.holds_buffers(index) { Format::F32 } else { named }
