@@ -20,30 +20,6 @@ pub(super) const STARVED_AFTER: Duration = ms(1000);
 pub(super) const GRACE: Duration = ms(4000);
 const SCHEDULE: Duration = ms(20_000);
 
-/// A large state's chunk has the bytes of many parts, so its turn takes most of the uplink. That is allowed for this
-/// long, which serves one newcomer, and beyond it for one part in [`PRECEDENCE_SHARE`] of the time.
-const PRECEDENCE: Duration = ms(30_000);
-const PRECEDENCE_SHARE: u32 = 4;
-
-/// Keeps a crowd of newcomers from holding up the round's own uploads for as long as it takes to serve them all.
-#[derive(Default)]
-pub(super) struct Precedence {
-    repaid_at: Time,
-}
-
-impl Precedence {
-    /// Counts a chunk that takes the uplink so long.
-    pub fn spend(&mut self, now: Time, sending: Duration) {
-        if self.is_left(now) {
-            self.repaid_at = self.repaid_at.max(now) + sending.min(PRECEDENCE) * PRECEDENCE_SHARE;
-        }
-    }
-
-    pub fn is_left(&self, now: Time) -> bool {
-        self.repaid_at - now < PRECEDENCE * PRECEDENCE_SHARE
-    }
-}
-
 /// The donor's side.
 #[derive(Default)]
 pub(super) struct CatchUpQuota {
@@ -114,23 +90,5 @@ impl Restraint {
             self.starved_out_at = Some(cx.now);
         }
         starved_out || cx.since(self.began) > GRACE + SCHEDULE.mul_f64(share_here) || self.overdue
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn newcomers_go_first_for_as_long_as_one_needs_and_a_crowd_for_a_quarter_of_the_time() {
-        let mut precedence = Precedence::default();
-        let turns = Vec::from_iter((0..440).map(|second| {
-            let now = Time(ms(1000) * second);
-            let goes_first = precedence.is_left(now);
-            precedence.spend(now, ms(1000));
-            goes_first
-        }));
-        assert!(turns[..40].iter().all(|&goes_first| goes_first));
-        assert_eq!(turns[40..].iter().filter(|&&goes_first| goes_first).count(), 100);
     }
 }

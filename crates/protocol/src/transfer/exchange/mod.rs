@@ -17,7 +17,7 @@ use swarmstep_tensor::{Hash, Stage};
 
 use self::serving::Order;
 use super::blob::Blob;
-use super::catch_up_quota::{Arrears, CatchUpQuota, Precedence};
+use super::catch_up_quota::{Arrears, CatchUpQuota};
 use super::download::Download;
 use super::intake::Intake;
 use super::priority::Claim;
@@ -49,7 +49,6 @@ pub(crate) struct Exchange {
     /// download also needs every update, and shared evenly, their uplinks would go on those and finish none.
     headway: u32,
     quota: CatchUpQuota,
-    precedence: Precedence,
     arrears: Arrears,
     served_state_at: Option<Time>,
     /// What waits for the updates that this peer fetches.

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Format, Hash, Stage};
 
 use super::Exchange;
 use crate::runtime::context::Context;
@@ -126,9 +126,18 @@ impl Exchange {
     }
 
     /// Whether the next chunk on the uplink should go to a peer that is catching up, ahead of the round's.
+    ///
+    /// A large state's chunk has the bytes of many coded ones, so its turns would take most of the uplink. They are counted
+    /// in bytes while deciders wait, and at all times by a peer that is no seeder: it has little to give, and its own upload is long.
     pub fn is_catch_up_turn(&mut self, cx: &Context) -> bool {
         self.turn += 1;
-        self.turn.is_multiple_of(CATCH_UP_TURN) && (!cx.one_state || self.precedence.is_left(cx.now))
+        if !self.turn.is_multiple_of(CATCH_UP_TURN) {
+            return false;
+        }
+        let holds_up_round =
+            self.claim.urgency > Urgency::Seeding || self.queues[0].iter().any(|it| it.urgency == Urgency::Deciding);
+        let parts = cx.charter.full_chunk_bytes(Format::F32) / cx.charter.chunk_bytes(Stage::Contribution);
+        !(cx.one_state && holds_up_round) || self.turn.is_multiple_of(CATCH_UP_TURN * parts.max(1))
     }
 
     /// Whether peers that are catching up go ahead of the round's orders. They never do of a decider's or a seeder's.
@@ -172,7 +181,6 @@ impl Exchange {
             if catching_up {
                 self.served_state_at = Some(cx.now);
                 self.quota.give(cx, chunk.format());
-                self.precedence.spend(cx.now, uplink.speed().time_for(chunk.bytes()));
             }
         }
         true
