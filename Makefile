@@ -8,7 +8,7 @@ export SWARMSTEP_UPNP := 0
 export SWARMSTEP_DHT := 0
 
 .PHONY: demo check test outside bugs planted audit lock
-.PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick
+.PHONY: build venv lint test-real-time test-virtual-time test-docs test-python test-quick test-upgrade
 
 SIDE_BY_SIDE := $(MAKE) --no-print-directory --jobs --keep-going --output-sync=target
 NEXTEST := cargo nextest run --locked --workspace
@@ -29,7 +29,7 @@ check:
 # Everything. It asks before it uses sudo, unless CI is set.
 test:
 	@.ci/toolchain fmt clippy nextest browser patch strace python routers
-	@$(SIDE_BY_SIDE) lint test-real-time test-virtual-time test-docs test-python
+	@$(SIDE_BY_SIDE) lint test-real-time test-virtual-time test-docs test-python test-upgrade
 
 build:
 	cargo build --locked --workspace --all-targets
@@ -52,6 +52,10 @@ test-real-time: build
 
 test-virtual-time: build
 	nice $(NEXTEST) --profile virtual-time
+
+test-upgrade: build
+	nice .ci/next-release
+	$(NEXTEST) --test organiser --run-ignored only -E 'test(upgrades::)'
 
 test-docs: build
 	nice cargo test --locked --workspace --doc

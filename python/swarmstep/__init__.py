@@ -17,6 +17,7 @@ from .errors import (
     NoRouteError,
     ProtocolVersionError,
     RevokedError,
+    RunEndedError,
     StoppedError,
     SwarmstepError,
 )
@@ -56,6 +57,7 @@ __all__ = [
     "Peer",
     "ProtocolVersionError",
     "RevokedError",
+    "RunEndedError",
     "StoppedError",
     "SwarmstepError",
 ]

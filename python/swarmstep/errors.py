@@ -51,3 +51,12 @@ class ListenError(SwarmstepError):
 
 class StoppedError(SwarmstepError):
     """The peer has been closed, has failed, or belongs to the process that this one was forked from."""
+
+
+class RunEndedError(SwarmstepError):
+    """The loop has gone on after the run's last epoch. The model has the last state, and the peer is still open."""
+
+    def __init__(
+        self, message: str = "the run has ended, and wants no more batches: stop once `ended` is true"
+    ) -> None:
+        super().__init__(message)

@@ -119,10 +119,10 @@ class LocalModel:
         """The batch's gradient where it was computed. Empty if no parameter has a gradient."""
         return [(tensor.offset, _flat(ours.grad)) for tensor, ours in self._trained if ours.grad is not None]
 
-    def changed_buffers(self, scale: float | None, samples: int, steps: int) -> Changes:
+    def changed_buffers(self, scale: float | None, samples: int, turn: _core.Turn) -> Changes:
         """More parts, for the averaged buffers, which undo the `scale` that all parts will be multiplied by.
 
-        The batch has so many `samples`, and counts toward the state that is `steps` after the one that is loaded.
+        The batch has so many `samples`, and answers `turn`.
         """
         if queued := self._averaged.release_queues():
             warnings.warn(
@@ -130,7 +130,7 @@ class LocalModel:
                 "and an export has the first values. `unshared_buffers` in the run's file would save their traffic",
                 stacklevel=5,
             )
-        repeats = min(steps, 1 + self._run.staleness) * self._run.target / samples
+        repeats = min(turn.tag - turn.epoch, 1 + self._run.staleness) * turn.target / samples
         return self._averaged.changes(1.0 / scale, repeats) if scale else Changes([], 1.0)
 
     def clear_frozen_gradients(self) -> None:

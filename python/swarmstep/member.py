@@ -83,7 +83,7 @@ class Member:
     """One peer of a run, on threads of its own. Use it from one thread, but for `status`, `waiting` and `close`."""
 
     run: Run
-    """What the run's charter says."""
+    """What the run's charter said at the start."""
     seed: int
     """A random 32-bit number, new at each start. A loop with data of its own seeds its stream with it."""
     _STEP_DEPTH = 1
@@ -150,7 +150,7 @@ class Member:
             else:
                 adopt()
         self._weight_per_sample = self._node.weight_per_sample(turn) or self._weight_per_sample
-        self._turn = self._last_turn = turn
+        self._turn, self._last_turn = None if turn.is_last else turn, turn
 
     def _adopt(self, turn: _core.Turn, planes: tuple[_core.Plane, _core.Plane], tries: int) -> None:
         """Loads a turn's state. If that raises it is done again, so that the model is the state that `epoch` names."""
@@ -196,9 +196,11 @@ class Member:
         return mean * samples
 
     def _check_count(self, samples: int) -> None:
-        if samples > (most := max(MOST_TARGETS_IN_A_BATCH * self.run.target, SAMPLES_ALWAYS_ALLOWED)):
+        # A loop that was right at the start does not fail because the organiser has lowered the target.
+        target = max(self.run.target, self._last_turn.target)
+        if samples > (most := max(MOST_TARGETS_IN_A_BATCH * target, SAMPLES_ALWAYS_ALLOWED)):
             raise DataSetError(
-                f"a batch of {samples} samples would outweigh everybody else's in an epoch of {self.run.target}: give "
+                f"a batch of {samples} samples would outweigh everybody else's in an epoch of {target}: give "
                 f"the number of its rows, which may be at most {most}"
             )
 
@@ -213,6 +215,23 @@ class Member:
     def epoch(self) -> int:
         """The epoch whose parameters the user has: 0 at the start of a run. It never goes down."""
         return self._last_turn.epoch
+
+    @property
+    def ended(self) -> bool:
+        """Whether the run is over, and the user has its last state. A `sampler` then stops by itself."""
+        return self._last_turn.is_last
+
+    def stay(self) -> None:
+        """Once the run has `ended`, waits for as long as it needs this peer to hold its last checkpoint or to vote.
+
+        That is until the organiser closes the run. If they resume it instead, this returns with `ended` false.
+        """
+        while self.ended and (is_needed := self._node.is_needed_after_end()) is not False:
+            if is_needed:
+                signals.exit_if_terminated()
+                time.sleep(_CLOSER_POLL_S)
+            else:
+                self._take_turn()
 
     @property
     def backed(self) -> bool:

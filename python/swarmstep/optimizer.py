@@ -15,7 +15,7 @@ from torch import nn
 
 from . import _core, clipping, devices
 from .data import checks
-from .errors import DataSetError
+from .errors import DataSetError, RunEndedError
 from .gradients import Gradients
 from .local_model import LocalModel
 from .member import Invitation, Member, Settings, checked_weight, count_samples
@@ -166,7 +166,7 @@ class Optimizer(Member, torch.optim.Optimizer):
         """A `batch_sampler` for a DataLoader over `data`, which gives this peer rows that no other is using.
 
         Every peer must have the same data in the same order. A sequence of sizes is gone through over and over. The
-        sampler has no end, unless `batches` gives it a length. It replaces any that was made before. If a prefetcher
+        sampler ends with the run, or after `batches` if that is given. It replaces any made before. If a prefetcher
         stands between the DataLoader and the loop, `ahead` is the number of batches that it holds at each step.
 
         `data` is checked against the run's fingerprint, or else against the other trainers' rows. That takes an array,
@@ -176,12 +176,22 @@ class Optimizer(Member, torch.optim.Optimizer):
         self._node.use_rows(len(data))
         clear = functools.partial(self.zero_grad, set_to_none=False)
         check = checks.of(self._node, self.run.fingerprint)
-        sampler = Sampler(self._draw, clear, check, data, batch_size, batches, ahead)
+        sampler = Sampler(self._draw_unless_ended, clear, check, data, batch_size, batches, ahead)
         replaced, self._sampler = self._sampler, sampler
         if replaced is not None:
             replaced.is_replaced = True
             replaced.abandon()
         return self._sampler
+
+    def _draw_unless_ended(self, count: int) -> Batch | None:
+        return None if self.ended else self._draw(count)
+
+    def _pass_over(self, batches: int) -> None:
+        """Takes a step after the run's end. A loader may still have batches that it drew before."""
+        if self._sampler is None or not self._sampler.forget(batches):
+            raise RunEndedError
+        self.zero_grad(set_to_none=False)
+        self._local.restore_buffers()
 
     @property
     def grad_scale(self) -> torch.Tensor | None:
@@ -221,6 +231,9 @@ class Optimizer(Member, torch.optim.Optimizer):
                 raise TypeError("step() takes a closure first, as in PyTorch: to report a loss, call step(loss=loss)")
             with torch.enable_grad():
                 loss = closure()
+        if self.ended:
+            self._pass_over(batches)
+            return loss
         self._ranks.check()
         self._local.check()
         card = self._card_to_run_ahead_of(samples)
@@ -259,7 +272,7 @@ class Optimizer(Member, torch.optim.Optimizer):
             elif edited or flaw or not used:
                 self._drop("parameters_changed" if edited else flaw.reason if flaw else "rows_unknown")
             else:
-                buffers = self._local.changed_buffers(known(scale), count_samples(used), self.tag - self.epoch)
+                buffers = self._local.changed_buffers(known(scale), count_samples(used), self._last_turn)
                 parts += [(offset, torch.from_numpy(values)) for offset, values in buffers.parts]
                 self._hand_in(parts, scale, used, mean_loss, batch_weight, buffers.growth, overflowed, card is None)
         finally:
@@ -271,6 +284,8 @@ class Optimizer(Member, torch.optim.Optimizer):
     @_leaving_nothing_behind
     def skip(self, batches: int = 1) -> None:
         """Takes the place of `step` for batches that the loop leaves out. Their rows are not counted."""
+        if self.ended:
+            return self._pass_over(batches)
         self._local.check()
         if self._sampler is not None:
             self._sampler.take(batches)

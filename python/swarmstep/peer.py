@@ -8,7 +8,7 @@ from numpy.typing import ArrayLike
 
 from . import _core
 from .data import checks
-from .errors import DataSetError, ModelMismatchError
+from .errors import DataSetError, ModelMismatchError, RunEndedError
 from .member import Invitation, Member, Settings, checked_weight, count_samples, read
 from .records import Batch, Values
 
@@ -20,7 +20,7 @@ class Peer(Member):
     """Joins a run without PyTorch: hand in gradients, get back each epoch's parameters.
 
         with swarmstep.Peer(invitation) as peer:
-            while peer.epoch < 100:
+            while not peer.ended:
                 batch = peer.draw(32)
                 peer.step(mean_gradient(peer.parameters, data[batch.rows]), batch)
 
@@ -93,6 +93,8 @@ class Peer(Member):
     def _hand_in(
         self, parts: list[tuple[int, Values]], batches: list[Batch] | int, loss: float | None, weight: float | None
     ) -> None:
+        if self.ended:
+            raise RunEndedError
         if (ids := self._end_turn(batches)) is None:
             return
         if weight is None and ids:

@@ -12,10 +12,11 @@ import numpy as np
 
 from .data.checks import RowCheck
 from .data.own_class import LoaderWatch
-from .errors import DataSetError
+from .errors import DataSetError, RunEndedError
 from .records import Batch
 
 PASSES_BEFORE_WARNING = 3
+MOST_EMPTY_PASSES = 100
 
 
 class Sampler:
@@ -28,7 +29,7 @@ class Sampler:
 
     def __init__(
         self,
-        draw: Callable[[int], Batch],
+        draw: Callable[[int], Batch | None],
         clear_gradients: Callable[[], None],
         row_check: RowCheck,
         data: Sized,
@@ -47,6 +48,7 @@ class Sampler:
         self._rivals: weakref.WeakSet[object] = weakref.WeakSet()
         # How many passes in a row have lost their first step to one of those.
         self._rivalled = 0
+        self._empty_passes = 0
         self.is_replaced = False
         self._restart()
 
@@ -87,7 +89,12 @@ class Sampler:
         for size in islice(cycle(self._sizes), self._batches):
             if drawn is not self._drawn:
                 raise DataSetError("two loops are reading one sampler: give the other a DataLoader of its own")
-            batch = self._draw(size)
+            if (batch := self._draw(size)) is None:
+                # A loop that begins pass after pass would spin.
+                self._empty_passes = 0 if self._count else self._empty_passes + 1
+                if self._empty_passes > MOST_EMPTY_PASSES:
+                    raise RunEndedError
+                return
             self._row_check.check(self._data, rows := np.array(batch.rows))
             if watch is not None:
                 watch.expect(rows)
@@ -123,6 +130,10 @@ class Sampler:
         if self._batches is None:
             raise TypeError("this sampler has no end: make it with batches=N to give it a length")
         return self._batches
+
+    def forget(self, count: int) -> bool:
+        """Drops up to `count` of the batches that no step has taken. False if there are none."""
+        return bool([self._drawn.popleft() for _ in range(min(count, len(self._drawn)))])
 
     def take(self, count: int) -> list[Batch]:
         """The `count` oldest batches that no step has taken, or none if the loop's may be others."""

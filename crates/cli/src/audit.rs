@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use clap::Args;
 use serde_json::{Value, json};
 use swarmstep_node::audit::{Audit, AuditError, Entry, Gap, Standing};
-use swarmstep_protocol::{Contribution, PeerKey, Samples, Update};
+use swarmstep_protocol::{Amendment, Contribution, Onset, PeerKey, Samples, Update};
 
 use crate::Failure;
 
@@ -69,11 +69,15 @@ fn to_json(audit: &Audit) -> Value {
             "standing": standing,
             "samples": by_peer(entry.samples()),
         });
-        if audit.charter.upload_formats().next().is_some() {
+        if entry.seal.charter(&audit.charter).upload_formats().next().is_some() {
             described["contributions"] =
                 entry.seal.update.iter().flat_map(Update::contributions).map(describe).collect();
         }
         described
+    };
+    let amendment = |(Amendment { from, change }, onset): (_, Option<Onset>)| {
+        let since = onset.map(|onset| onset.epoch.0);
+        json!({ "from": from.0, "change": change, "since": since })
     };
     let gap = |gap: &Gap| json!({ "after": gap.after.0, "before": gap.before.0, "closed": gap.closed });
     json!({
@@ -83,6 +87,7 @@ fn to_json(audit: &Audit) -> Value {
         "gaps": audit.gaps.iter().map(gap).collect::<Value>(),
         "totals": by_peer(audit.totals()),
         "names": audit.names.iter().map(|(peer, name)| (peer.to_string(), name.as_str())).collect::<Value>(),
+        "amendments": amendments(audit).map(amendment).collect::<Value>(),
         "torn_bytes": audit.torn_bytes,
     })
 }
@@ -108,6 +113,7 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
             None => writeln!(out, "a skip, with no update")?,
         }
     }
+    amendments(audit).try_for_each(|entry| writeln!(out, "amended: {}", crate::amend::words::entry(entry)))?;
     if audit.torn_bytes > 0 {
         writeln!(out, "the log ends in {} bytes of an unfinished write, which are left out", audit.torn_bytes)?;
     }
@@ -116,6 +122,11 @@ fn print(out: &mut impl Write, audit: &Audit) -> io::Result<()> {
     writeln!(out, "\n{sum} samples in {seen} of the {closed} epochs closed on this peer's history")?;
     let name = |peer| audit.names.get(peer).map(|name| format!("  {name}")).unwrap_or_default();
     shares.iter().try_for_each(|(peer, samples)| writeln!(out, "{peer} {samples:>12}{}", name(peer)))
+}
+
+/// The last seal has them all, whatever gaps there are before it.
+fn amendments(audit: &Audit) -> impl Iterator<Item = (Amendment, Option<Onset>)> {
+    audit.kept().last().into_iter().flat_map(|tip| tip.seal.course().entries())
 }
 
 /// The sum, and the largest share first.

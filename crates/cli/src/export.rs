@@ -1,5 +1,7 @@
 //! `swarmstep export`: fetches a verified state, and writes it for PyTorch.
 
+mod follow;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -12,14 +14,18 @@ use swarmstep_organiser::{Destination, Occupant};
 use swarmstep_protocol::{Epoch, SealName, VisitError, Wish};
 use swarmstep_tensor::Hash;
 use swarmstep_tensor::weights::Slots;
+use tempfile::TempDir;
 
 use crate::Failure;
 use crate::meter::Meter;
 
 #[derive(Args)]
 pub struct Command {
-    /// The safetensors file to write
+    /// The safetensors file to write, or with --follow the folder
     file: PathBuf,
+    /// Keep running, and write each checkpoint to the folder FILE when it is saved, until the run ends
+    #[arg(long, conflicts_with_all = ["epoch", "seal", "newest", "offline", "force"])]
+    follow: bool,
     /// An invitation, or a file that holds one [default: $SWARMSTEP_INVITATION, or else the one in DIR]
     #[arg(long)]
     invitation: Option<String>,
@@ -69,6 +75,8 @@ pub struct Command {
 enum Problem {
     #[error("say which run to export: give --invitation, or a peer's folder with --dir")]
     NoRun,
+    #[error("cannot make the folder {0}: {1}")]
+    NoFolder(PathBuf, std::io::Error),
     #[error(
         "{0} is there already, and is not an earlier export of this run: choose another name, or replace it with --force"
     )]
@@ -109,15 +117,22 @@ fn remedy(error: &VisitError) -> &'static str {
 }
 
 impl Command {
-    pub fn execute(self) -> Result<ExitCode, Failure> {
-        let destination = Destination::new(&self.file)?;
-        self.may_replace(&destination, None)?;
-        let slots = match (self.optimizer, self.tied_once) {
+    fn slots(&self) -> Slots {
+        match (self.optimizer, self.tied_once) {
             (true, _) => Slots::With,
             (false, true) => Slots::WithoutAliases,
             (false, false) if self.adapter => Slots::WithoutFixed,
             (false, false) => Slots::Without,
-        };
+        }
+    }
+
+    pub fn execute(self) -> Result<ExitCode, Failure> {
+        if self.follow {
+            return self.follow();
+        }
+        let destination = Destination::new(&self.file)?;
+        self.may_replace(&destination, None)?;
+        let slots = self.slots();
         let wish = self.epoch.map_or(if self.newest { Wish::Newest } else { Wish::Saved }, |it| Wish::Epoch(Epoch(it)));
         let wish = self.seal.map_or(wish, Wish::Seal);
         if let Some(dir) = self.dir.as_ref().filter(|_| self.offline)
@@ -237,31 +252,28 @@ impl Command {
             ahead if wish == Wish::Saved => println!(
                 "The run is at epoch {run_epoch}, which is {ahead} further: --newest takes that. A checkpoint is made \
                  every {} epochs, and is saved only if three peers and a quorum of the voters are online.",
-                charter.checkpoint_every
+                seal.next_charter(&charter).checkpoint_every
             ),
             _ => println!("The run has since reached epoch {run_epoch}."),
         }
     }
 
-    fn fetch(&self, destination: &Destination, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {
+    /// Begins a visit. With no peer's folder it has an empty one, which must last as long.
+    fn visit(&self) -> Result<(Visit, Option<TempDir>), Failure> {
         let invitation = find_invitation(self.invitation.as_deref())?;
-        let empty;
-        let folder = match (&self.dir, &invitation) {
-            (Some(dir), _) => dir.clone(),
-            (None, None) => return Err(Problem::NoRun.into()),
-            (None, Some(_)) => {
-                empty = tempfile::tempdir()?;
-                empty.path().into()
-            }
-        };
-        eprintln!("Asking the swarm what it has.");
-        let mut meter = Meter::new();
-        let visit = Visit::begin(&folder, invitation, &self.peers, move |tidings| meter.show(tidings));
-        if let Ok(visit) = &visit {
-            self.may_replace(destination, Some(visit.charter().charter().id()))?;
+        let empty = (self.dir.is_none() && invitation.is_some()).then(tempfile::tempdir).transpose()?;
+        let folder = self.dir.as_deref().or(empty.as_ref().map(TempDir::path)).ok_or(Problem::NoRun)?;
+        if !self.follow {
+            eprintln!("Asking the swarm what it has.");
         }
-        let fetched = visit.and_then(|visit| visit.fetch(wish, slots));
-        fetched.map_err(|error| match error {
+        let mut meter = Meter::new();
+        Ok((Visit::begin(folder, invitation, &self.peers, move |tidings| meter.show(tidings))?, empty))
+    }
+
+    fn fetch(&self, destination: &Destination, wish: Wish, slots: Slots) -> Result<Fetched, Failure> {
+        let (visit, _folder) = self.visit()?;
+        self.may_replace(destination, Some(visit.charter().charter().id()))?;
+        visit.fetch(wish, slots).map_err(|error| match error {
             FetchError::Visit(error) => Problem::Visit(error).into(),
             other => other.into(),
         })

@@ -1,4 +1,4 @@
-//! `swarmstep join`: runs a peer without a trainer, until it is told to leave.
+//! `swarmstep join`: runs a peer without a trainer, until it is told to leave or the run is over.
 
 mod caps;
 mod signals;
@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use clap::Args;
 use swarmstep_node::trust::Place;
 use swarmstep_node::{Config, NoTrainer, Node, StopError, disk, find_invitation, look_up};
+use swarmstep_protocol::Finish;
 use swarmstep_watch::{AboveBar, Style, Terminal};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -128,7 +129,11 @@ fn wait(node: Node, interrupted: &AtomicBool) -> Option<Result<(), StopError>> {
         if let Ok(ending) = told.recv_timeout(POLL) {
             return Some(ending);
         }
-        if asked_at.is_none() && interrupted.load(Relaxed) {
+        let is_over = peer.finish() == Some(Finish::Leave);
+        if asked_at.is_none() && (is_over || interrupted.load(Relaxed)) {
+            if is_over {
+                say("The run is over, and needs this peer no longer. Thank you.");
+            }
             asked_at = Some(Instant::now());
             peer.leave();
         }

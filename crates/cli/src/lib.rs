@@ -3,6 +3,7 @@
 //! The lab is not here, so that its fault injection stays out of what volunteers install. The program adds it.
 
 mod allocator;
+mod amend;
 mod audit;
 mod claim;
 mod credit;
@@ -50,11 +51,13 @@ pub enum Command {
     Volunteers(volunteers::Command),
     /// Expel a volunteer from the running swarm
     Revoke(revoke::Command),
+    /// Change the settings of the running swarm, or pause, resume or end the run
+    Amend(amend::Command),
     /// Let the voters who are online go on without the others. Without --force it gives up nothing saved
     Recover(orders::Recover),
     /// Take the run back to an earlier saved checkpoint, and undo all training since
     Rollback(orders::Rollback),
-    /// Sign a recovery or a rollback with a key that is kept offline
+    /// Sign an amendment, a recovery or a rollback with a key that is kept offline
     Sign(orders::Sign),
     /// Fetch the newest saved checkpoint from the swarm, verify it, and write it for load_state_dict
     Export(export::Command),
@@ -108,6 +111,7 @@ impl Command {
             Self::Invite(command) => command.execute(),
             Self::Volunteers(command) => command.execute(),
             Self::Revoke(command) => command.execute(),
+            Self::Amend(command) => command.execute(),
             Self::Recover(command) => command.execute(),
             Self::Rollback(command) => command.execute(),
             Self::Sign(command) => command.execute(),

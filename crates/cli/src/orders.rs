@@ -15,9 +15,9 @@ use swarmstep_protocol::{
     AnchorBody, BytesPerSecond, Delivery, Draft, Epoch, InvitationId, Quorum, Repeat, SealName, VisitError, Voter, Wish,
 };
 
-use crate::Failure;
 use crate::meter::Meter;
 use crate::warrants::{self, Obstacle};
+use crate::{Failure, amend};
 
 /// How long the new voters get to make an anchor, besides the time to fetch a state over a slow link.
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -47,6 +47,7 @@ fn warning(risk: Risk) -> &'static str {
         Risk::FolderIsCopy => MAY_SPLIT,
         Risk::EarlierWarrant => MAY_UNDO_WARRANT,
         Risk::MissedOrder => UNDOES_ORDER,
+        Risk::MissedAmendment => amend::LEAVES_OUT,
     }
 }
 
@@ -74,10 +75,10 @@ pub struct Rollback {
 }
 
 #[derive(Args)]
-struct Options {
+pub struct Options {
     /// The folder with the organiser's key, or with --offline any peer's folder
     #[arg(long, value_name = "DIR", default_value = ".")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Where to look for the swarm. Any one peer will do [default: those in DIR/peers]
     #[arg(long = "peer", value_name = "HOST:PORT")]
     peers: Vec<Place>,
@@ -86,7 +87,7 @@ struct Options {
     yes: bool,
     /// Go ahead even if that gives up saved checkpoints or an earlier order, repeats a rollback, or the voters need no recovery
     #[arg(long)]
-    force: bool,
+    pub force: bool,
     /// The key is on another machine: print a request for `swarmstep sign`, and read its answer from standard input
     #[arg(long, conflicts_with = "yes")]
     offline: bool,
@@ -94,7 +95,7 @@ struct Options {
 
 #[derive(Args)]
 pub struct Sign {
-    /// What `recover --offline` or `rollback --offline` printed, given as text or in a file
+    /// What `amend`, `recover` or `rollback` printed with --offline, given as text or in a file
     request: String,
     /// The folder with the organiser's key
     #[arg(long, value_name = "DIR", default_value = ".")]
@@ -109,7 +110,7 @@ pub struct Sign {
 }
 
 #[derive(Debug, thiserror::Error)]
-enum Problem {
+pub enum Problem {
     #[error("no peer has answered: name one that is online, and not revoked, with --peer HOST:PORT")]
     NoAnswer,
     #[error("a quorum is making anchors, so the run needs no recovery: to replace its voters anyway, give --force")]
@@ -220,7 +221,8 @@ impl Sign {
         let office = Office::open(&self.dir)?;
         office.check(&request)?;
         let (risk, knows_all_volunteers) = (office.risk(&request)?, office.knows_all_volunteers()?);
-        let run = office.charter().charter().name.clone();
+        let charter = office.charter().charter().clone();
+        let run = &charter.name;
         drop(office);
         match &request.subject {
             Subject::Warrant(warrant) => {
@@ -228,14 +230,17 @@ impl Sign {
                 eprintln!("A recovery of {run:?} that gives up nothing saved: {signers} voters hand over to {next}.");
                 warrants::allow(risk, true).map_err(Problem::NeedsOrder)?;
             }
+            Subject::Amendments { earlier, added } => {
+                eprintln!("{}", amend::words::difference(&charter, earlier, added))
+            }
             Subject::Order(order) => {
-                eprintln!("{}", summary(&run, order));
+                eprintln!("{}", summary(run, order));
                 eprintln!(
                     "  Saved checkpoints may be lost by it: the command that made the request has said what is known."
                 );
             }
         }
-        if !knows_all_volunteers {
+        if !knows_all_volunteers && request.voters().is_some() {
             eprintln!("{MAY_NAME_REVOKED}");
         }
         if let Some(risk) = risk {
@@ -252,12 +257,12 @@ impl Sign {
 }
 
 impl Options {
-    fn office(&self) -> Result<Option<Office>, Failure> {
+    pub fn office(&self) -> Result<Option<Office>, Failure> {
         Ok((!self.offline).then(|| Office::open(&self.dir)).transpose()?)
     }
 
     /// Begins a visit that verifies the state of any `wish`, and gives it with the answer to its first `question`.
-    fn visit<T>(
+    pub fn visit<T>(
         &self,
         wish: Option<Wish>,
         question: fn(&mut Visit) -> Answer<T>,
@@ -305,12 +310,24 @@ impl Options {
             None => Office::open(&self.dir)?.approve(request, risk)?,
         };
         let warrant = request.signed_warrant(&run, &approval).ok_or(Problem::Forged)?;
+        self.bring_amendments(visit)?;
         eprintln!("Delivering the warrant, and waiting for the new voters' first anchor.");
         let is_in_effect = visit.deliver_warrant(warrant, patience(visit))?;
         if is_in_effect {
             println!("In effect: the new voters have made an anchor, and the run goes on.");
         }
         Ok(is_in_effect)
+    }
+
+    /// The peers who are left may be just those who have missed an amendment.
+    fn bring_amendments(&self, visit: &mut Visit) -> Result<(), Failure> {
+        match self.office()? {
+            Some(office) => visit.bring(office.amendments()?),
+            None => eprintln!(
+                "If the run has been amended, check afterwards that `swarmstep amend --offline` lists it all."
+            ),
+        }
+        Ok(())
     }
 
     fn warn_of_revocations(&self) -> Result<(), Failure> {
@@ -321,7 +338,7 @@ impl Options {
     }
 
     /// Asks the organiser to agree. If the key is offline, gives the line that is pasted back.
-    fn ask(&self, visit: &mut Visit, request: &Request) -> Result<Option<String>, Failure> {
+    pub fn ask(&self, visit: &mut Visit, request: &Request) -> Result<Option<String>, Failure> {
         if self.offline {
             println!("{request}");
             eprintln!("Where the key is, run `swarmstep sign <that line> --dir DIR`. Paste its answer here:");
@@ -366,6 +383,7 @@ impl Options {
         let approval = pasted.map_or_else(|| Office::open(&self.dir)?.approve(&request, risk), Ok)?;
         let order = request.signed_order(&visit.charter().run(), &approval).ok_or(Problem::Forged)?;
         let epoch = order.body.head.epoch;
+        self.bring_amendments(&mut visit)?;
         eprintln!("Delivering the order, and waiting for its voters' first anchor.");
         let patience = patience(&visit);
         match visit.deliver(order, patience)? {
@@ -469,7 +487,7 @@ fn explain(visit: &Visit, invited: &Invited, draft: &Draft, risk: Option<Risk>) 
     if !order.is_rollback() && reached > epoch {
         println!("  The run had reached epoch {reached}. What was trained after epoch {epoch} is lost.");
     }
-    println!("  Epoch numbers never fall, so the next to close will be above {reached}.");
+    println!("  Epoch numbers never fall, so the next to close will be above {reached}. Amendments stay in force.");
     let next = names(visit, invited, order.voters.as_ref().map_or(&[][..], |voters| voters.list()));
     println!("  {} of the {voters} voters answered. The new voters: {next}.", voters - stakes.silent.len());
     if !stakes.silent.is_empty() {

@@ -1,5 +1,6 @@
 //! Whole swarms in the simulator, one module for each subject.
 
+mod amendments;
 mod big_model;
 mod copies;
 mod crowd;

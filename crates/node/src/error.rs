@@ -38,7 +38,7 @@ pub enum JoinError {
     Revoked(Name),
     #[error(
         "the swarm speaks version {theirs} of the protocol, and this program version {ours}: install {} swarmstep, \
-         the one that the organiser uses",
+         the one that the organiser uses, and start it on the same folder",
         if .theirs > .ours { "a newer" } else { "an older" }
     )]
     Version { ours: u32, theirs: u32 },

@@ -136,7 +136,7 @@ pub(crate) async fn fetch(
         let enough = places.is_empty() && !rendezvous.is_on() || began.elapsed() >= patience;
         let is_settled = errands.is_empty() && (enough || !silent);
         match other_version {
-            Some(theirs) if is_settled => return Err(JoinError::Version { ours: VERSION, theirs }),
+            Some(theirs) if is_settled => return Err(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs }),
             None if refused && is_settled => return Err(JoinError::WrongInvitation),
             None if enough && is_settled => return Err(JoinError::NoRoute(places.into())),
             _ => sleep(RETRY_AFTER).await,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use swarmstep_protocol::{Charter, PeerId, PeerKey, Seal};
+use swarmstep_protocol::{Charter, Finish, PeerId, PeerKey, Seal};
 use swarmstep_trust::Volunteer;
 use tokio::sync::watch;
 
@@ -128,6 +128,11 @@ impl Handle {
     /// Why it announces no new epoch, if that has lasted a few seconds. See [`Status::waiting`](crate::status::Status::waiting).
     pub fn waiting(&self) -> Option<String> {
         self.board.waiting()
+    }
+
+    /// What is left for it to do, once the run is over and the last state that it announced is final.
+    pub fn finish(&self) -> Option<Finish> {
+        self.board.finish()
     }
 
     /// Whose peer this is.

@@ -9,9 +9,11 @@
 //! | `volunteers` | who has been invited, with or without a vote, and who revoked, one to a line |
 //! | `orders` | the era of each forced recovery and rollback that has been signed, one to a line |
 //! | `warrants` | the id, the handover and the signers of each warrant that has been signed, one to a line |
+//! | `amendments` | the last list of amendments that has been signed |
 //! | `original` | where it was written, by which a copy of the folder knows that its lists may be out of date |
 //! | `office.lock` | nothing; locked while a command works here |
 
+mod amendments;
 mod orders;
 
 use std::collections::BTreeMap;
@@ -76,12 +78,14 @@ pub enum OfficeError {
          revocation, or name a peer that has it with --peer HOST:PORT, and begin again"
     )]
     RevokedVoter(Name),
-    #[error("the key has signed another order or warrant meanwhile, so nothing was signed: begin again")]
+    #[error("the key has signed another order, warrant or amendment meanwhile, so nothing was signed: begin again")]
     SignedMeanwhile,
     #[error("that request lists an order whose era is the highest that there is, so nothing was signed")]
     NoIdLeft,
     #[error("the file system of {0} keeps nothing by which to tell a folder from its copies: move it to another")]
     Unclaimable(PathBuf),
+    #[error(transparent)]
+    Amendments(#[from] swarmstep_protocol::AmendmentError),
     #[error(transparent)]
     Folder(#[from] FolderError),
 }

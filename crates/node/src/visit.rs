@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use swarmstep_protocol::{
-    Action, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch, Event, Handover,
-    Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Refusal, Repeat, Seal, SealName, StateCopy, Tier,
-    VisitError, Visitor, Warrant, Wish,
+    Action, Amendments, Anchor, AnchorId, AnchorLog, Arrival, Basis, Charter, Checkpoint, Delivery, Draft, Epoch,
+    Event, Footing, Handover, Message, NoWarrant, Note, OwnDisk, Payload, PeerKey, Quorum, Rank, Refusal, Repeat, Seal,
+    SealName, StateCopy, Tier, VisitError, Visitor, Warrant, Wish,
 };
 use swarmstep_tensor::Chunk;
 use swarmstep_tensor::weights::Slots;
@@ -289,6 +289,46 @@ impl Visit {
         self.until(|visitor| visitor.delivery().filter(is_over))
     }
 
+    /// Waits so long at most to know where the run stands. See [`Visitor::footing`].
+    pub fn footing(&mut self, patience: Duration) -> Result<Option<Footing>, FetchError> {
+        let (clock, deadline) = (self.clock, self.clock.now() + patience);
+        self.until(|visitor| Some(visitor.footing()).filter(|it| it.is_some() || clock.now() > deadline))
+    }
+
+    /// See [`Visitor::older_than`].
+    pub fn older_than(&mut self, version: u32) -> Result<Vec<PeerKey>, FetchError> {
+        self.until(|visitor| visitor.older_than(version))
+    }
+
+    /// See [`Visitor::deliver_amendments`].
+    pub fn bring(&mut self, amendments: Amendments) {
+        self.visitor.deliver_amendments(amendments);
+    }
+
+    /// Hands over signed amendments, and gives the first anchored seal that has them, or has others in their place. `None` if
+    /// no quorum has been at work for as long as `patience`.
+    pub fn confirm(&mut self, amendments: Amendments, patience: Duration) -> Result<Option<Seal>, FetchError> {
+        let (clock, mut worked_at) = (self.clock, self.clock.now());
+        self.bring(amendments);
+        self.until(|visitor| {
+            if visitor.quorum() == Some(Quorum::Working) {
+                worked_at = clock.now();
+            }
+            let head = visitor.are_amendments_anchored().and_then(|_| visitor.head().cloned());
+            (head.is_some() || clock.now() - worked_at > patience).then_some(head)
+        })
+    }
+
+    /// Waits until the newest saved checkpoint is one that `is_wanted`. `None` if the run has ended on another.
+    pub fn next_saved(&mut self, is_wanted: impl Fn(Rank) -> bool) -> Result<Option<Rank>, FetchError> {
+        let saved = self.until(|visitor| match visitor.saved() {
+            Some(saved) if is_wanted(saved) => Some(Ok(Some(saved))),
+            Some(saved) if visitor.has_ended_after(saved.closed) => Some(Ok(None)),
+            _ => visitor.is_deserted().then_some(Err(VisitError::NoAnswer)),
+        });
+        Ok(saved??)
+    }
+
     fn finish_progress(&mut self) {
         self.total_bytes = None;
         (self.tell)(Tidings::Finished);
@@ -296,7 +336,9 @@ impl Visit {
 
     fn outcome(&mut self) -> Result<StateCopy, FetchError> {
         match (self.until(Visitor::outcome)?, self.admission.only_other_version()) {
-            (Err(_), Some(theirs)) => Err(StartError::from(JoinError::Version { ours: net::VERSION, theirs }).into()),
+            (Err(_), Some(theirs)) => {
+                Err(StartError::from(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs }).into())
+            }
             (outcome, _) => Ok(outcome?),
         }
     }

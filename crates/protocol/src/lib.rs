@@ -23,15 +23,18 @@ mod transfer;
 mod types;
 mod wire;
 
-/// Raise this with any change to the messages, or to the bits that a codec gives.
-pub const VERSION: u32 = 22;
+/// Raise this with any change to the messages, to the node's frames, or to the bits that a codec or a step gives. What changes
+/// must begin only once [`Charter::version`] is the new number: docs/upgrades.md has the rules.
+pub const VERSION: u32 = 3000;
+/// The oldest version that this one can still behave as.
+pub const OLDEST_VERSION: u32 = 3000;
 
 pub use crate::client::{
-    Arrival, Basis, Delivery, Draft, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy, VisitError,
-    Visitor, Wish, warrant_for,
+    Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy,
+    VisitError, Visitor, Wish, warrant_for,
 };
 pub use crate::format::vote_file::VoteFile;
-pub use crate::peer::{Peer, RoundSnapshot, Snapshot};
+pub use crate::peer::{Finish, Peer, RoundSnapshot, Snapshot};
 pub use crate::storage::MAX_DAILY_WRITES;
 pub use crate::training::drops::{DropReason, Drops};
 pub use crate::training::rows::{Rows, RowsError, Seating};

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 use swarmstep_node::{Batch, Computed, Observer, StopError, Trainer};
-use swarmstep_protocol::{Assurance, Charter, Epoch, Note, Rows, RowsError, Seal, Seating};
+use swarmstep_protocol::{Assurance, Charter, Epoch, Halt, Note, Rows, RowsError, Seal, Seating};
 use swarmstep_tensor::{Chunk, Hash};
 
 use crate::describe;
@@ -31,6 +31,8 @@ pub struct Desk {
 pub struct Papers {
     /// The seal of the node's state.
     adopted: Option<Seal>,
+    /// That state, if the run ends with it.
+    last_state: Option<Vec<Chunk>>,
     stage: Stage,
     /// The last turn's tag and seat.
     place: Option<(Epoch, Seating)>,
@@ -100,6 +102,12 @@ impl Desk {
                 None
             }
         }
+    }
+
+    /// The turn that brings the state with which the run ends, if the node is at that.
+    pub fn last_turn(&self) -> Option<Turn> {
+        let papers = self.papers();
+        Some(Turn::last(&self.charter, papers.adopted.as_ref()?, papers.last_state.as_ref()?))
     }
 
     /// Ends the turn that was taken, if there is one.
@@ -174,10 +182,7 @@ impl Trainer for Clerk {
         // If the node has stepped since it asked, it will ask again with the new state.
         let seal = papers.adopted.as_ref().filter(|seal| seal.state_root() == root && papers.ending.is_none());
         let Some((seal, seating)) = seal.zip(seating) else { return Default::default() };
-        papers.stage = Stage::Offered {
-            turn: Turn::new(&seal.next_charter(&desk.charter).model, tag, seal, &state),
-            first_sample,
-        };
+        papers.stage = Stage::Offered { turn: Turn::new(&desk.charter, tag, seal, &state), first_sample };
         drop(state);
         papers.rows.iter_mut().for_each(|rows| rows.begin(tag, &seating));
         papers.place = Some((tag, seating));
@@ -208,6 +213,7 @@ impl Observer for Clerk {
         };
         let mut papers = self.0.papers();
         papers.adopted = Some(seal.clone());
+        papers.last_state = (seal.halt() >= Some(Halt::Ended)).then(|| state.to_vec());
         papers.unread_bytes += text.len() + extra_bytes;
         while papers.unread_bytes > bound
             && let Some((oldest, _)) = papers.unread.pop_front()

@@ -150,12 +150,15 @@ impl PyNode {
         Some((life.status_port.into_iter().chain([life.address.port()]).collect(), dialled.collect()))
     }
 
-    /// Waits until the node wants a batch.
+    /// Waits until the node wants a batch, or the run is over.
     fn wait(&self, py: Python<'_>) -> PyResult<Turn> {
         let (life, mut found_at) = (self.life()?, Instant::now());
         let waited = patience::until(py, || {
             if let Some(outcome) = self.running().map(|life| life.desk.take_turn()).transpose() {
                 return Some(outcome);
+            }
+            if let Some(turn) = life.handle.finish().and_then(|_| life.desk.last_turn()) {
+                return Some(Ok(turn));
             }
             let has_state = life.desk.papers().has_state();
             if has_state || life.handle.status().phase != Phase::Searching {
@@ -167,6 +170,11 @@ impl PyNode {
         let is_interrupted = waited.as_ref().is_err_and(|error| error.is_instance_of::<PyKeyboardInterrupt>(py));
         self.was_interrupted.store(is_interrupted, Relaxed);
         waited?
+    }
+
+    /// Whether the run is over, and if so whether it still needs this peer.
+    fn is_needed_after_end(&self) -> PyResult<Option<bool>> {
+        Ok(self.running()?.handle.finish().map(|finish| finish == swarmstep_protocol::Finish::Stay))
     }
 
     /// Answers the turn with a mean gradient: the parts, each at its offset, and zero elsewhere.

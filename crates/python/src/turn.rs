@@ -1,9 +1,11 @@
 //! A turn: the node's request for one batch, with the state that it must be computed on.
 
+use std::sync::Arc;
+
 use numpy::PyReadwriteArray1;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use swarmstep_protocol::{Epoch, Seal};
+use swarmstep_protocol::{Charter, Epoch, Seal};
 use swarmstep_tensor::{Chunk, Model};
 
 use crate::threads;
@@ -23,19 +25,32 @@ pub struct Turn {
     /// The learning rate of the step that is to use the batch.
     #[pyo3(get)]
     rate: f64,
+    /// That step's target.
+    #[pyo3(get)]
+    target: u64,
+    /// Whether the run is over, so that this only brings its last state.
+    #[pyo3(get)]
+    is_last: bool,
     /// The seal of the state.
     pub seal: Seal,
     planes: (Plane, Plane),
 }
 
 impl Turn {
-    pub fn new(model: &Model, tag: Epoch, seal: &Seal, state: &[Chunk]) -> Self {
+    pub fn last(charter: &Arc<Charter>, seal: &Seal, state: &[Chunk]) -> Self {
+        Self { is_last: true, ..Self::new(charter, seal.epoch.next(), seal, state) }
+    }
+
+    pub fn new(charter: &Arc<Charter>, tag: Epoch, seal: &Seal, state: &[Chunk]) -> Self {
+        let Charter { model, target, .. } = &*seal.next_charter(charter);
         let fixed_chunks = model.fixed_values().div_ceil(model.chunk_len() as u64) as usize;
         Self {
             tag: tag.0,
             epoch: seal.epoch.0,
             state: seal.state_root().to_string(),
             rate: model.rate(seal.closed + tag.0.saturating_sub(seal.epoch.0)),
+            target: target.0,
+            is_last: false,
             seal: seal.clone(),
             planes: (Plane::parameters(model, state), Plane(state[state.len() - fixed_chunks..].to_vec())),
         }

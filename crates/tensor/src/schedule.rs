@@ -44,6 +44,14 @@ pub enum Decay {
 }
 
 impl Decay {
+    /// A straight fall, after so many steps at the peak.
+    pub fn linear(stable_steps: u64, steps: u64, final_share: f64) -> Self {
+        match stable_steps {
+            0 => Self::Linear { steps, final_share },
+            _ => Self::AfterStable { stable_steps, steps, final_share },
+        }
+    }
+
     /// The steps before the fall, those of the fall, and the share of the peak rate that is left.
     pub fn fall(self) -> Option<(u64, u64, f64)> {
         match self {

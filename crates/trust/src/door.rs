@@ -1,7 +1,9 @@
 //! The first thing said in each direction on an encrypted connection: a [`Knock`], and its [`Answer`].
 //!
-//! Each is a version and a length (32 bits each, little endian) and then a body. **This format never changes with the
+//! Each is a word of [`versions`] and a length (32 bits each, little endian) and then a body. **This format never changes with the
 //! protocol's version**, so that peers of different versions can prove to each other that this is what divides them.
+
+use std::ops::RangeInclusive;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,23 @@ use crate::revocation::Revocation;
 
 const HEADER_BYTES: usize = 8;
 const MAX_BODY_BYTES: usize = 512;
+
+/// The word with which a peer says which versions it speaks: the newest, and in the upper half how many before that.
+pub const fn versions(oldest: u32, newest: u32) -> u32 {
+    newest.saturating_sub(oldest) << 16 | newest
+}
+
+/// The versions that such a word stands for.
+pub fn range_of(word: u32) -> RangeInclusive<u32> {
+    (word & 0xffff).saturating_sub(word >> 16)..=word & 0xffff
+}
+
+/// Checks that two such words have a version in common.
+pub fn agree(ours: u32, theirs: u32) -> Result<(), Rebuff> {
+    let (ours, theirs) = (range_of(ours), range_of(theirs));
+    let overlap = ours.start() <= theirs.end() && theirs.start() <= ours.end();
+    overlap.then_some(()).ok_or(Rebuff::Version(*theirs.end()))
+}
 
 /// What the dialler wants.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

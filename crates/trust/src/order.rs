@@ -1,11 +1,11 @@
-//! The organiser's warrants and orders, as two strings: one to carry to the key, and one to carry back.
+//! The organiser's warrants, orders and amendments, as two strings: one to carry to the key, and one to carry back.
 
 use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use swarmstep_protocol::{Anchor, AnchorBody, Basis, Signature, Voters, Warrant};
+use swarmstep_protocol::{Amendment, Amendments, Anchor, AnchorBody, Basis, Signature, Voters, Warrant};
 use swarmstep_tensor::Hash;
 
 use crate::charter::Run;
@@ -17,7 +17,7 @@ const APPROVAL: &str = "approval";
 /// An order with the most voters and the longest list of ids fits in this.
 const MAX_LETTERS: usize = 24_576;
 
-/// A warrant or an order that is yet to be given its id and signed.
+/// A warrant, an order or an amendment that is yet to be signed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {
     /// What the peers in reach knew.
@@ -33,12 +33,19 @@ pub enum Subject {
     Warrant(Warrant),
     /// A forced recovery, or a rollback.
     Order(Box<AnchorBody>),
+    /// Changes to the run's settings.
+    Amendments {
+        /// All that there have been.
+        earlier: Amendments,
+        /// The new ones.
+        added: Vec<Amendment>,
+    },
 }
 
 /// The organiser's answer to a [`Request`]. It is short enough to paste into a terminal, and it is no secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Approval {
-    /// The order's era, or the warrant's id.
+    /// The order's era, or the warrant's id. Amendments need none.
     id: u64,
     /// What an order supersedes besides the ids of its request.
     unseen: BTreeSet<u64>,
@@ -51,6 +58,7 @@ impl Request {
         match &self.subject {
             Subject::Warrant(warrant) => Some(&warrant.next),
             Subject::Order(order) => order.voters.as_ref(),
+            Subject::Amendments { .. } => None,
         }
     }
 
@@ -59,6 +67,9 @@ impl Request {
         let (mut signature, mut unseen) = (Signature::default(), BTreeSet::new());
         match &self.subject {
             Subject::Warrant(warrant) => signature = sign(&Warrant { id, ..warrant.clone() }.digest()),
+            Subject::Amendments { earlier, added } => {
+                signature = sign(&Amendments::digest(self.basis.run, &[earlier.list(), added].concat()));
+            }
             Subject::Order(body) => {
                 let order = Anchor::order(body.in_era(id), &(listed | &self.basis.signed_ids), |digest| {
                     signature = sign(digest);
@@ -79,6 +90,14 @@ impl Request {
             approval.signature
         });
         holds.then_some(order)
+    }
+
+    /// The same for amendments.
+    pub fn signed_amendments(&self, run: &Run, approval: &Approval) -> Option<Amendments> {
+        let Subject::Amendments { earlier, added } = &self.subject else { return None };
+        let list = [earlier.list(), added].concat();
+        let holds = signed(&run.organiser.0, &Amendments::digest(run.id, &list), &approval.signature);
+        holds.then(|| Amendments::new(&list, approval.signature))
     }
 
     /// The same for a warrant.

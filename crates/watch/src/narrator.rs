@@ -31,6 +31,7 @@ pub(crate) struct Narrator {
     told_unbacked: bool,
     alone_since: Option<Duration>,
     told_alone: bool,
+    told_halt: Option<Phase>,
     dialable: Option<bool>,
     forecast_bytes: Option<u64>,
     told_epoch: Option<u64>,
@@ -92,9 +93,17 @@ impl Narrator {
     fn membership(&mut self, status: &Status) -> Option<String> {
         // The node itself logs what it waits for. The end of a wait is told like a start.
         self.in_swarm &= status.waiting.is_none();
+        if matches!(status.phase, Phase::Paused | Phase::Ended) {
+            self.in_swarm = false;
+            let what = if status.phase == Phase::Paused { "been paused by its organiser" } else { "ended" };
+            let epoch = status.epoch.filter(|&epoch| epoch == status.swarm_epoch)?;
+            let is_news = self.told_halt.replace(status.phase) != Some(status.phase);
+            return is_news.then(|| format!("The run has {what}, at epoch {epoch}."));
+        }
         if !matches!(status.phase, Phase::Training | Phase::Helping | Phase::Averaging) {
             return None;
         }
+        self.told_halt = None;
         let epoch = status.epoch?;
         if !std::mem::replace(&mut self.in_swarm, true) {
             let online = count(status.peers_online.into(), "peer");

@@ -57,6 +57,10 @@ class DrivenOptimizer(Optimizer):
         if self._backwards < self._given:
             self.skip()
 
+    def is_done(self, until_epoch: int | None) -> bool:
+        """Whether the framework should stop training."""
+        return self.ended or (until_epoch is not None and self.epoch >= until_epoch)
+
     def restore(self) -> None:
         """Puts the swarm's state back, after a framework has loaded a checkpoint over it."""
         self._hand_in([], 1.0, [])

@@ -64,5 +64,5 @@ class _Peer(lightning.Callback):
         self._joiner.optimizer.skip_unless_complete()
 
     def on_train_batch_end(self, trainer: Any, *_: Any, **__: Any) -> None:
-        if self._until_epoch is not None and self._joiner.optimizer.epoch >= self._until_epoch:
+        if self._joiner.optimizer.is_done(self._until_epoch):
             trainer.should_stop = True

@@ -26,8 +26,7 @@ class Trainer(transformers.Trainer):
         self._joiner, self._rows = Joiner(invitation, peer), rows
         # The swarm gives a resumed job new rows anyway.
         self.args.ignore_data_skip = True
-        if until_epoch is not None:
-            self.add_callback(_Stopper(self._joiner, until_epoch))
+        self.add_callback(_Stopper(self._joiner, until_epoch))
 
     @property
     def swarm(self) -> DrivenOptimizer:
@@ -64,8 +63,8 @@ class Trainer(transformers.Trainer):
 
 
 class _Stopper(transformers.TrainerCallback):
-    def __init__(self, joiner: Joiner, epoch: int) -> None:
+    def __init__(self, joiner: Joiner, epoch: int | None) -> None:
         self._joiner, self._epoch = joiner, epoch
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
-        control.should_training_stop |= self._joiner.optimizer.epoch >= self._epoch
+        control.should_training_stop |= self._joiner.optimizer.is_done(self._epoch)

@@ -50,6 +50,13 @@ class Trainer:
             # The shards' hashes prove the rows, so the sampler needs only their number.
             batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
             while optimizer.epoch < last_epoch:
+                if optimizer.ended:
+                    say(
+                        "If this peer holds the last checkpoint or votes, it stays until the organiser closes the run."
+                    )
+                    optimizer.stay()
+                if optimizer.ended:
+                    break
                 was_paused, numbers = pauses.wait(), next(batches)
                 # After a pause the model is of an old epoch. Skipping loads the newest.
                 if was_paused or (rows := self._shards.rows(numbers)) is None:

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use swarmstep_node::disk::read_charter;
-use swarmstep_node::{Batch, Computed, Config, Gradient, Node, Observer, Trainer, find_invitation};
+use swarmstep_node::{Batch, Computed, Config, Gradient, Node, Observer, StopError, Trainer, find_invitation};
 use swarmstep_protocol::{Assurance, Seal};
 use swarmstep_tensor::Chunk;
 
@@ -85,6 +85,11 @@ impl Training {
 
     pub fn go_on(&self) {
         self.last_epoch.store(u64::MAX, Relaxed);
+    }
+
+    /// Waits for the peer to stop by itself.
+    pub fn ending(mut self) -> Result<(), StopError> {
+        self.node.take().unwrap().wait()
     }
 
     pub fn seals(&self) -> Vec<Seal> {

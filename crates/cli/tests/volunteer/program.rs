@@ -73,6 +73,13 @@ impl Program {
         }
     }
 
+    /// Whether it has said these words so far.
+    #[allow(dead_code)] // Not every test program that shares this file asks.
+    pub fn has_said(&mut self, words: &str) -> bool {
+        self.said.extend(self.lines.try_iter());
+        self.said.iter().any(|line| line.contains(words))
+    }
+
     pub fn signal(&self, signal: Signal) {
         kill(Pid::from_raw(self.child.id() as i32), signal).unwrap();
     }

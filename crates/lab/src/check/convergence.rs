@@ -449,10 +449,12 @@ impl<'a> Swarm<'a> {
     /// The epoch of a checkpoint on this branch that was due a minute ago, in the calm, if neither it nor a later one is
     /// saved.
     fn overdue_checkpoint(&self, members: &[&'a Name], seal: Digest, t: f64, since_s: f64) -> Option<u64> {
-        let every = self.history.start()?.checkpoint_every? as usize;
-        let is_due = |seal: Digest| self.history.closed(seal).is_multiple_of(every);
+        let every = self.history.start()?.checkpoint_every?;
+        let is_due =
+            |seal, amended: Option<u64>| self.history.closed(seal).is_multiple_of(amended.unwrap_or(every) as usize);
         let mut earlier = self.history.ancestry(seal).skip_while(|known| known.t > t - CALM_S);
-        let due = earlier.find(|known| known.sealed.is_step() && is_due(known.sealed.seal))?;
+        let due =
+            earlier.find(|known| known.sealed.is_step() && is_due(known.sealed.seal, known.sealed.checkpoint_every))?;
         let began_s = earlier.next()?.t;
         if began_s < self.able_since_s(members) + ROSTERED_S
             || self.saves.newest(t, since_s).is_some_and(|it| it.epoch >= due.sealed.epoch)

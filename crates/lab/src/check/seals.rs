@@ -73,6 +73,7 @@ fn check_contributions(
     let Some((target, staleness)) = history.start().and_then(|start| start.target_samples.zip(start.staleness)) else {
         return blame(DistinctSamples, None, "cannot be checked: no epoch-0 line gives the target".into());
     };
+    let target = sealed.target_samples.unwrap_or(target);
     // A skip repeats its parent's state, so it makes no gradient older.
     let mut bases: Vec<Digest> = Vec::new();
     for state in history.ancestry(parent.seal).filter_map(|known| known.sealed.resulting_state()) {

@@ -1,6 +1,7 @@
 //! The fuzzer: from each seed a swarm and a storm of faults, played in the simulator. Then it is calm, and the swarm
 //! must come together on one history and go on closing epochs, with no promise broken on the way.
 
+mod amendments;
 mod coverage;
 mod storm;
 mod swarm;
@@ -34,6 +35,8 @@ pub const FIRST_STRAINED_SEED: u64 = 10_000_000;
 pub const FIRST_KEEPERS_SEED: u64 = 1_000_000_000;
 /// From this seed on, messages overtake chunks in three storms of four.
 pub const FIRST_OVERTAKING_SEED: u64 = 7_000_000_000;
+/// From this seed on, the organiser amends the run during the storm, and only the odd seeds have Muon.
+pub const FIRST_AMENDED_SEED: u64 = 1_000_000_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
@@ -66,8 +69,12 @@ impl Case {
         if (FIRST_CODED_SEED..FIRST_STRAINED_SEED).contains(&seed) {
             scenario.run.codec = swarm::lossy_codec(&mut rng);
         }
-        if seed >= FIRST_KEEPERS_SEED {
+        if seed >= FIRST_KEEPERS_SEED && (seed < FIRST_AMENDED_SEED || seed % 2 == 1) {
             swarm::step_at_owners(&mut scenario.run, &mut rng);
+        }
+        if seed >= FIRST_AMENDED_SEED {
+            options.interventions.extend(amendments::draw(&scenario.run, storm.calm, &mut rng));
+            options.interventions.sort_by(|(one_s, _), (other_s, _)| one_s.total_cmp(other_s));
         }
         Self { scenario, options }
     }

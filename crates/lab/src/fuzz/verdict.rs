@@ -49,6 +49,9 @@ pub enum Failure {
     /// The organiser was called only for want of a quorum, and yet a saved checkpoint is gone.
     #[error("given up: a recovery has abandoned the saved checkpoint of epoch {0}, though a peer could go on from it")]
     GivenUp(u64),
+    /// An amendment is not in the last history. The organiser stops sending each once it is confirmed.
+    #[error("unamended: the last seal has {0} of the amendments, which is not all")]
+    Unamended(usize),
     /// The storm left nobody, which is the fuzzer's own mistake.
     #[error("nobody is online at the end")]
     Deserted,
@@ -109,6 +112,8 @@ pub fn judge(played: &Played, calm_s: f64) -> Result<(), Failure> {
     let until_end = played.lines.iter().position(|line| line.entry == Entry::Offline { how: Exit::End });
     check::limit_reached(&played.lines[..until_end.unwrap_or(0)]).map_or(Ok(()), |limit| Err(Failure::Stuck(limit)))?;
     judge_recovery(played, &history)?;
+    let amendments = last.last().map_or(0, |known| known.sealed.amendments);
+    (amendments == played.amendments).then_some(()).ok_or(Failure::Unamended(amendments))?;
     judge_voters(&history, &Keys::of(&played.lines), &Vec::from_iter(ending.into_iter().map(|(peer, _)| peer)))
 }
 

@@ -310,6 +310,10 @@ impl Offered {
     }
 }
 
+fn is_none_counted(count: &usize) -> bool {
+    *count == 0
+}
+
 /// The fields of a `sealed` line. Use [`Sealed::start`], [`Sealed::step`] or [`Sealed::skip`] to make one.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sealed {
@@ -325,6 +329,9 @@ pub struct Sealed {
     /// The era of the last rollback that its makers had heard of, if any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rollback: Option<u64>,
+    /// How many amendments it carries.
+    #[serde(default, skip_serializing_if = "is_none_counted")]
+    pub amendments: usize,
     /// The contributions counted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub contributions: Option<Vec<Name>>,
@@ -346,13 +353,13 @@ pub struct Sealed {
     /// At epoch 0 and in a skip, the state that the run goes on from.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub state: Option<Digest>,
-    /// At epoch 0, the run's target.
+    /// At epoch 0, the run's target. Later, its own if an amendment has set that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub target_samples: Option<u64>,
     /// At epoch 0, the run's bound on staleness.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub staleness: Option<u8>,
-    /// At epoch 0, after how many updates a checkpoint is due.
+    /// At epoch 0, after how many updates a checkpoint is due. Later, likewise.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint_every: Option<u64>,
     /// At epoch 0, the size of one gradient in `f32`.

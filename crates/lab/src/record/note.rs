@@ -27,11 +27,20 @@ impl Entry {
         let listing = seal.update.as_ref().map(|update| Listing::of(update.contributions().map(named)));
         let vouchers = seal.update.iter().flat_map(|update| &update.vouchers);
         let owners = vouchers.map(|it| (name_of(&it.owner), it.sums.iter().map(|&(chunk, _)| chunk).collect()));
+        let mut sealed = sealed(seal);
+        for change in seal.course().changes(seal.closed) {
+            match change {
+                protocol::Change::Target(target) => sealed.target_samples = Some(target.0),
+                protocol::Change::CheckpointEvery(epochs) => sealed.checkpoint_every = Some(epochs),
+                _ => {}
+            }
+        }
         Self::Sealed(Box::new(Sealed {
+            amendments: seal.course().amendments().list().len(),
             listing,
             owners: owners.collect(),
             rollback: (seal.eras.rollback > 0).then_some(seal.eras.rollback),
-            ..sealed(seal)
+            ..sealed
         }))
     }
 

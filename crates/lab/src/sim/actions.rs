@@ -129,7 +129,7 @@ impl World<'_> {
             self.tell_of(machine, seal);
             self.told_at = std::time::Instant::now();
         }
-        self.audit.sealed(seal)
+        self.audit.sealed(&self.invitation.charter, seal)
     }
 
     fn tell_of(&self, machine: usize, seal: &Seal) {

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use swarmstep_protocol::{Charter, Manifest, Payload, Seal};
 use swarmstep_tensor::{Hash, Stage};
 
+use super::amendments::{Due, step_settings};
 use super::symbol::{self, Lineage, Makeup, Meaning, Symbol};
 
 /// Something that the protocol must never do to tensor data, or ask of its driver.
@@ -46,6 +47,9 @@ pub enum Breach {
     /// A keeper has not clipped by the norm of the whole gradient.
     #[error("the shard at chunk {0} was clipped by the wrong factor")]
     WrongClip(u32),
+    /// A seal drops an amendment, or has an update that is below the amended target or follows a halt.
+    #[error("seal {0:.8} goes against the amendments in its history")]
+    AgainstAmendments(Hash),
     /// A seal is in use that no peer has said that it made.
     #[error("seal {0:.8} came from nowhere")]
     UnknownSeal(Hash),
@@ -65,18 +69,26 @@ pub struct Audit {
     lineages: FxHashMap<Hash, Lineage>,
     /// For each seal, the last update on its history.
     updates: FxHashMap<Hash, Manifest>,
+    due: FxHashMap<Hash, Due>,
 }
 
 impl Audit {
     pub fn new(genesis: Hash) -> Self {
-        Self { lineages: FxHashMap::from_iter([(genesis, Lineage::default())]), updates: FxHashMap::default() }
+        Self {
+            lineages: FxHashMap::from_iter([(genesis, Lineage::default())]),
+            updates: FxHashMap::default(),
+            due: FxHashMap::default(),
+        }
     }
 
     /// A seal has been made.
-    pub fn sealed(&mut self, seal: &Seal) -> Result<(), Breach> {
+    pub fn sealed(&mut self, charter: &Charter, seal: &Seal) -> Result<(), Breach> {
         let parent = self.lineage_of(seal.parent)?;
         let update = seal.update.as_ref().and_then(|update| Makeup::of_update(&update.groups));
-        self.lineages.insert(seal.hash(), update.map_or(parent, |update| parent.after(update)));
+        let due = self.due_after(seal.parent).unwrap_or_else(|| Due::at_start(charter));
+        self.due.insert(seal.hash(), due.then(charter, seal)?);
+        let stepped = |update| parent.after(update).with_settings(charter, due.step_settings(charter, seal.closed));
+        self.lineages.insert(seal.hash(), update.map_or(parent, stepped));
         if let Some(last) = seal.update_manifest().or(self.updates.get(&seal.parent)).cloned() {
             self.updates.insert(seal.hash(), last);
         }
@@ -93,6 +105,10 @@ impl Audit {
     pub fn resumed(&self, parent: Hash, first: u32, state: &Payload) -> Result<(), Breach> {
         let sealed = self.updates.get(&parent).map(|update| Meaning::Optimizer(update.0[first as usize]));
         if sealed == Some(Symbol::of(state).meaning) { Ok(()) } else { Err(Breach::ForeignOptimizerState(first)) }
+    }
+
+    pub fn due_after(&self, seal: Hash) -> Option<Due> {
+        self.due.get(&seal).copied()
     }
 
     fn lineage_of(&self, seal: Hash) -> Result<Lineage, Breach> {
@@ -124,7 +140,7 @@ pub fn step(charter: &Charter, state: &[Payload], update: &[Payload], number: u6
     if number != lineage.steps + 1 {
         return Err(Breach::WrongNumber { number, steps: lineage.steps });
     }
-    Ok(lineage.after(makeup))
+    Ok(lineage.after(makeup).with_settings(charter, step_settings(charter, number)))
 }
 
 /// What a step makes of the bands of `state` that are whole. All that is there must fit into one whole state, and one

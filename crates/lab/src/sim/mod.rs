@@ -5,6 +5,7 @@
 
 mod actions;
 mod agenda;
+mod amendments;
 mod audit;
 mod calm;
 mod costs;
@@ -103,6 +104,8 @@ pub struct Played {
     pub tricks: BTreeMap<Trick, u64>,
     /// What the organiser had to run `recover` for, in the calm.
     pub limit: Option<Limit>,
+    /// How many amendments the organiser has signed.
+    pub amendments: usize,
 }
 
 /// Plays a valid scenario to its end, or to the first panic or breach.

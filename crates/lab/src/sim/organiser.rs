@@ -5,10 +5,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use serde::Serialize;
 use swarmstep_protocol::{
-    Anchor, AnchorBody, AnchorLog, Event, FakeSigner, Message, Order, Peer, PeerId, Seal, Signer, Tier, Voter, Voters,
-    Warrant, warrant_for,
+    Anchor, AnchorBody, AnchorLog, Change, Event, FakeSigner, Message, Order, Peer, PeerId, Seal, Signer, Tier, Voter,
+    Voters, Warrant, warrant_for,
 };
 
+use super::amendments::Amender;
 use super::halt::Cause;
 use super::machine::{Machine, ORGANISER};
 use super::world::World;
@@ -27,6 +28,13 @@ pub enum Intervention {
         /// 0 is the floor, 1 the newest before it, and so on. With fewer, it is the oldest.
         back: usize,
     },
+    /// `amend`.
+    Amend {
+        /// What changes.
+        change: Change,
+        /// From so many epochs after the newest. 1 is at once.
+        ahead: u64,
+    },
 }
 
 /// What the organiser has yet to do, and what it has signed.
@@ -40,6 +48,7 @@ pub struct Organiser {
     awaited: Option<Intervention>,
     /// The eras of all its orders, and the ids of its warrants.
     signed: BTreeSet<u64>,
+    pub amender: Amender,
 }
 
 impl Organiser {
@@ -50,7 +59,13 @@ impl Organiser {
             warrants: Vec::new(),
             awaited: None,
             signed: BTreeSet::new(),
+            amender: Amender::default(),
         }
+    }
+
+    /// Whether voters have made an anchor in this log since the last order.
+    pub fn is_known_to(&self, log: &AnchorLog) -> bool {
+        self.order.as_ref().is_none_or(|order| log.id() > order.body.id)
     }
 
     /// There is one copy of this organiser's key, so its ids need not be random.
@@ -66,6 +81,7 @@ impl World<'_> {
         if let Some((_, intervention)) = self.organiser.plan.pop_front_if(|(at_s, _)| *at_s <= clock_s) {
             self.intervene(intervention);
         }
+        self.deliver_amendments()?;
         self.follow_up_warrant();
         if let Some(warrant) = self.organiser.warrants.last().cloned() {
             let lacks_it = |log: &AnchorLog| log.handover() == warrant.handover && !log.warrants().contains(&warrant);
@@ -84,6 +100,9 @@ impl World<'_> {
 
     /// Signs a warrant or an order, unless no voter or no checkpoint for it is within reach.
     pub fn intervene(&mut self, intervention: Intervention) {
+        if let Intervention::Amend { change, ahead } = intervention {
+            return self.sign_amendment(change, ahead);
+        }
         let is_recovery = matches!(intervention, Intervention::Warrant | Intervention::Recovery);
         let Some((warrant, warranted)) =
             self.draw_up_warrant(intervention == Intervention::Recovery).filter(|_| is_recovery)
@@ -104,6 +123,10 @@ impl World<'_> {
         let order = Anchor::order(body, &self.organiser.signed, |digest| FakeSigner(ORGANISER).sign(digest));
         self.organiser.signed.insert(order.body.id.era);
         self.organiser.order = Some(order);
+        // The peers must keep them through a rollback by themselves, as they must for an offline key.
+        if intervention == Intervention::Recovery {
+            self.organiser.amender.confirmed = 0;
+        }
         self.write(Line { t: self.now.as_secs_f64(), entry, peer: None });
     }
 
@@ -119,11 +142,11 @@ impl World<'_> {
         }
     }
 
-    fn newest_log(&self) -> Option<&AnchorLog> {
+    pub fn newest_log(&self) -> Option<&AnchorLog> {
         self.within_reach().map(|(_, peer)| peer.anchors()).max_by_key(|log| log.id())
     }
 
-    fn deliver(&mut self, message: &Message, wants: impl Fn(&AnchorLog) -> bool) -> Result<(), Cause> {
+    pub fn deliver(&mut self, message: &Message, wants: impl Fn(&AnchorLog) -> bool) -> Result<(), Cause> {
         let receivers = self.dialable().filter(|(_, peer)| wants(peer.anchors()));
         for index in Vec::from_iter(receivers.map(|(machine, _)| machine.enrolled.index)) {
             let from = PeerId { incarnation: 0, key: ORGANISER };
@@ -193,7 +216,7 @@ impl World<'_> {
         let newest = known.chain(own).max_by_key(|body| body.id)?;
         let voters = Some(Voters::new(self.candidates())).filter(|voters| !voters.list().is_empty())?;
         let (floor, head) = match intervention {
-            Intervention::Warrant => return None,
+            Intervention::Warrant | Intervention::Amend { .. } => return None,
             Intervention::Recovery => {
                 // A state that the last rollback may have undone is the last resort.
                 let is_kept = |seal: &Seal| {

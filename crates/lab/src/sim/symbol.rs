@@ -4,6 +4,8 @@ use serde::Serialize;
 use swarmstep_protocol::{Charter, Contents, Contribution, Payload, Span, Weight};
 use swarmstep_tensor::{Format, Hash, Model};
 
+use super::amendments::{StepSettings, step_settings};
+
 /// The magnitude of one sound sample's gradient.
 pub const SOUND_PEAK: f32 = 0.01;
 
@@ -82,6 +84,16 @@ impl Lineage {
     pub fn after(self, update: Makeup) -> Self {
         let print = [update.set, update.order, update.samples, update.divisor].into_iter().fold(self.print, mix);
         Self { steps: self.steps + 1, print }
+    }
+
+    /// The same, if its last step had these settings. Those that the run began with leave it as it is.
+    pub fn with_settings(self, charter: &Charter, settings: StepSettings) -> Self {
+        if settings == step_settings(charter.original(), self.steps) {
+            return self;
+        }
+        let (rate_before, rate, clip_norm) = settings;
+        let words = [rate_before, rate, clip_norm.unwrap_or(0.0)].map(f64::to_bits);
+        Self { print: words.into_iter().fold(self.print, mix), ..self }
     }
 }
 

@@ -186,6 +186,7 @@ impl<'a> World<'a> {
             })
         }));
         Played {
+            amendments: self.organiser.amender.signed.list().len(),
             lines,
             report,
             halt,

@@ -15,7 +15,7 @@ use libp2p::core::upgrade::InboundConnectionUpgrade;
 use libp2p::{Transport, noise};
 use multistream_select::listener_select_proto;
 use serde::{Deserialize, Serialize};
-use swarmstep_trust::door::{Answer, Knock, Rebuff};
+use swarmstep_trust::door::{self, Answer, Knock, Rebuff};
 use swarmstep_trust::{Gate, Invitation, SignedCharter, VolunteerKey};
 use tokio::time::timeout;
 use tracing::debug;
@@ -93,7 +93,7 @@ async fn ask(
     let (peer, mut stream) = noise.upgrade_inbound(socket, name).await.map_err(io::Error::other)?;
     let (caller, gate) = (key_of(&peer).ok_or(Rebuff::Stranger)?, Gate::new(invitation.run()));
     match wire::read(&mut stream).await? {
-        (theirs, Knock::Enter(pass)) if theirs == version && gate.judge(&caller, &pass).is_ok() => {
+        (theirs, Knock::Enter(pass)) if door::agree(version, theirs).is_ok() && gate.judge(&caller, &pass).is_ok() => {
             wire::write(&mut stream, version, &Answer::NeedsCharter(invitation.pass(identity.key(), identity))).await?;
             Ok((pass.volunteer.key, stream))
         }

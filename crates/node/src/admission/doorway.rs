@@ -17,7 +17,7 @@ use libp2p::core::upgrade::{InboundConnectionUpgrade, OutboundConnectionUpgrade}
 use libp2p::{PeerId, noise};
 use serde::Serialize;
 use swarmstep_protocol::PeerKey;
-use swarmstep_trust::door::{Answer, Knock};
+use swarmstep_trust::door::{self, Answer, Knock};
 use swarmstep_trust::{Denial, VolunteerKey};
 use tokio::time::timeout;
 use tracing::{debug, warn};
@@ -45,7 +45,7 @@ impl Doorway {
 
     /// Asks to enter, on a stream that is encrypted already, and waits for the answer.
     pub(crate) async fn knock(self, listener: PeerKey, mut stream: impl Socket) -> io::Result<Presence> {
-        wire::write(&mut stream, self.admission.version, &Knock::Enter(self.admission.pass.clone())).await?;
+        wire::write(&mut stream, self.admission.version(), &Knock::Enter(self.admission.pass.clone())).await?;
         let (version, answer) = wire::read(&mut stream).await?;
         accept(&self.admission, &listener, version, answer)
     }
@@ -96,7 +96,7 @@ impl<S: Socket> OutboundConnectionUpgrade<S> for Doorway {
         async move {
             let (peer, mut stream) = noise.upgrade_outbound(socket, info).await.map_err(io::Error::other)?;
             let listener = key_of(&peer).ok_or(io::ErrorKind::Unsupported)?;
-            wire::write(&mut stream, admission.version, &Knock::Enter(admission.pass.clone())).await?;
+            wire::write(&mut stream, admission.version(), &Knock::Enter(admission.pass.clone())).await?;
             Ok((
                 peer,
                 Guarded {
@@ -121,33 +121,35 @@ async fn receive<S: Socket>(admission: Arc<Admission>, peer: PeerKey, mut stream
     match (judged, knock) {
         (Err(denial), _) => {
             debug!(?peer, "refused: {denial}");
-            last_word(stream, admission.version, Answer::from(denial)).await?;
+            last_word(stream, admission.version(), Answer::from(denial)).await?;
         }
-        (Ok(()), Knock::Enter(_) | Knock::Charter(_) | Knock::Directory(_)) if version != admission.version => {
+        (Ok(()), Knock::Enter(_) | Knock::Charter(_) | Knock::Directory(_))
+            if door::agree(admission.version(), version).is_err() =>
+        {
             debug!(?peer, "refused: it speaks version {version} of the protocol");
-            last_word(stream, admission.version, welcome).await?;
+            last_word(stream, admission.version(), welcome).await?;
         }
-        (Ok(()), Knock::Ask(_)) => last_word(stream, admission.version, welcome).await?,
+        (Ok(()), Knock::Ask(_)) => last_word(stream, admission.version(), welcome).await?,
         (Ok(()), Knock::Directory(_)) => {
-            wire::write(&mut stream, admission.version, &welcome).await?;
-            last_word(stream, admission.version, admission.directory()).await?;
+            wire::write(&mut stream, admission.version(), &welcome).await?;
+            last_word(stream, admission.version(), admission.directory()).await?;
         }
         (Ok(()), Knock::Enter(pass)) => {
             let presence = admission.enter(pass);
-            wire::write(&mut stream, admission.version, &welcome).await?;
+            wire::write(&mut stream, admission.version(), &welcome).await?;
             return Ok((presence, stream));
         }
         (Ok(()), Knock::Charter(pass)) => attend(&admission.newcomers.clone(), pass.volunteer.key, async move {
-            wire::write(&mut stream, admission.version, &welcome).await?;
+            wire::write(&mut stream, admission.version(), &welcome).await?;
             stream.write_all(&admission.charter.encode()).await?;
             stream.close().await
         }),
         // Anybody can bring old revocations, so those take no courier's place.
         (Ok(()), Knock::Deliver(_)) if !admission.has_unsaved_revocations() => {
-            last_word(stream, admission.version, welcome).await?;
+            last_word(stream, admission.version(), welcome).await?;
         }
         (Ok(()), Knock::Deliver(revocation)) => attend(&admission.couriers.clone(), revocation.volunteer, async move {
-            let version = admission.version;
+            let version = admission.version();
             let saved = tokio::task::spawn_blocking(move || admission.save_revocations()).await?;
             saved.inspect_err(|error| warn!("cannot keep a revocation: {error}")).map_err(io::Error::other)?;
             last_word(stream, version, welcome).await

@@ -11,7 +11,7 @@ use libp2p::core::{Endpoint, UpgradeInfo};
 use libp2p::{Transport, noise};
 use multistream_select::{Version, dialer_select_proto};
 use swarmstep_protocol::PeerKey;
-use swarmstep_trust::door::{Answer, Knock, Rebuff};
+use swarmstep_trust::door::{self, Answer, Knock, Rebuff};
 use swarmstep_trust::{Gate, Invitation, Notice, Pass, Revocation, SignedCharter};
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -86,9 +86,7 @@ async fn call_as_invited(
     let wish = wish(invitation.pass(identity.key(), &identity));
     let (listener, theirs, answer, stream) = knock(dialling, &identity, version, wish).await?;
     let pass = answer.accept(&Gate::new(invitation.run()), &listener, &invitation.volunteer().key)?;
-    if theirs != version {
-        return Err(Rebuff::Version(theirs).into());
-    }
+    door::agree(version, theirs)?;
     Ok((pass, stream))
 }
 

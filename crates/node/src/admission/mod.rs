@@ -9,11 +9,12 @@ mod wanted;
 mod wire;
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use swarmstep_protocol::{InvitationId, Passes, PeerKey};
 use swarmstep_tensor::Hash;
-use swarmstep_trust::door::{Answer, Rebuff};
+use swarmstep_trust::door::{self, Answer, Rebuff};
 use swarmstep_trust::{
     Denial, Forged, Gate, Invitation, Pass, Revocation, Run, SignedCharter, Volunteer, VolunteerKey,
 };
@@ -34,7 +35,8 @@ const MAX_ERRANDS: usize = 64;
 
 /// One peer's view of who belongs, shared by its handshakes, its network and its handle.
 pub(crate) struct Admission {
-    version: u32,
+    /// See [`door::versions`].
+    version: AtomicU32,
     pass: Pass,
     charter: SignedCharter,
     state: Mutex<State>,
@@ -133,7 +135,7 @@ impl Admission {
             other_version: None,
         };
         Arc::new(Self {
-            version,
+            version: version.into(),
             pass,
             charter,
             state: state.into(),
@@ -195,10 +197,13 @@ impl Admission {
     fn on_answer(self: &Arc<Self>, listener: &PeerKey, version: u32, answer: Answer) -> Result<Presence, Rebuff> {
         let accepted = answer.accept(&self.state().gate, listener, &self.volunteer().key);
         match accepted {
-            Ok(pass) if version == self.version => Ok(self.enter(pass)),
+            Ok(pass) if door::agree(self.version(), version).is_ok() => Ok(self.enter(pass)),
             Ok(Pass { volunteer: Volunteer { name, .. }, .. }) => {
+                let [ours, version] = [self.version(), version].map(|word| *door::range_of(word).end());
                 if self.state().other_version.replace(version) != Some(version) {
-                    warn!("{name}'s peer speaks version {version} of the protocol, and this one {}", self.version);
+                    warn!(
+                        "{name}'s peer speaks version {version} of the protocol, and this one {ours}: the older must be upgraded"
+                    );
                 }
                 Err(Rebuff::Version(version))
             }
@@ -209,6 +214,16 @@ impl Admission {
                 Err(rebuff)
             }
         }
+    }
+
+    fn version(&self) -> u32 {
+        self.version.load(Relaxed)
+    }
+
+    /// The run requires this version from now on. An older peer is turned away, and so told, since it could not read why.
+    pub(crate) fn require(&self, version: u32) {
+        let (oldest, newest) = door::range_of(self.version()).into_inner();
+        self.version.store(door::versions(oldest.max(version), newest), Relaxed);
     }
 
     /// The version that members speak, if none has been met that speaks this peer's.

@@ -175,13 +175,13 @@ pub(crate) fn read(path: &Path) -> Result<Option<Vec<u8>>, FolderError> {
 }
 
 /// A value's encoding, after its hash.
-pub(super) fn checksummed(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn checksummed(value: &impl Serialize) -> Vec<u8> {
     let bytes = postcard::to_stdvec(value).expect("plain data always encodes");
     [&Hash::of(&bytes).0[..], &bytes].concat()
 }
 
 /// The value that [`checksummed`] was given, if not a bit has changed.
-pub(super) fn verified<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+pub(crate) fn verified<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes(intact(bytes)?).ok()
 }
 

@@ -274,9 +274,12 @@ impl Driver {
         }
     }
 
-    /// Brings the status up to date, and leaves if a cap or the link says so.
+    /// Brings the status up to date, and leaves if a cap, the link or an amendment says so.
     fn watch(&mut self, now: Time) {
-        if let Err(cause) = self.watcher.look(now, &self.peer)
+        let (ours, theirs) = (swarmstep_protocol::VERSION, self.peer.charter().version());
+        self.admission.require(theirs);
+        let is_new_enough = (ours >= theirs).then_some(()).ok_or(JoinError::Version { ours, theirs }.into());
+        if let Err(cause) = self.watcher.look(now, &self.peer).and(is_new_enough)
             && self.cause.is_none()
         {
             self.cause = Some(cause);

@@ -11,12 +11,11 @@ use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use serde::{Deserialize, Serialize};
 use swarmstep_protocol::{MAX_MESSAGE_BYTES, PeerKey, Rank, Signature};
 use swarmstep_tensor::{Coded, CodedBuffer, Format, Hash, WrongLength};
-use swarmstep_trust::{Pass, Revocation};
+use swarmstep_trust::{Pass, Revocation, door};
 
-/// Raise this with any change to the frames, the signals or the streams.
-const TRANSPORT_VERSION: u32 = 3;
-/// The transport's version and the protocol's, as the one number that is compared at admission: 1020 is 1 and 20.
-pub(crate) const VERSION: u32 = 1000 * TRANSPORT_VERSION + swarmstep_protocol::VERSION;
+/// The versions that this program speaks, as it says so at admission. The protocol's number covers the frames, the signals
+/// and the streams too.
+pub(crate) const VERSION: u32 = door::versions(swarmstep_protocol::OLDEST_VERSION, swarmstep_protocol::VERSION);
 
 const HEADER_BYTES: usize = 9;
 const MAX_SIGNAL_BYTES: usize = 2048;

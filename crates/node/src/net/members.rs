@@ -15,7 +15,7 @@ use tracing::warn;
 
 use super::frame::Signal;
 use super::link::Link;
-use super::{NetEvent, Network, VERSION};
+use super::{NetEvent, Network};
 use crate::admission::Directory;
 use crate::{JoinError, places};
 
@@ -103,7 +103,7 @@ impl Network {
         if let Some(theirs) = self.admission.only_other_version()
             && VERSION_VERDICT_SECONDS.contains(&self.members.up_seconds)
         {
-            self.give_up(JoinError::Version { ours: VERSION, theirs });
+            self.give_up(JoinError::Version { ours: swarmstep_protocol::VERSION, theirs });
         }
     }
 

@@ -24,6 +24,8 @@ pub enum Risk {
     EarlierWarrant,
     /// The peers in reach have missed the folder's last order.
     MissedOrder,
+    /// The amendments leave out one that the folder has signed.
+    MissedAmendment,
 }
 
 /// A line in the list of warrants.
@@ -65,6 +67,9 @@ impl Office {
         if request.basis.run != self.charter().charter().id() {
             return Err(OfficeError::AnotherRun);
         }
+        if let Subject::Amendments { earlier, added } = &request.subject {
+            return self.check_amendments(earlier, added);
+        }
         let voters = request.voters().map_or(&[][..], |voters| voters.list());
         let is_named = |key| voters.iter().any(|voter| voter.invitation == invitation_id(key));
         let named = self.revoked_keys()?.into_iter().find(|&(_, key)| is_named(key));
@@ -74,13 +79,16 @@ impl Office {
     /// What this folder knows against signing a request.
     pub fn risk(&self, request: &Request) -> Result<Option<Risk>, OfficeError> {
         let Request { basis, subject } = request;
+        if let Subject::Amendments { earlier, added } = subject {
+            return Ok(self.has_missed_amendments(earlier, added)?.then_some(Risk::MissedAmendment));
+        }
         let is_in_the_way = |earlier: &Warranted| match subject {
             // Two for the same voters that share no signer could each decide an anchor.
             Subject::Warrant(warrant) => {
                 let ours = Warranted::new(0, basis, warrant);
                 earlier.handover == ours.handover && earlier.signers.is_disjoint(&ours.signers)
             }
-            Subject::Order(_) => earlier.handover.0 >= basis.handover && !basis.signed_ids.contains(&earlier.id),
+            _ => earlier.handover.0 >= basis.handover && !basis.signed_ids.contains(&earlier.id),
         };
         Ok(if self.has_missed_order(basis)? {
             Some(Risk::MissedOrder)
@@ -103,6 +111,9 @@ impl Office {
         if self.risk(request)? > accepted {
             return Err(OfficeError::SignedMeanwhile);
         }
+        if matches!(request.subject, Subject::Amendments { .. }) {
+            return self.approve_amendments(request);
+        }
         let (mut eras, mut warrants, certainty) = (self.eras()?, self.warrants()?, self.certainty()?);
         let listed = BTreeSet::from_iter(eras.iter().copied().chain(warrants.iter().map(|warrant| warrant.id)));
         let highest = listed.last().max(request.basis.signed_ids.last()).copied().unwrap_or(0);
@@ -114,7 +125,7 @@ impl Office {
                 warrants.push(Warranted::new(id, &request.basis, warrant));
                 (WARRANTS_FILE, warrants.iter().map(Warranted::line).collect())
             }
-            Subject::Order(_) => {
+            _ => {
                 eras.insert(id);
                 (ORDERS_FILE, eras.iter().map(|era| format!("{era}\n")).collect())
             }

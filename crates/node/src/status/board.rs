@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use swarmstep_protocol::{DropReason, Drops, Seal};
+use swarmstep_protocol::{DropReason, Drops, Finish, Seal};
 
 use super::backing::Backing;
 use super::ledger::Ledger;
@@ -19,6 +19,7 @@ use crate::disk::last_epoch;
 pub(super) struct Present {
     pub phase: Phase,
     pub trains: bool,
+    pub finish: Option<Finish>,
     pub waits_for: Option<Wait>,
     pub swarm_epoch: u64,
     pub epochs_discarded: u64,
@@ -73,6 +74,10 @@ impl Board {
     pub(crate) fn waiting(&self) -> Option<String> {
         let wait = self.lock().as_ref()?.0.waits_for?;
         Some(self.awaited().explain(wait))
+    }
+
+    pub(crate) fn finish(&self) -> Option<Finish> {
+        self.lock().as_ref()?.0.finish
     }
 
     pub(super) fn post(&self, present: Present, ledger: Arc<Ledger>) {

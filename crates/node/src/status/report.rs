@@ -122,6 +122,10 @@ pub enum Phase {
     Helping,
     /// Gradients are being sent and summed, or the update spread.
     Averaging,
+    /// The organiser has paused the run.
+    Paused,
+    /// The run has closed its last epoch.
+    Ended,
     /// It is storing its state, so as to leave.
     Leaving,
     /// It is not running.
@@ -132,7 +136,7 @@ pub enum Phase {
 
 impl Phase {
     /// Every phase.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 12] = [
         Self::Searching,
         Self::CatchingUp,
         Self::Waiting,
@@ -140,6 +144,8 @@ impl Phase {
         Self::Training,
         Self::Helping,
         Self::Averaging,
+        Self::Paused,
+        Self::Ended,
         Self::Leaving,
         Self::Stopped,
         Self::NotAnswering,
@@ -161,6 +167,8 @@ impl fmt::Display for Phase {
             Self::Training => "training",
             Self::Helping => "helping",
             Self::Averaging => "averaging",
+            Self::Paused => "paused by the organiser",
+            Self::Ended => "at the end of the run",
             Self::Leaving => "leaving",
             Self::Stopped => "not running",
             Self::NotAnswering => "not answering (it may be paused)",

@@ -39,7 +39,7 @@ struct Slice {
 
 pub(super) struct Judge {
     shortest_slice: Duration,
-    update_bytes: u64,
+    pub update_bytes: u64,
     /// The most closed epochs that it has heard of. A peer that gives up on a tip is behind all the same.
     closed: u64,
     slice: Option<Slice>,

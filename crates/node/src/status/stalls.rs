@@ -49,6 +49,12 @@ impl Stalls {
         Self { checkpoint_every, closed: None, saved: None, unbacked_since: None }
     }
 
+    /// Takes what amendments have changed. A run that is halted stands still on purpose.
+    pub(super) fn follow(&mut self, checkpoint_every: u64, is_halted: bool) {
+        self.checkpoint_every = checkpoint_every;
+        self.closed.take_if(|_| is_halted);
+    }
+
     pub(super) fn standstill(&mut self, look: Look) -> Option<Warning> {
         let still = unchanged_for(&mut self.closed, look.closed, look.now);
         let patience = if look.is_forecast { GRACE.max(LONG_EPOCH * look.longest_epoch?) } else { GRACE };

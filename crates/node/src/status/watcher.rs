@@ -219,6 +219,8 @@ impl Watcher {
             return Ok(());
         }
         let (protocol, peer) = (peer, peer.snapshot());
+        self.contribution_bytes = protocol.charter().bytes(Stage::Contribution);
+        self.judge.iter_mut().for_each(|judge| judge.update_bytes = protocol.charter().bytes(Stage::Update));
         self.rhythm.look(now, &peer, self.me, self.meter.moved_bytes());
         if self.settings.keeps_status {
             self.assure(now, protocol, &peer);
@@ -307,6 +309,7 @@ impl Watcher {
             phase,
             epochs_left,
             time_left_s: epochs_left.zip(self.rhythm.usual()).map(|(epochs, each)| epochs as f64 * each.as_secs_f64()),
+            finish: peer.finish,
             swarm_epoch: peer.tip.epoch.0,
             batches_dropped: peer.batches_dropped,
             closed: peer.tip.closed,
@@ -367,6 +370,7 @@ impl Watcher {
         if peer.is_held_back {
             self.stalls = Stalls::new(self.charter.checkpoint_every);
         }
+        self.stalls.follow(peer.tip.next_charter(&self.charter).checkpoint_every, peer.tip.halt().is_some());
         let Some(round) = peer.round else { return [trainers, rows, None, None, mark, branch, conflict, aside] };
         let look = stalls::Look {
             now,
@@ -468,6 +472,8 @@ fn phase(peer: &Snapshot, trains: bool, waits: bool) -> Phase {
         Some(round) if !round.seated => Phase::Guest,
         _ if peer.is_held_back => Phase::Searching,
         _ if doing(Activity::Averaging) || doing(Activity::Applying) => Phase::Averaging,
+        _ if peer.tip.halt() == Some(Halt::Paused) => Phase::Paused,
+        _ if peer.tip.halt().is_some() => Phase::Ended,
         _ if trains => Phase::Training,
         _ => Phase::Helping,
     }

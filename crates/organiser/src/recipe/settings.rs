@@ -57,6 +57,7 @@ enum Kind {
 #[serde(deny_unknown_fields)]
 pub(super) struct ScheduleTable {
     warmup_epochs: Option<u64>,
+    stable_epochs: Option<Spanned<u64>>,
     decay: Option<Spanned<Curve>>,
     decay_epochs: Option<Spanned<u64>>,
     final_lr: Option<Spanned<f64>>,
@@ -199,7 +200,9 @@ impl OptimizerTable {
 impl ScheduleTable {
     /// No more than a third of the run, if its length is known.
     fn stale_warmup_epochs(&self) -> u64 {
-        self.decay_epochs.as_ref().map_or(STALE_WARMUP_EPOCHS, |epochs| STALE_WARMUP_EPOCHS.min(epochs.get_ref() / 2))
+        let stable = self.stable_epochs.as_ref().map_or(0, |epochs| *epochs.get_ref());
+        let after = self.decay_epochs.as_ref().map(|epochs| epochs.get_ref().saturating_add(stable));
+        after.map_or(STALE_WARMUP_EPOCHS, |epochs| STALE_WARMUP_EPOCHS.min(epochs / 2))
     }
 
     fn decay(&self, peak_rate: f64) -> Result<Decay, Mistake> {
@@ -209,13 +212,15 @@ impl ScheduleTable {
         let needs_curve = "left out, unless `decay` is \"linear\" or \"cosine\"";
         checked(self.decay_epochs.as_ref(), "decay_epochs", needs_curve, |_| curve != Curve::None)?;
         checked(self.final_lr.as_ref(), "final_lr", needs_curve, |_| curve != Curve::None)?;
+        let needs_line = "left out, unless `decay` is \"linear\"";
+        let stable = checked(self.stable_epochs.as_ref(), "stable_epochs", needs_line, |_| curve == Curve::Linear)?;
 
         let steps = checked(self.decay_epochs.as_ref(), "decay_epochs", "at least 1", |&epochs| epochs > 0)?;
         let is_lower = |rate: &f64| (0.0..=peak_rate).contains(rate);
         let final_rate = checked(self.final_lr.as_ref(), "final_lr", "between 0 and the optimizer's `lr`", is_lower)?;
         let final_share = final_rate.unwrap_or(0.0) / peak_rate;
         Ok(match (curve, steps) {
-            (Curve::Linear, Some(steps)) => Decay::Linear { steps, final_share },
+            (Curve::Linear, Some(steps)) => Decay::linear(stable.unwrap_or(0), steps, final_share),
             (Curve::Cosine, Some(steps)) => Decay::Cosine { steps, final_share },
             _ => Decay::None,
         })

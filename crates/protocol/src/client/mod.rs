@@ -12,4 +12,4 @@ mod tests;
 mod visitor;
 
 pub use request::{Arrival, OwnDisk, StateCopy, VisitError, Wish};
-pub use visitor::{Basis, Delivery, Draft, Handover, NoWarrant, Quorum, Repeat, Stakes, Visitor, warrant_for};
+pub use visitor::{Basis, Delivery, Draft, Footing, Handover, NoWarrant, Quorum, Repeat, Stakes, Visitor, warrant_for};

@@ -9,9 +9,11 @@ use crate::types::ids::{Contact, RoundId};
 use crate::wire::message::Standing;
 
 impl Peer {
-    /// Whether its tip descends from the floor.
+    /// Whether its tip descends from the floor, and this version knows how to go on from there.
     pub(super) fn may_go_on(&self) -> bool {
-        self.cx.anchors.newest().tier(self.replica.tip()) > Tier::BelowFloor
+        let tip = self.replica.tip();
+        self.cx.anchors.newest().tier(tip) > Tier::BelowFloor
+            && tip.next_charter(&self.cx.charter).version() <= crate::VERSION
     }
 
     /// Leaves a round that is not on the tip, whose branch an anchor has ended, or that has lost its deciders before it began.

@@ -81,8 +81,8 @@ impl Peer {
                 let (voter, has_open_vote) = (self.anchoring.voter(cx), self.anchoring.has_open_vote(cx));
                 // One that cannot write its votes would hold up a warrant that named it.
                 let voter = voter.filter(|_| self.anchoring.working_file(cx).is_some());
-                let reporters = self.anchoring.reporting_voters(cx);
-                let leader = Sources { replica, checkpoints, lobby, plan, voter, has_open_vote, reporters };
+                let (reporters, rounds) = (self.anchoring.reporting_voters(cx), &self.anchoring.rounds);
+                let leader = Sources { replica, checkpoints, lobby, plan, rounds, voter, has_open_vote, reporters };
                 self.lender.on_visit(cx, &leader, from, *visit);
             }
             (Message::OfferCheckpoint(checkpoint), None) => {

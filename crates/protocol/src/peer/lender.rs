@@ -11,6 +11,7 @@ use swarmstep_tensor::Hash;
 use crate::membership::lobby::Lobby;
 use crate::replica::Replica;
 use crate::runtime::context::Context;
+use crate::runtime::recent_rounds::Rounds;
 use crate::storage::Checkpoints;
 use crate::transfer::Uplink;
 use crate::types::anchor::{MAX_ORDERS_SHOWN, Voter};
@@ -69,6 +70,7 @@ pub(crate) struct Sources<'a> {
     pub lobby: &'a Lobby,
     /// The running round's, or else the tip's.
     pub plan: &'a Plan,
+    pub rounds: &'a Rounds,
     pub voter: Option<Voter>,
     pub has_open_vote: bool,
     /// See [`Holdings::reporters`].
@@ -100,7 +102,15 @@ impl Lender {
                 }
                 None => say(cx, from, Visit::Recalled(root)),
             },
-            Visit::Catalogue(_) | Visit::Loan(_) | Visit::Recalled(_) => cx.refuse(Some(from), Refusal::Malformed),
+            Visit::AskHead(round) => {
+                if let Some(round) = leader.rounds.get(round).filter(|_| cx.now >= self.next_loan_at) {
+                    self.next_loan_at = cx.now + SEAL_GAP;
+                    say(cx, from, Visit::Head(round.head.unchecked(), cx.anchors.amendments().clone()));
+                }
+            }
+            Visit::Catalogue(_) | Visit::Head(..) | Visit::Loan(_) | Visit::Recalled(_) => {
+                cx.refuse(Some(from), Refusal::Malformed)
+            }
         }
     }
 
@@ -227,6 +237,9 @@ impl Sources<'_> {
             is_reading: self.checkpoints.is_reading() && self.checkpoints.awaits_file().is_none(),
             stored: self.checkpoints.on_disk().rev().take(MAX_STORED).collect(),
             mark: self.replica.mark.epoch(),
+            version: crate::VERSION,
+            amendments: cx.anchors.amendments().list().len(),
+            halt: self.replica.tip().halt(),
             peers: self.plan.roster.0.len() as u32,
             // It casts no vote until its read has ended, so an order that named it might make no anchor.
             voter: self.voter.filter(|_| !self.checkpoints.has_hung()).map(|voter| (voter, cx.passes.own())),

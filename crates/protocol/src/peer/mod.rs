@@ -4,6 +4,7 @@ mod amendments;
 mod anchors;
 mod backfill;
 mod broadcast;
+mod finish;
 mod fork_choice;
 mod inbox;
 pub(crate) mod lender;
@@ -21,6 +22,8 @@ use rand::seq::IndexedRandom;
 use swarmstep_tensor::Format;
 
 use self::backfill::Filling;
+pub use self::finish::Finish;
+use self::finish::Finishing;
 use self::lender::Lender;
 use self::missed_seals::MissedSeals;
 pub use self::snapshot::{RoundSnapshot, Snapshot};
@@ -99,6 +102,7 @@ pub struct Peer {
     doing: [bool; Activity::ALL.len()],
     /// See [`Snapshot::outliers`].
     outliers: (Epoch, Vec<PeerKey>),
+    finishing: Finishing,
     life: Life,
 }
 
@@ -161,6 +165,7 @@ impl Peer {
             strays: VecDeque::new(),
             doing: Default::default(),
             outliers: Default::default(),
+            finishing: Finishing::default(),
             life: Life::Running,
             replica,
             cx,
@@ -380,6 +385,7 @@ impl Peer {
         self.ask_witnesses();
         self.ask_for_earlier();
         self.look_around();
+        self.look_for_finish();
 
         let cx = &mut self.cx;
         self.lender.advance(cx);

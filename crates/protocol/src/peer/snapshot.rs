@@ -53,6 +53,8 @@ pub struct Snapshot {
     pub gradient_norm: Option<f32>,
     /// What it is in the middle of.
     pub doing: Vec<Activity>,
+    /// What is left for it to do, once the run is over.
+    pub finish: Option<super::Finish>,
     /// Whether it has been asked to leave.
     pub leaving: bool,
 }
@@ -86,6 +88,11 @@ impl Peer {
     pub fn seating(&self) -> Option<Seating> {
         let round = self.round.as_ref()?;
         Some(Seating { parent: round.parent.clone(), roster: round.plan.roster.clone(), seat: round.seat?.0 as usize })
+    }
+
+    /// The charter with the settings of its round.
+    pub fn charter(&self) -> &crate::types::charter::Charter {
+        &self.cx.charter
     }
 
     /// The anchors that it believes.
@@ -148,6 +155,7 @@ impl Peer {
                 .zip(self.doing)
                 .filter_map(|(activity, on)| on.then_some(activity))
                 .collect(),
+            finish: self.finishing.finish,
             leaving: self.life != Life::Running,
         }
     }

@@ -1,6 +1,7 @@
 //! Tests of the protocol's pure parts, a file for each.
 
 mod addresses;
+mod amendments;
 mod ancestry;
 mod bitmap;
 mod contribution;

@@ -154,6 +154,7 @@ impl Script {
                         voter: Some((voter(index), Vec::new())),
                         is_reading: false,
                         reporters: self.reporters.clone(),
+                        ..Holdings::default()
                     },
                     addresses: told.filter_map(|(index, _)| info(index, true, 0).contact.address).collect(),
                 })))
@@ -478,6 +479,7 @@ impl Holder {
                 replica,
                 checkpoints,
                 lobby,
+                rounds: &Default::default(),
                 plan: replica.tip().plan(),
                 voter: None,
                 has_open_vote: false,

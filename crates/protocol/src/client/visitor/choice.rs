@@ -27,7 +27,7 @@ impl Visitor {
 
     /// The newest floor that is known to have had three holders' receipts. They may have been on an anchor that only the
     /// peers have seen. The word of two voters is taken for that, but only of what is anchored anyway.
-    pub(super) fn saved(&self) -> Option<Rank> {
+    pub fn saved(&self) -> Option<Rank> {
         let voters = self.survey.anchors.voters();
         let said = self.survey.holdings().filter(|(peer, _)| voters.get(&peer.key).is_some());
         let said = said.filter_map(|(peer, holdings)| Some((peer.key, holdings.saved?.rank)));

@@ -1,6 +1,7 @@
 //! The visitor: borrows the state that is its [`choice`], and verifies every chunk against the seal. The organiser's
-//! gives [`warrants`] and [`orders`].
+//! gives [`warrants`], [`orders`] and [`amendments`].
 
+mod amendments;
 mod choice;
 mod orders;
 mod warrants;
@@ -9,6 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::amendments::Amending;
+pub use self::amendments::Footing;
 pub use self::orders::{Basis, Delivery, Draft, Repeat, Stakes};
 pub use self::warrants::{Handover, NoWarrant, Quorum, warrant_for};
 use super::download::Download;
@@ -60,6 +63,7 @@ pub struct Visitor {
     order: Option<(Anchor, Time)>,
     /// The warrant that it is delivering.
     warrant: Option<Warrant>,
+    amending: Amending,
 }
 
 impl Visitor {
@@ -80,6 +84,7 @@ impl Visitor {
             surveyed: None,
             order: None,
             warrant: None,
+            amending: Amending::default(),
         }
     }
 
@@ -97,7 +102,7 @@ impl Visitor {
     }
 
     /// Whether it is time to do without the swarm. The public DHT is given two more tries.
-    fn is_deserted(&self) -> bool {
+    pub fn is_deserted(&self) -> bool {
         let patience = DIAL_PATIENCE + if self.charter.clauses.rendezvous { 2 * ASK_EVERY } else { Duration::ZERO };
         !self.survey.has_answer() && self.survey.now - self.progress_at > patience
     }
@@ -227,6 +232,7 @@ impl Visitor {
                 Visit::Catalogue(catalogue) => {
                     self.survey.on_catalogue(from, *catalogue)?;
                     self.borrow(from);
+                    self.amend(from);
                     self.bring_up_to_date(from);
                 }
                 Visit::Loan(seals) => self.on_loan(from, seals)?,
@@ -234,7 +240,8 @@ impl Visitor {
                     let ours = self.download.iter_mut().filter(|ours| ours.seal.state_root() == root);
                     ours.for_each(|ours| ours.keep_lenders(|lender| lender != from));
                 }
-                Visit::Inquire { .. } | Visit::Borrow(_) | Visit::Order(..) => {}
+                Visit::Head(seal, amendments) => self.on_head(seal, amendments)?,
+                Visit::Inquire { .. } | Visit::AskHead(_) | Visit::Borrow(_) | Visit::Order(..) => {}
             },
             _ => {}
         }

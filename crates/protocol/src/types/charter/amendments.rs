@@ -14,7 +14,7 @@ use crate::types::ids::{Epoch, PeerKey, Samples};
 use crate::types::keys::{Signature, Verifier};
 
 /// The most changes in a run's life. Every seal has them all, at about 15 bytes each.
-pub const MAX_AMENDMENTS: usize = 4096;
+pub const MAX_AMENDMENTS: usize = 1024;
 
 /// Why a run closes no epochs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,6 +61,15 @@ pub struct Amendment {
     pub from: Epoch,
     /// What changes.
     pub change: Change,
+}
+
+impl Amendment {
+    /// The changes of some amendments, given in the order of signing, in the order in which they apply.
+    pub(crate) fn in_order(amendments: impl IntoIterator<Item = Self>) -> impl Iterator<Item = Change> {
+        let mut amendments = Vec::from_iter(amendments);
+        amendments.sort_by_key(|amendment| amendment.from);
+        amendments.into_iter().map(|amendment| amendment.change)
+    }
 }
 
 /// Why amendments are refused.
@@ -222,9 +231,22 @@ impl Settings {
 
     /// The settings once these amendments, in the order of signing, are in force.
     pub fn under(charter: &Charter, amendments: impl IntoIterator<Item = Amendment>) -> Self {
-        let mut amendments = Vec::from_iter(amendments);
-        amendments.sort_by_key(|amendment| amendment.from);
-        amendments.into_iter().map(|amendment| amendment.change).fold(Self::of(charter), Self::with)
+        Amendment::in_order(amendments).fold(Self::of(charter), Self::with)
+    }
+
+    /// Each of them, as the change that would set it.
+    pub fn values(self) -> [Change; 8] {
+        let Schedule { peak_rate, warmup_steps, decay } = self.schedule;
+        [
+            Change::PeakRate(peak_rate),
+            Change::Curve { warmup_steps, decay },
+            Change::Target(self.target),
+            Change::Codec(self.codec),
+            Change::ClipNorm(self.clip_norm),
+            Change::CheckpointEvery(self.checkpoint_every),
+            Change::Halt(self.halt),
+            Change::Version(self.version),
+        ]
     }
 
     /// The same after one change.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::types::bounded;
-use crate::types::charter::{Amendment, Amendments, Charter, Halt, MAX_AMENDMENTS, Settings};
+use crate::types::charter::{Amendment, Amendments, Change, Charter, Halt, MAX_AMENDMENTS, Settings};
 use crate::types::ids::Epoch;
 
 /// Where an amendment came into force.
@@ -49,8 +49,13 @@ impl Course {
 
     /// The settings of update `number` in its seal's history, or of the next.
     pub fn settings(&self, charter: &Charter, number: u64) -> Settings {
-        let in_force = self.entries().filter(|(_, onset)| onset.is_some_and(|onset| onset.closed < number));
-        Settings::under(charter, in_force.map(|(amendment, _)| amendment))
+        self.changes(number).fold(Settings::of(charter), Settings::with)
+    }
+
+    /// The changes that lead to those, in the order in which they apply.
+    pub fn changes(&self, number: u64) -> impl Iterator<Item = Change> {
+        let in_force = self.entries().filter(move |(_, onset)| onset.is_some_and(|onset| onset.closed < number));
+        Amendment::in_order(in_force.map(|(amendment, _)| amendment))
     }
 
     /// The charter with those settings.

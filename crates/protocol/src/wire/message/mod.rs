@@ -131,6 +131,11 @@ impl Message {
         Self::Anchoring(Box::new(AnchorMessage::Warrant(warrant)))
     }
 
+    /// Delivers the organiser's amendments. Anybody may send them, and each peer passes them on.
+    pub fn amendments(amendments: crate::types::charter::Amendments) -> Self {
+        Self::Anchoring(Box::new(AnchorMessage::Amendments(amendments)))
+    }
+
     /// What it may overtake. All envelopes go together, since a detour counts on their order.
     pub fn lane(&self) -> Lane {
         if matches!(self, Self::Chunk(..) | Self::Envelope(_)) { Lane::Bulk } else { Lane::Prompt }

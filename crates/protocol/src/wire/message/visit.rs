@@ -9,7 +9,8 @@ use crate::types::anchor::{Anchor, AnchorId, MAX_ANCHORS_SENT, MAX_ORDERS_SHOWN,
 use crate::types::bounded;
 use crate::types::branch::{Checkpoint, Rank};
 use crate::types::chain::MAX_SENT;
-use crate::types::ids::{Epoch, PeerKey};
+use crate::types::charter::{Amendments, Halt};
+use crate::types::ids::{Epoch, PeerKey, RoundId};
 use crate::types::seal::UncheckedSeal;
 use crate::types::time::Millis;
 
@@ -35,6 +36,10 @@ pub enum Visit {
     Order(Hash, Vec<u32>),
     /// The state with this root is no longer on loan.
     Recalled(Hash),
+    /// A visitor asks for the seal on which this anchored round began. There is no answer if the peer was not in that.
+    AskHead(RoundId),
+    /// That seal, and the newest amendments that the peer knows of.
+    Head(UncheckedSeal, Amendments),
 }
 
 /// See [`Visit::Borrow`].
@@ -87,6 +92,12 @@ pub struct Holdings {
     pub stored: Vec<Rank>,
     /// The highest epoch that it has told its user.
     pub mark: Epoch,
+    /// Its [`VERSION`](crate::VERSION).
+    pub version: u32,
+    /// How many amendments it knows of.
+    pub amendments: usize,
+    /// That of its tip.
+    pub halt: Option<Halt>,
     /// The size of its roster.
     pub peers: u32,
     /// What an order would have to say to make it a voter, with its proof of its invitation.

@@ -1,0 +1,99 @@
+//! Steering a running swarm with `amend`, and its end.
+
+use std::fs;
+
+use swarmstep_node::office::Office;
+use swarmstep_node::trust::{Request, Subject};
+use swarmstep_protocol::{Amendment, Amendments, Change, Epoch, Halt, Seal};
+
+use crate::export::swarm;
+use crate::orders::{answering, name_in_office};
+use crate::program::{Program, eventually};
+use crate::run::Run;
+use crate::trainer::Training;
+
+/// The first weight after these seals, if the rate was 1 before the epoch `from` and a quarter since.
+fn first_weight(seals: &[Seal], from: u64) -> f32 {
+    let steps = seals.iter().filter(|seal| seal.update.is_some());
+    let rates = steps.map(|seal| if seal.epoch.0 < from { 1.0 } else { 0.25 });
+    rates.fold((0.0, 0.0), |(weight, velocity), rate| (weight - rate * (velocity * 0.5 + 1.0), velocity * 0.5 + 1.0)).0
+}
+
+fn exported_first_weight(run: &Run) -> (u64, f32) {
+    let (steps, tensors) = run.exported();
+    (steps, f32::from_le_bytes(*tensors["embed"].1.first_chunk().unwrap()))
+}
+
+#[test]
+fn an_amendment_outlasts_a_rollback_and_a_blackout_and_the_run_then_ends_and_is_exported() {
+    let (run, helpers, trainer, steps) = swarm("");
+    name_in_office(&run, &helpers[0]);
+    let saved = trainer.seals().iter().find(|seal| seal.closed == steps).unwrap().epoch;
+    let said = run.succeed("amend --dir office --lr 0.25 --codec bf16 --checkpoint-every 100 --yes");
+    assert!(said.contains("lr: 1 -> 0.25") && said.contains("Confirmed by a quorum"), "{said}");
+    // The peers alone must keep it.
+    fs::remove_file(run.path("office/amendments")).unwrap();
+    run.succeed(&format!("rollback --dir office --to {saved} --yes"));
+    trainer.until(|seal| seal.eras.rollback > 0 && seal.closed >= steps + 3);
+
+    drop((trainer, helpers));
+    let first = run.start("first", "");
+    let mut others = ["ada", "ben"].map(|name| run.start(name, &format!("--peer {}", first.place)));
+    others.iter_mut().for_each(|helper| drop(helper.program.says("In step with the swarm")));
+    name_in_office(&run, &first);
+    run.attempt("amend --dir office --close --yes").assert_refused("has not ended");
+    let mut follower = Program::start(run.command("export exports --follow --dir ada"));
+    follower.says(&format!("the saved checkpoint of epoch {saved}"));
+    assert!(run.succeed("amend --dir office --end --yes").contains("and is ended"));
+    assert!(follower.ends().success());
+
+    let audit = swarmstep_node::audit::Audit::of(&run.path("first")).unwrap();
+    let seals = Vec::from_iter(audit.kept().map(|entry| entry.seal.clone()));
+    let last = seals.last().unwrap();
+    let exports = fs::read_dir(run.path("exports")).unwrap().map(|entry| entry.unwrap().path());
+    fs::copy(exports.max().unwrap(), run.path("model.safetensors")).unwrap();
+    let from = last.course().amendments().list()[0].from.0;
+    assert_eq!(exported_first_weight(&run), (last.closed, first_weight(&seals, from)));
+    assert_ne!(first_weight(&seals, from), first_weight(&seals, u64::MAX));
+    assert!(run.succeed("audit first").contains(", lr is 0.25"));
+
+    run.succeed("amend --dir office --close --yes");
+    for mut helper in others.into_iter().chain([first]) {
+        helper.program.says("The run is over");
+        assert!(helper.program.ends().success());
+    }
+}
+
+#[test]
+fn an_offline_key_pauses_a_run_and_signs_nothing_stale_or_forged() {
+    let (run, first) = Run::begin("");
+    name_in_office(&run, &first);
+    let trainer = Training::join(&run, &first);
+    trainer.go_on();
+    let mut requests = Vec::new();
+    let mut offline = |options: &str, signs: bool| {
+        answering(&run, &format!("amend --dir first --offline {options}"), "swarmstep_request_", |request| {
+            requests.push(request.to_owned());
+            let said = if signs { run.succeed(&format!("sign {request} --dir office --yes")) } else { "no".into() };
+            said.lines().last().unwrap().into()
+        })
+    };
+    offline("--lr 0.5", false).assert_refused("approval");
+    let paused = offline("--pause", true);
+    assert!(paused.succeeded && paused.said.contains("and is paused"), "{}", paused.said);
+    run.attempt(&format!("sign {} --dir office --yes", requests[0])).assert_refused("IS LEFT OUT");
+
+    let mut forged: Request = requests[1].parse().unwrap();
+    let smuggled = Amendments::new(&[Amendment { from: Epoch(1), change: Change::PeakRate(9.0) }], Default::default());
+    forged.subject = Subject::Amendments { earlier: smuggled, added: Vec::new() };
+    run.attempt(&format!("sign {forged} --dir office --yes --force"))
+        .assert_refused("not signed by this run's organiser");
+    run.attempt("amend --dir office --lr -1 --yes").assert_refused("the learning rate must be");
+    run.attempt("amend --dir office --lr 0.5 --from 1 --yes").assert_refused("name a later epoch");
+    assert_eq!(Office::open(&run.path("office")).unwrap().amendments().unwrap().list().len(), 1);
+
+    let last = trainer.seals().pop().unwrap();
+    assert_eq!(last.halt(), Some(Halt::Paused));
+    run.succeed("amend --dir office --resume --yes");
+    eventually("the run to go on", || trainer.seals().pop().filter(|seal| seal.closed > last.closed + 2));
+}

@@ -1,0 +1,83 @@
+//! Plays `swarmstep amend`, and works out the settings that each update should have, without the seals' own account of that.
+
+use swarmstep_protocol::{
+    Amendment, Amendments, AnchorLog, Change, Charter, Epoch, FakeSigner, Message, Samples, Seal, Settings, Signer,
+};
+
+use super::audit::Breach;
+use super::halt::Cause;
+use super::machine::ORGANISER;
+use super::world::World;
+
+/// What the organiser has signed, and how much of that the command would have confirmed.
+#[derive(Default)]
+pub struct Amender {
+    pub signed: Amendments,
+    pub confirmed: usize,
+}
+
+/// What a seal's history fixes.
+#[derive(Clone, Copy)]
+pub struct Due {
+    /// How many amendments it has.
+    amendments: usize,
+    /// The settings of its last update, and of the next.
+    last: Settings,
+    next: Settings,
+}
+
+/// All of the settings that a step's bits depend on, beside its update: the rate before, its own, and the clipping.
+pub type StepSettings = (f64, f64, Option<f64>);
+
+pub fn step_settings(charter: &Charter, number: u64) -> StepSettings {
+    (charter.model.rate(number.saturating_sub(1)), charter.model.rate(number), charter.clauses.clip_norm)
+}
+
+impl Due {
+    pub fn at_start(charter: &Charter) -> Self {
+        Self { amendments: 0, last: Settings::of(charter), next: Settings::of(charter) }
+    }
+
+    /// Those of the next update.
+    pub fn step_settings(&self, charter: &Charter, number: u64) -> StepSettings {
+        let step = number + charter.model.steps_before().schedule;
+        (self.last.schedule.rate(step - 1), self.next.schedule.rate(step), self.next.clip_norm)
+    }
+
+    /// The same for a child, if that keeps to it.
+    pub fn then(self, charter: &Charter, child: &Seal) -> Result<Self, Breach> {
+        let list = child.course().amendments().list();
+        let samples =
+            child.update.as_ref().map(|update| update.contributions().map(|it| it.samples()).sum::<Samples>());
+        let is_allowed =
+            |samples| samples >= self.next.target && self.next.halt_after(charter, child.closed - 1).is_none();
+        if list.len() < self.amendments || !samples.is_none_or(is_allowed) {
+            return Err(Breach::AgainstAmendments(child.hash()));
+        }
+        let next = Settings::under(charter, list.iter().copied().filter(|it| it.from <= child.epoch.next()));
+        Ok(Self { amendments: list.len(), last: if samples.is_some() { self.next } else { self.last }, next })
+    }
+}
+
+impl World<'_> {
+    /// Signs a change for so many epochs `ahead` of the newest.
+    pub fn sign_amendment(&mut self, change: Change, ahead: u64) {
+        let amendment = Amendment { from: Epoch(self.newest_epoch + ahead), change };
+        let list = [self.organiser.amender.signed.list(), &[amendment]].concat();
+        let signature = FakeSigner(ORGANISER).sign(&Amendments::digest(self.invitation.charter.id(), &list));
+        self.organiser.amender.signed = Amendments::new(&list, signature);
+    }
+
+    /// Called once a second. Once an anchor's head has them they are not sent again, unless a forced recovery follows.
+    pub fn deliver_amendments(&mut self) -> Result<(), Cause> {
+        let Amender { signed, confirmed } = &self.organiser.amender;
+        if *confirmed == signed.list().len() {
+            return Ok(());
+        }
+        let signed = signed.clone();
+        let log = self.newest_log().filter(|log| self.organiser.is_known_to(log));
+        let anchored = log.and_then(|log| self.audit.due_after(log.newest().head.seal));
+        self.organiser.amender.confirmed = anchored.map_or(0, |due| due.amendments);
+        self.deliver(&Message::amendments(signed.clone()), |log: &AnchorLog| !log.amendments().includes(&signed))
+    }
+}

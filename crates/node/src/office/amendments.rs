@@ -1,0 +1,39 @@
+//! The last list of amendments that the key has signed. The next one must include it, or the run could take either.
+
+use swarmstep_protocol::{Amendment, Amendments, PeerKey};
+use swarmstep_trust::{Approval, Request};
+
+use super::{Office, OfficeError};
+use crate::Ed25519Verifier;
+use crate::disk::{FolderError, file};
+
+const AMENDMENTS_FILE: &str = "amendments";
+
+impl Office {
+    /// The last that were signed here, whether or not they were ever delivered.
+    pub fn amendments(&self) -> Result<Amendments, OfficeError> {
+        let path = self.folder.join(AMENDMENTS_FILE);
+        let Some(bytes) = file::read(&path)? else { return Ok(Amendments::default()) };
+        Ok(file::verified(&bytes).ok_or(FolderError::Damaged(path))?)
+    }
+
+    /// The signature will cover the `earlier` ones too, which are not shown again. So they must bear it already.
+    pub(super) fn check_amendments(&self, earlier: &Amendments, added: &[Amendment]) -> Result<(), OfficeError> {
+        let (charter, key) = (self.charter().charter(), PeerKey(self.charter().run().organiser.0));
+        earlier.check(charter, &key, &Ed25519Verifier)?;
+        Ok(charter.admits(&[earlier.list(), added].concat())?)
+    }
+
+    /// Whether such a list leaves out some that were signed here.
+    pub(super) fn has_missed_amendments(&self, earlier: &Amendments, added: &[Amendment]) -> Result<bool, OfficeError> {
+        Ok(![earlier.list(), added].concat().starts_with(self.amendments()?.list()))
+    }
+
+    /// They are on the disk before their signature leaves.
+    pub(super) fn approve_amendments(&self, request: &Request) -> Result<Approval, OfficeError> {
+        let approval = self.organiser.approve(request, 0, &Default::default());
+        let signed = request.signed_amendments(&self.charter().run(), &approval).expect("they have just been signed");
+        file::write(&self.folder.join(AMENDMENTS_FILE), &file::checksummed(&signed))?;
+        Ok(approval)
+    }
+}

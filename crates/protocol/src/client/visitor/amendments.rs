@@ -1,0 +1,120 @@
+//! The organiser's visit for an amendment: which ones the run has, and whether a quorum has the new one.
+//!
+//! Both rest on the seal that an anchor names as its head, and on no peer's word. A voter has synced that seal's amendments
+//! before its vote left.
+
+use std::time::Duration;
+
+use swarmstep_tensor::Hash;
+
+use super::Visitor;
+use crate::types::charter::{Amendments, Halt};
+use crate::types::ids::{Epoch, PeerId, PeerKey};
+use crate::types::seal::{Seal, UncheckedSeal};
+use crate::types::time::{Time, ms};
+use crate::wire::message::{Message, Visit};
+use crate::wire::note::Refusal;
+
+/// Seals are large, so one peer is asked at a time, and given this long.
+const HEAD_PATIENCE: Duration = ms(2000);
+
+#[derive(Default)]
+pub(super) struct Amending {
+    wants_head: bool,
+    asked_at: Option<Time>,
+    /// The heads that have been asked for and have not come, oldest first.
+    asked: Vec<Hash>,
+    head: Option<Seal>,
+    /// The longest list that it has been shown, of those that include the head's.
+    newest: Amendments,
+    delivering: Amendments,
+}
+
+/// Where a run stands, for one who would amend it.
+#[derive(Clone, Debug)]
+pub struct Footing {
+    /// A seal that a quorum has anchored.
+    pub head: Seal,
+    /// The head's amendments, and any that are on their way into a seal.
+    pub amendments: Amendments,
+    /// The newest epoch that anybody in reach is at.
+    pub run_epoch: Epoch,
+}
+
+impl Visitor {
+    /// Where the run stands. The first call begins to ask, and it is known only while a quorum is at work.
+    pub fn footing(&mut self) -> Option<Footing> {
+        self.amending.wants_head = true;
+        let head = self.amending.head.clone().filter(|_| self.survey.is_complete() && self.survey.is_fresh())?;
+        self.amending.wants_head = false;
+        Some(Footing { head, amendments: self.amending.newest.clone(), run_epoch: self.survey.run_epoch() })
+    }
+
+    /// Begins to hand signed amendments to every peer in reach that lacks them.
+    pub fn deliver_amendments(&mut self, amendments: Amendments) {
+        self.amending.delivering = amendments;
+        self.survey.hurry();
+    }
+
+    /// True once an anchored seal has those, and false once one has others that leave them out.
+    pub fn are_amendments_anchored(&mut self) -> Option<bool> {
+        self.amending.wants_head = true;
+        let (sealed, ours) = (self.amending.head.as_ref()?.course().amendments(), &self.amending.delivering);
+        (sealed.includes(ours) || !ours.includes(sealed)).then(|| sealed.includes(ours))
+    }
+
+    /// The newest anchored seal that it has asked for and got.
+    pub fn head(&self) -> Option<&Seal> {
+        self.amending.head.as_ref()
+    }
+
+    /// The peers in reach whose [`VERSION`](crate::VERSION) is below this one, once it has searched for all.
+    pub fn older_than(&mut self, version: u32) -> Option<Vec<PeerKey>> {
+        self.survey.widen();
+        let older = self.survey.holdings().filter(|(_, holdings)| holdings.version < version);
+        self.survey.has_searched_widely().then(|| older.map(|(peer, _)| peer.key).collect())
+    }
+
+    /// Whether all the peers in reach say that the run has ended, after so many updates.
+    pub fn has_ended_after(&self, closed: u64) -> bool {
+        let mut all = self.survey.holdings().map(|(_, holdings)| holdings).peekable();
+        all.peek().is_some()
+            && all.all(|it| it.halt >= Some(Halt::Ended) && it.held.is_some_and(|(_, held)| held.closed == closed))
+    }
+
+    /// Follows up a peer's catalogue.
+    pub(super) fn amend(&mut self, peer: PeerId) {
+        let Some((_, theirs)) = self.survey.holdings().find(|(other, _)| *other == peer) else { return };
+        let (amending, anchor, now) = (&mut self.amending, self.survey.anchors.newest(), self.survey.now);
+        let lacks_ours = theirs.amendments < amending.delivering.list().len();
+        let (head, round) = (anchor.head.seal, anchor.round);
+        if amending.wants_head
+            && theirs.is_fresh
+            && theirs.anchor == anchor.id
+            && amending.head.as_ref().is_none_or(|known| known.hash() != head)
+            && amending.asked_at.is_none_or(|at| now - at >= HEAD_PATIENCE)
+        {
+            amending.asked_at = Some(now);
+            amending.asked.retain(|&earlier| earlier != head);
+            amending.asked.push(head);
+            self.survey.say(peer, Visit::AskHead(round));
+        }
+        if lacks_ours {
+            self.survey.send(peer, Message::amendments(self.amending.delivering.clone()));
+        }
+    }
+
+    pub(super) fn on_head(&mut self, seal: UncheckedSeal, known: Amendments) -> Result<(), Refusal> {
+        let (amending, organiser, verifier) =
+            (&mut self.amending, self.survey.anchors.organiser(), &*self.survey.verifier);
+        let Some(at) = amending.asked.iter().position(|&head| head == seal.proposal.hash()) else { return Ok(()) };
+        let seal = seal.check(&self.charter, organiser, verifier)?;
+        known.check(&self.charter, organiser, verifier)?;
+        let shown = [std::mem::take(&mut amending.newest), known];
+        let longer = |best: Amendments, other: Amendments| if other.includes(&best) { other } else { best };
+        amending.newest = shown.into_iter().fold(seal.course().amendments().clone(), longer);
+        amending.asked.drain(..=at);
+        (amending.head, amending.asked_at) = (Some(seal), None);
+        Ok(())
+    }
+}
