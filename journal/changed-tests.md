@@ -563,3 +563,4 @@ altered test, model and check, gave the verdicts, and added the rows that were m
 | `good_batches_count_beside_bad_ones` compares a faulty peer only with sound peers. It also compares faulty peers' batches beside a bad one with their others. Clients get `OMP_NUM_THREADS=1`. Changed after `torch-storm` failed | That case has no sound peer, so the check [measured speed and luck](independent-check.md#why-torch-storm-lost-good-batches) | The same 0.8 in every other case, and in the new `torch-nan-batches`. In `torch-storm` it no longer notices a peer that is only slow, and does notice a loss that all peers share | Not reviewed |
 | Three unit tests of `dropouts.rs` count three setbacks in one round where they counted two dropouts in 20 s, and five for few owners in any run | [The rule changed](uneven-swarms.md#churn) | They pin the new rule as closely. No test of a swarm changed | Not reviewed |
 | The simulator ends a leaving peer after 8 s if its state takes longer than that to write (over 2.4 GB), and no longer halts at 30 s | `swarmstep join` does so, and the peer loses that write | For smaller states it halts as before. For larger ones it cannot see a protocol that never stops | Not reviewed |
+| The checker takes a seal's amended target and checkpoint interval in place of the first ones (`check/seals.rs`, `check/convergence.rs`) | Amendments change them | The same in every run without one. The simulator's audit works the amended target out by itself, and now binds each step's rates and clipping too | Not reviewed |

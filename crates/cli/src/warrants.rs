@@ -31,6 +31,7 @@ pub enum Obstacle {
     #[error("no peer in reach has the saved checkpoint, with all but the last few backed updates. Start one that has")]
     NoState,
     #[error("{}", match .0 {
+        Risk::MissedAmendment => "the peers in reach have missed an amendment",
         Risk::MissedOrder => "no peer in reach has the last order that this key signed. Start one, or name it with --peer",
         Risk::EarlierWarrant =>
             "an earlier recovery named only voters who are away now, and they may have saved more. Start one of them",

@@ -1,0 +1,52 @@
+# Amendments, the end of a run, and upgrades
+
+## The problem
+
+Nothing in a charter could change. A new rate meant a new run and new invitations. At a rate of 0 peers computed and uploaded for ever, and a new release split the swarm.
+A change must reach every replica at the same step, including one that replays a journal, carries a download through seals, or joins on another branch.
+
+## Where the settings live
+
+Each seal carries the whole signed list, and for each entry the epoch and the step at which it came into force. So a seal alone gives its own settings, those of the step before, and those of the next.
+None of the alternatives was built: they were ruled out by argument.
+
+| option | why not |
+| --- | --- |
+| Gossip the list, and apply it by epoch | A peer that hears late steps to other bits, and a cut-off branch seals what nobody else can check |
+| An order in the anchor log | No epoch waits for an anchor, so the same holds. An order also replaces the voters |
+| The seal names the list's hash | Every reader of a seal then needs a second fetch that can fail: a state file, a journal, `export`, `audit` |
+| The seal has only the present settings | AdamW's lookahead takes back the last step at that step's rate, and `audit` would lose the changes in its gaps |
+| Change only at a skip | Simpler, but each change would cost an epoch's work. A skip is now only for one that is overdue, or for a run that closes nothing |
+
+Seals have no version field. Their last field was an option, and is now an enum whose third variant has the list, so an unamended seal keeps its bytes. On the wire an unchanged list is not sent.
+The halt is written in the seal though it follows from the rest: old seals went on past their schedule's end, and working it out for them would have changed which are checkpoints, and so their ancestry.
+
+About 80 places read the target or the codec from the peer's charter. Giving each a seal would have made every later one a chance to forget. So that charter is replaced between rounds, and only jobs
+that outlive a round carry their own.
+
+## What confirmed means
+
+A rollback goes to a seal that lacks the amendment, and "lower the rate, then roll back" is the main use. So peers also keep the newest list beside their handovers, which are synced before a vote.
+An anchor whose head has the list thus proves that a quorum has it on disk, with no new vote or receipt. A peer tells its leaders of a list that its round's parent lacks, and that one rule covers
+delivery, rollback, lost branches and restarts. Waiting for a saved checkpoint would have taken up to a whole interval, and would not have outlasted a rollback.
+
+## The end
+
+A schedule that reaches 0 ends the run at the step whose rate is 0, and not one before: that step takes the lookahead off. One that ends above 0 goes on, as it did.
+Holders cannot tell that an export is complete, since it takes chunks from five of them, and any member can export. So they stay until the organiser closes the run. Voters stay too, or nothing could confirm that.
+
+## Upgrades
+
+The handshake's number keeps its place, with the count of older versions in its upper half. The transport's version and the protocol's became one, so that an amendment can name it. It begins at 3000,
+above the 2021 that older releases compare it with, so they too advise an upgrade. The trial release is this tree with a few edits, built without optimisation. A run-time switch would have been cheaper, but would put
+test code in the product, and could not add a message that the older binary really cannot decode.
+
+## What was checked
+
+RESULTS
+
+## What is left
+
+- Two copies of the organiser's folder can each sign a list. The anchored one counts. If a rollback then goes back beyond both, a peer that slept with the other may get that sealed first. `amend` then shows what is left out.
+- A peer cannot tell that the organiser has signed something of which it has not heard, so a cut-off branch goes on under the old settings, or past a pause, until it meets the others.
+- The sampler's heuristics for leaving a lane keep the first target.
