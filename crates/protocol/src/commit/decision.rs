@@ -25,6 +25,8 @@ const UPKEEP_GAP: Duration = ms(15_000);
 /// A round that has contributions is begun again for a member that has woken no oftener than this. It is over [`HOPELESS`],
 /// so that a member that keeps pausing cannot put off a skip.
 const WAKING_GAP: Duration = ms(60_000);
+/// The organiser waits until an amendment is sealed, so a close further off than this is given up for it, unless most of the work is done.
+const AMENDMENT_PATIENCE: Duration = ms(60_000);
 /// The swarm's proposer sees the deciders at first hand, so it can give up sooner, and take its followers along.
 const QUORUM_PATIENCE: Duration = ms(7000);
 
@@ -46,12 +48,14 @@ pub(crate) fn skip_to(cx: &Context, leader: &RoundLeader, parent: &Seal) -> Opti
     }
 }
 
-/// Whether amendments cannot wait for the seal of this round's update: they are meant for that update, or none is coming.
+/// Whether amendments cannot wait for the seal of this round's update: they are meant for that update, or it is not coming soon.
 fn must_amend(cx: &Context, leader: &RoundLeader, parent: &Seal) -> bool {
     let sealed = parent.course();
     let due = sealed.next(&cx.charter, cx.anchors.amendments(), parent.epoch, parent.closed);
     let in_force = |it: &Course| (it.entries().filter(|(_, onset)| onset.is_some()).count(), it.halt());
-    let is_idle = sealed.halt().is_some() || leader.lacks_forecast_for(cx) > DISTANT;
+    // Trainers that hang are always forecast to need as long again.
+    let is_far = leader.outlook().within().is_some_and(|within| within > AMENDMENT_PATIENCE.max(leader.age(cx) / 2));
+    let is_idle = sealed.halt().is_some() || is_far || leader.lacks_forecast_for(cx) > DISTANT;
     in_force(&due) != in_force(sealed) || is_idle && due != *sealed
 }
 
