@@ -45,6 +45,7 @@ impl Driver {
             Action::AskRendezvous => self.rendezvous.ask(),
             Action::Announce(what) => self.rendezvous.announce(what, self.network.listen_address().port()),
             Action::Compute { epoch, first_sample, state } => {
+                self.is_computing = true;
                 let batch = Batch { epoch, first_sample, seating: self.peer.seating(), state: Vec::new() };
                 self.train(training::Task::Compute(batch, weak_pages(&state)));
             }

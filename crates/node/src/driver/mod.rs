@@ -71,6 +71,8 @@ pub(crate) struct Driver {
     shelving: Worker<shelving::Task>,
     storage: Storage,
     charter: Arc<Charter>,
+    /// Whether the trainer has a batch.
+    is_computing: bool,
     /// Whether it would have the state at epoch 0 again if it were restarted.
     has_first_weights: bool,
     watcher: Watcher,
@@ -179,6 +181,7 @@ impl Driver {
             shelving: shelving::spawn(shelf, &outlet).map_err(StartError::Threads)?,
             storage: Storage::spawn(folder, charter.clone(), &outlet).map_err(StartError::Threads)?,
             charter,
+            is_computing: false,
             has_first_weights,
             watcher,
             cause: None,
@@ -256,8 +259,14 @@ impl Driver {
             Input::Leave => Some(Event::Leave),
         };
         if let Some(event) = event.filter(|_| !self.stopped) {
+            let ends_batch = matches!(event, Event::Computed(_));
+            self.is_computing &= !ends_batch;
             self.peer.handle(self.clock.now(), event);
             self.perform_actions();
+            // The trainer may be waiting to know what becomes of its gradient, and a halted run asks for no next batch.
+            if let Some(training) = self.training.as_ref().filter(|_| ends_batch && !self.is_computing) {
+                training.submit(training::Task::Release);
+            }
         }
         Ok(())
     }

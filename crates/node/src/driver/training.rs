@@ -23,6 +23,8 @@ pub(super) enum Task {
     /// The batch is given its state only when it is begun, lest it keep one from being stepped in place while it waits.
     Compute(Batch, Vec<WeakPage>),
     Accumulate(AccumulatorId),
+    /// Drops the last batch's gradient, unless it has been accumulated.
+    Release,
     Discard(AccumulatorId),
     Gather(JobId, AccumulatorId, Contribution, Arc<Charter>),
 }
@@ -68,6 +70,7 @@ pub(super) fn spawn<T: Trainer>(
                 Entry::Vacant(place) => place.insert(gradient).keep(),
             }
         }
+        Task::Release => drop(latest.try_recv()),
         Task::Discard(pile) => _ = piles.remove(&pile),
         Task::Gather(job, pile, contribution, charter) => match piles.remove(&pile) {
             Some(mut sum) => {

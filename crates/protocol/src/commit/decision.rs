@@ -56,7 +56,7 @@ fn must_amend(cx: &Context, leader: &RoundLeader, parent: &Seal) -> bool {
     // Trainers that hang are always forecast to need as long again.
     let is_far = leader.outlook().within().is_some_and(|within| within > AMENDMENT_PATIENCE.max(leader.age(cx) / 2));
     let is_idle = sealed.halt().is_some() || is_far || leader.lacks_forecast_for(cx) > DISTANT;
-    in_force(&due) != in_force(sealed) || is_idle && due != *sealed
+    (in_force(&due) != in_force(sealed) || is_idle && due != *sealed) && leader.may_skip_by_choice(cx)
 }
 
 /// Whether a round that works may be begun again at all, after so many `restarts` of this epoch that have cost uploads. Every

@@ -435,6 +435,11 @@ impl RoundLeader {
         self.stragglers.held().is_some()
     }
 
+    /// Whether a skip would leave no straggler two epochs behind, or has been put off for as long as any seal is.
+    pub fn may_skip_by_choice(&self, cx: &Context) -> bool {
+        !self.awaits_stragglers() || self.age(cx) > self.stragglers.patience
+    }
+
     /// Whether it has more followers than its uplink can lead, while one who stands behind it in line has a far better.
     /// That happens in a run's first round, whose roles were dealt before any uplink was measured.
     pub fn is_outclassed(&self, cx: &Context, plan: &Plan) -> bool {
