@@ -43,7 +43,15 @@ test code in the product, and could not add a message that the older binary real
 
 ## What was checked
 
-RESULTS
+The simulator works out each update's settings by itself, and mixes the rates and the clipping into its symbolic states. From seed 1000000000000 on, storms have 2 to 8 amendments,
+which the organiser stops sending once they are confirmed. Of the first 216 seeds three failed, and real peers found two more bugs:
+
+| found by | what was wrong | now |
+| --- | --- | --- |
+| seeds 96 and 208 of that range | A skip for an amendment left a straggler two epochs behind | It waits for stragglers, as an update does |
+| seed 205 | A peer on an old disk came to a pause that had long been lifted, from an epoch that it could never reach | A halted run skips to its resumption |
+| a real trainer that stood still | It is always forecast to need as long again, so no seal came, and the command waited for ever | A close that is over a minute off is given up |
+| Python | A batch that missed its epoch was let go only at the next batch, and a halted run has none, so `step()` hung | The node lets it go at once |
 
 ## What is left
 

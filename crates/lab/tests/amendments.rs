@@ -88,7 +88,8 @@ fn the_first_step_after_a_rollback_is_under_the_amendments_that_came_after_its_c
 
 #[test]
 fn storms_with_amendments_break_no_promise_and_lose_none() {
-    for seed in FIRST_AMENDED_SEED..FIRST_AMENDED_SEED + 16 {
+    // In 96 and 208 a skip left a straggler two epochs behind. In 205 a peer on an old disk stayed in a pause that was over.
+    for seed in (0..16).chain([96, 205, 208]).map(|seed| FIRST_AMENDED_SEED + seed) {
         assert_eq!(Case::draw(seed).play().1, None, "seed {seed}");
     }
 }

@@ -80,7 +80,7 @@ pub enum Mistake {
     Past(Epoch),
     #[error("--from needs something to change")]
     OnlyFrom,
-    #[error("the run closes no epochs now, so it would never get to that one: leave out --from")]
+    #[error("the run closes no epochs now, so it can only be resumed at once: leave out --from")]
     NeverReached,
     #[error("the run has those settings already, so nothing was signed")]
     NoChange,

@@ -47,6 +47,13 @@ impl Course {
         self.halt
     }
 
+    /// The epoch from which the organiser's last word lets the run go on, if it is halted before that. So it is on a branch that
+    /// hears of a pause and of its end together. No update will get it there.
+    pub(crate) fn resumes_at(&self) -> Option<Epoch> {
+        let (last, onset) = self.entries().filter(|(it, _)| matches!(it.change, Change::Halt(_))).last()?;
+        (self.halt.is_some() && last.change == Change::Halt(None) && onset.is_none()).then_some(last.from)
+    }
+
     /// The settings of update `number` in its seal's history, or of the next.
     pub fn settings(&self, charter: &Charter, number: u64) -> Settings {
         self.changes(number).fold(Settings::of(charter), Settings::with)
