@@ -56,6 +56,22 @@ def attempt(*words, program=(COMMAND,), typed=None):
         return subprocess.run([*program, *words], stdin=stdin, capture_output=True, text=True, timeout=PATIENCE_S)
 
 
+def test_a_volunteer_who_votes_stays_after_the_end_and_leaves_when_the_run_is_closed(office, materials):
+    (materials / "run.toml").write_text(RUN + MODEL_JOB)
+    command("init", materials / "run.toml", "--dir", office.dir)
+    first = office.first()
+    words = ["train", office.invite("ada", first.address), "--yes", "--max-monthly=none", "--batch-size=2"]
+    ada = office.spawn(COMMAND, *words, f"--dir={materials}/ada", *ON_LOOPBACK, stderr=subprocess.STDOUT)
+    wait_until(lambda: first.status()["epochs_closed"] > 3)
+    amend = ["amend", "--dir", office.dir, "--peer", first.address, "--yes"]
+    command(*amend, "--end")
+    assert any("stays until the run is closed" in line for line in ada.stdout)
+    command("export", materials / "last.safetensors", "--dir", office.first_folder, "--newest")
+    assert ada.poll() is None
+    command(*amend, "--close")
+    assert "Left the swarm at epoch" in ada.stdout.read() and ada.wait() == 0
+
+
 def test_three_volunteers_who_each_type_one_command_train_a_language_model(office, materials):
     (materials / "run.toml").write_text(RUN + MODEL_JOB)
     command("init", materials / "run.toml", "--dir", office.dir)

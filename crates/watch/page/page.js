@@ -11,6 +11,8 @@ const PHASES = {
   training: "training",
   helping: "helping",
   averaging: "averaging",
+  paused: "paused by the organiser",
+  ended: "at the end of the run",
   leaving: "leaving",
   stopped: "not running",
   not_answering: "not answering (it may be paused)",

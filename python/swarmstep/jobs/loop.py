@@ -51,9 +51,7 @@ class Trainer:
             batches = iter(optimizer.sampler(range(self._rows), self._batch_size))
             while optimizer.epoch < last_epoch:
                 if optimizer.ended:
-                    say(
-                        "If this peer holds the last checkpoint or votes, it stays until the organiser closes the run."
-                    )
+                    say("If this peer holds the last checkpoint or votes, it stays until the run is closed.")
                     optimizer.stay()
                 if optimizer.ended:
                     break
