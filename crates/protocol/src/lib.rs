@@ -23,12 +23,6 @@ mod transfer;
 mod types;
 mod wire;
 
-/// Raise this with any change to the messages, to the node's frames, or to the bits that a codec or a step gives. What changes
-/// must begin only once [`Charter::version`] is the new number: docs/upgrades.md has the rules.
-pub const VERSION: u32 = 3000;
-/// The oldest version that this one can still behave as.
-pub const OLDEST_VERSION: u32 = 3000;
-
 pub use crate::client::{
     Arrival, Basis, Delivery, Draft, Footing, Handover, NoWarrant, OwnDisk, Quorum, Repeat, Stakes, StateCopy,
     VisitError, Visitor, Wish, warrant_for,
@@ -70,3 +64,4 @@ pub use crate::wire::event::Event;
 pub use crate::wire::message::{DecodeError, Lane, MAX_MESSAGE_BYTES, Message, Traffic};
 pub use crate::wire::note::{Activity, Failing, Hold, Note, Refusal, Stage, Wait};
 pub use crate::wire::start::{Start, StoredState};
+pub use crate::wire::version::{OLDEST_VERSION, VERSION};

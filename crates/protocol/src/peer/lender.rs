@@ -25,6 +25,7 @@ use crate::types::time::{Time, ms};
 use crate::wire::action::{JobId, Work};
 use crate::wire::message::{Borrow, Catalogue, Holdings, Label, Message, Visit};
 use crate::wire::note::Refusal;
+use crate::wire::version::VERSION;
 
 /// Each loan may cost a whole state's memory.
 const MAX_LOANS: usize = 2;
@@ -237,7 +238,7 @@ impl Sources<'_> {
             is_reading: self.checkpoints.is_reading() && self.checkpoints.awaits_file().is_none(),
             stored: self.checkpoints.on_disk().rev().take(MAX_STORED).collect(),
             mark: self.replica.mark.epoch(),
-            version: crate::VERSION,
+            version: VERSION,
             amendments: cx.anchors.amendments().list().len(),
             halt: self.replica.tip().halt(),
             peers: self.plan.roster.0.len() as u32,

@@ -6,3 +6,4 @@ pub(crate) mod event;
 pub(crate) mod message;
 pub(crate) mod note;
 pub(crate) mod start;
+pub(crate) mod version;

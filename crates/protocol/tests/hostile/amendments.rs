@@ -1,0 +1,83 @@
+//! Amendments that are forged, replayed or rivals, and a branch that gets to the run's end alone.
+
+use std::time::Duration;
+
+use swarmstep_protocol::{
+    Amendment, AmendmentError, Amendments, Change, Epoch, FakeSigner, Halt, Message, Peer, PeerKey, Refusal, Signer,
+};
+
+use crate::RECOVERY;
+use crate::histories::Paced;
+use crate::known_issues::{crowd, wait};
+use crate::swarm::{Letter, ORGANISER, Swarm, charter, id};
+
+const LONER: usize = 4;
+
+fn signed(key: PeerKey, from: Epoch, changes: &[Change]) -> Amendments {
+    let list = Vec::from_iter(changes.iter().map(|&change| Amendment { from, change }));
+    Amendments::new(&list, FakeSigner(key).sign(&Amendments::digest(charter().id(), &list)))
+}
+
+fn deliver(swarm: &mut Swarm, to: usize, amendments: &Amendments) {
+    swarm.inject(Letter { from: 3, to, message: Message::amendments(amendments.clone()), payload: None });
+}
+
+fn with_a_loner(seed: u64) -> Swarm {
+    let mut swarm = crowd(seed, charter(), LONER + 1, Duration::from_millis(200));
+    swarm.tamper = Box::new(|it| ((it.from == LONER) == (it.to == LONER)).then_some(it));
+    swarm.set_trainer(LONER, Paced(Duration::from_millis(10)));
+    swarm
+}
+
+fn has_sealed(peer: &Peer, amendments: &Amendments) -> bool {
+    peer.snapshot().tip.course().amendments() == amendments && peer.anchors().amendments() == amendments
+}
+
+#[test]
+fn a_member_can_neither_end_the_run_nor_take_an_amendment_back() {
+    let mut swarm = crowd(0, charter(), LONER + 1, Duration::from_millis(200));
+    deliver(&mut swarm, 0, &signed(id(3).key, Epoch(1), &[Change::Halt(Some(Halt::Ended))]));
+    assert!(swarm.closes(3, RECOVERY));
+    assert!(swarm.refusals.iter().any(|(_, refusal)| *refusal == AmendmentError::Unsigned.into()));
+
+    let changes = [Change::CheckpointEvery(2), Change::CheckpointEvery(3)];
+    let [earlier, later] = [1, 2].map(|count| signed(ORGANISER, Epoch(1), &changes[..count]));
+    deliver(&mut swarm, LONER, &later);
+    assert!(swarm.run(RECOVERY, |swarm| swarm.peers().all(|peer| has_sealed(peer, &later)), |_, _| {}));
+    (0..3).for_each(|to| deliver(&mut swarm, to, &earlier));
+    assert!(swarm.closes(3, RECOVERY) && swarm.peers().all(|peer| has_sealed(peer, &later)));
+}
+
+#[test]
+fn of_two_rival_amendments_the_anchored_one_counts_and_the_others_peer_says_so() {
+    for seed in 0..4 {
+        let mut swarm = with_a_loner(seed);
+        let [ours, rival] = [2, 3].map(|epochs| signed(ORGANISER, Epoch(1), &[Change::CheckpointEvery(epochs)]));
+        deliver(&mut swarm, 0, &ours);
+        deliver(&mut swarm, LONER, &rival);
+        assert!(swarm.run(RECOVERY, |swarm| has_sealed(swarm.peer(LONER), &rival), |_, _| {}));
+        swarm.tamper = Box::new(Some);
+        assert!(swarm.run(2 * RECOVERY, |swarm| swarm.peers().all(|peer| has_sealed(peer, &ours)), |_, _| {}));
+        assert!(swarm.refusals.contains(&(None, Refusal::RivalAmendments)));
+    }
+}
+
+#[test]
+fn a_peer_that_gets_to_the_end_alone_finishes_only_with_the_quorums_state() {
+    for seed in 0..4 {
+        let mut swarm = with_a_loner(seed);
+        let from = Epoch(swarm.peer(0).snapshot().tip.epoch.0 + 12);
+        let end = signed(ORGANISER, from, &[Change::Halt(Some(Halt::Ended))]);
+        [0, LONER].into_iter().for_each(|to| deliver(&mut swarm, to, &end));
+        wait(&mut swarm, Duration::from_secs(200));
+        let (last, loner) = (swarm.peer(0).snapshot(), swarm.peer(LONER).snapshot());
+        assert!(
+            last.finish.is_some() && last.assurance.saved.is_some_and(|saved| saved.state == last.tip.state_root())
+        );
+        assert_eq!((loner.tip.halt(), loner.finish), (Some(Halt::Ended), None));
+
+        swarm.tamper = Box::new(Some);
+        assert!(swarm.run(Duration::from_secs(90), |swarm| swarm.peer(LONER).snapshot().finish.is_some(), |_, _| {}));
+        assert!(swarm.peer(LONER).snapshot().held.unwrap().descends_from(last.tip.rank()));
+    }
+}
