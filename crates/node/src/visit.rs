@@ -442,7 +442,7 @@ fn translate(event: NetEvent) -> Result<Option<Event>, StartError> {
         NetEvent::Met(contact) => Some(Event::Met(contact)),
         NetEvent::Lost(peer) => Some(Event::Lost(peer)),
         NetEvent::Barred(error) => return Err(error.into()),
-        NetEvent::Reachable(_) | NetEvent::Untested(..) | NetEvent::Found(_) => None,
+        NetEvent::Reachable(_) | NetEvent::Untested(..) | NetEvent::Punched(_) | NetEvent::Found(_) => None,
     })
 }
 

@@ -21,9 +21,6 @@ pub struct Source {
 impl Source {
     pub fn load(&self) -> Result<Scenario, ScenarioError> {
         let scenario = Scenario::load(&self.file, &self.set)?;
-        if scenario.classes.iter().any(|class| class.punch_share > 0.0) {
-            eprintln!("punch_share has no effect: no peer punches holes yet, so two undialable peers never connect.");
-        }
         self.online.map_or(Ok(scenario.clone()), |online| scenario.scaled_to(online))
     }
 }

@@ -2,6 +2,7 @@
 #![cfg(target_os = "linux")]
 
 mod peer;
+mod punching;
 mod swarm;
 mod upnp;
 

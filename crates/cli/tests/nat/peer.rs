@@ -42,6 +42,7 @@ pub struct Adopted {
     pub state: Hash,
     pub contributors: Vec<PeerKey>,
     pub roster: Vec<(PeerKey, Option<SocketAddr>)>,
+    pub has_hubs: bool,
 }
 
 struct Teller;
@@ -58,6 +59,7 @@ impl Observer for Teller {
             state: Hash::of(&state.iter().flat_map(|chunk| chunk.bytes().to_vec()).collect::<Vec<_>>()),
             contributors: contributions.map(|contribution| contribution.contributor).collect(),
             roster: contacts.map(|contact| (contact.id.key, contact.address)).collect(),
+            has_hubs: seal.roster.0.iter().any(|member| member.is_hub),
         };
         println!("\n{}", serde_json::to_string(&adopted).unwrap());
     }

@@ -70,7 +70,7 @@ pub struct Swarm {
     newest_epoch: u64,
     tell: mpsc::Sender<(&'static str, Adopted)>,
     told: mpsc::Receiver<(&'static str, Adopted)>,
-    founder: Host,
+    pub founder: Host,
     pub internet: Internet,
     folder: TempDir,
 }
@@ -205,6 +205,13 @@ impl Swarm {
                 }
             }
         }
+    }
+
+    /// Waits for a roster with or without hubs, and then [trains together](Self::train_together).
+    pub fn train_with_hubs(&mut self, has_hubs: bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while self.next(deadline).1.has_hubs != has_hubs {}
+        self.train_together();
     }
 
     pub fn train_until(&mut self, condition: impl Fn() -> bool) {

@@ -33,7 +33,8 @@ impl Homes {
             return Err(LaunchError::NeedsEmulation(deed));
         }
         let (mut internet, mut homes) = (Internet::new()?, Vec::new());
-        for peer in scenario.enrol() {
+        let peers = scenario.enrol();
+        for peer in &peers {
             let loss_percent = links.loss_percent.unwrap_or(peer.link.loss_percent);
             let mut router = internet.home(Nat::PortPreserving, Link { loss_percent, ..peer.link })?;
             let host = router.host()?;
@@ -44,6 +45,11 @@ impl Homes {
                 host.unlock_congestion_control()?;
             }
             homes.push((router, Arc::new(host)));
+        }
+        let hidden = peers.iter().filter(|peer| !peer.reachable);
+        for peer in hidden.clone() {
+            let apart = hidden.clone().filter(|other| !peer.punchability.joins(other.punchability));
+            homes[peer.index].0.shut_out(apart.map(|other| homes[other.index].0.outside.ip))?;
         }
         Ok(Self { homes, internet })
     }

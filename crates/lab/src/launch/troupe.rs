@@ -71,6 +71,7 @@ impl Troupe {
         let member = |peer: &Enrolled| {
             links.rows()[peer.index].set_link(peer.link);
             links.rows()[peer.index].set_dialable(peer.reachable);
+            links.rows()[peer.index].set_punchability(peer.punchability);
             let ((orders, ordered), (briefing, briefed)) =
                 (mpsc::unbounded_channel(), watch::channel(Briefing::default()));
             let volunteer =

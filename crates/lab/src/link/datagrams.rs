@@ -198,7 +198,8 @@ impl Carrier {
         let Some(burst) = Burst::decode(bytes).filter(|burst| burst.to() == self.address) else { return };
         let (now, row) = (Instant::now(), self.router.row());
         let is_reply = self.sent_to.get(&burst.from()).is_some_and(|at| now - *at < NAT_MEMORY);
-        if (is_reply || row.is_dialable()) && self.route(burst.from(), Direction::Down).is_some() {
+        let is_let_in = |route: Route| row.is_dialable() || is_reply && row.takes_replies_from(route.far());
+        if self.route(burst.from(), Direction::Down).is_some_and(is_let_in) {
             let offer = |rate| self.router.downlink.offer(now, burst.contents().len(), rate);
             if let Some(due) = row.down_bytes_per_s().map_or(Some(now), offer) {
                 self.arriving.put(due, burst);

@@ -14,7 +14,7 @@ use nix::sys::memfd::{MFdFlags, memfd_create};
 
 use super::address;
 use super::berth::Berth;
-use crate::scenario::Link;
+use crate::scenario::{Link, Punchability};
 
 /// How many partitions one peer can be in at once.
 const CUTS_MAX: usize = 32;
@@ -36,6 +36,8 @@ pub struct Row {
     latency_us: AtomicU64,
     lost_per_million: AtomicU64,
     undialable: AtomicU64,
+    /// The bits of a [`Punchability`]'s share, and its luck.
+    punchability: [AtomicU64; 2],
     /// A packed [`Berth`]; 0 if the whole lab is on this machine.
     berth: AtomicU64,
     moves: AtomicU64,
@@ -140,6 +142,12 @@ impl Row {
         self.undialable.store(u64::from(!dialable), SeqCst);
     }
 
+    /// Sets to whom it can punch a hole if they are not.
+    pub fn set_punchability(&self, Punchability { share, luck }: Punchability) {
+        self.punchability[0].store(share.to_bits(), SeqCst);
+        self.punchability[1].store(luck, SeqCst);
+    }
+
     /// Says where the peer is in a lab of many hosts, before any peer starts.
     pub fn set_berth(&self, berth: Berth) {
         self.berth.store(berth.pack(), SeqCst);
@@ -185,6 +193,15 @@ impl Row {
 
     pub(super) fn is_dialable(&self) -> bool {
         self.undialable.load(SeqCst) == 0
+    }
+
+    /// Whether its NAT lets in datagrams from `other`, once some have gone there.
+    pub(super) fn takes_replies_from(&self, other: &Self) -> bool {
+        let [ours, theirs] = [self, other].map(|Self { punchability: [share, luck], .. }| Punchability {
+            share: f64::from_bits(share.load(Relaxed)),
+            luck: luck.load(Relaxed),
+        });
+        other.is_dialable() || ours.joins(theirs)
     }
 
     /// The share of its packets that it loses, each way.

@@ -92,6 +92,13 @@ impl Router {
         self.outside.run(&format!("nft 'add rule inet router by_hand {rule}'")).map(drop)
     }
 
+    /// Lets nothing in from these addresses, not even replies. So no hole can be punched to them.
+    pub fn shut_out(&self, addresses: impl Iterator<Item = Ipv4Addr>) -> io::Result<()> {
+        let list = Vec::from_iter(addresses.map(|address| address.to_string())).join(", ");
+        let rule = format!("nft 'add rule inet router passing iif wan ip saddr {{ {list} }} drop'");
+        if list.is_empty() { Ok(()) } else { self.outside.run(&rule).map(drop) }
+    }
+
     /// Forgets every connection, and every port that was forwarded by hand.
     pub fn reset(&self) -> io::Result<()> {
         self.outside.run("nft flush chain inet router by_hand; conntrack --flush").map(drop)

@@ -7,7 +7,7 @@ use rand_distr::{Distribution, LogNormal};
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
-use super::{Link, Scenario};
+use super::{Link, Punchability, Scenario};
 
 /// The invitation names at most this many peers.
 pub const BOOTSTRAP_PEERS_MAX: usize = 4;
@@ -29,6 +29,8 @@ pub struct Enrolled {
     pub link: Link,
     /// Whether it can be dialled.
     pub reachable: bool,
+    /// If not, to whom it can punch a hole.
+    pub punchability: Punchability,
     /// Whether it is started at the launch.
     pub online_at_start: bool,
     /// Whether the invitation names it.
@@ -57,6 +59,10 @@ impl Scenario {
                         loss_percent: class.loss_percent,
                     },
                     reachable: class.reachable,
+                    punchability: Punchability {
+                        share: class.punch_share,
+                        luck: Hash::of_value("punch", &(self.seed, peers.len() as u64)).prefix(),
+                    },
                     online_at_start: number < class.count,
                     bootstrap: false,
                 });

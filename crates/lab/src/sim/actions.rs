@@ -42,6 +42,7 @@ impl Shift<'_> {
             Action::Remember(addresses) => machine.disk.remembered = addresses,
             Action::Greet(_)
             | Action::Hangup(_)
+            | Action::Introduce(..)
             | Action::Lookup(_)
             | Action::AskRendezvous
             | Action::Announce(_)
@@ -106,6 +107,7 @@ impl World<'_> {
             Errand::Act(action) => match *action {
                 Action::Greet(address) => self.net.greet(now, index, address),
                 Action::Hangup(id) => self.net.hang_up(now, index, id),
+                Action::Introduce(one, other) => self.net.introduce(now, index, [one, other]),
                 Action::Lookup(key) => self.net.look_up(now, index, key),
                 Action::AskRendezvous => self.net.ask_rendezvous(now, index),
                 Action::Announce(what) => self.net.announce_at_rendezvous(now, index, &what),
@@ -143,13 +145,14 @@ impl World<'_> {
         });
         let online = self.machines.iter().filter(|machine| machine.is_awake());
         crate::sim::trace::say(format_args!(
-            "{:9.4} {:<12} sealed epoch {} ({:.8} on {:.8}): {what}; {} rostered, {} online",
+            "{:9.4} {:<12} sealed epoch {} ({:.8} on {:.8}): {what}; {} rostered, {} hubs, {} online",
             self.now.as_secs_f64(),
             self.machines[machine].enrolled.name,
             seal.epoch,
             seal.hash(),
             seal.parent,
             seal.roster.0.len(),
+            seal.roster.0.iter().filter(|member| member.is_hub).count(),
             online.count(),
         ));
     }

@@ -319,6 +319,7 @@ impl Driver {
             NetEvent::Met(contact) => Event::Met(contact),
             NetEvent::Lost(peer) => Event::Lost(peer),
             NetEvent::Reachable(address) => Event::Reachable(address),
+            NetEvent::Punched(peer) => Event::Punched(peer),
             NetEvent::Untested(peer, address) => Event::Untested(peer, address),
             NetEvent::Found(addresses) => Event::Found(addresses),
         })

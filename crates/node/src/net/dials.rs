@@ -62,6 +62,7 @@ impl Network {
             let greeted = dial.as_ref().filter(|(_, dial)| dial.greets).map(|(address, _)| *address);
             self.sessions.introduce(peer, connection, greeted);
         }
+        self.end_punch(connection, answered);
         let Some((address, dial)) = dial else { return };
         self.sessions.dial_ended(address);
         if answered.is_none() {

@@ -17,6 +17,7 @@ pub(crate) enum NetEvent {
     },
     Heard(PeerId),
     Met(Contact),
+    Punched(PeerId),
     Lost(PeerId),
     Reachable(Option<SocketAddr>),
     Untested(PeerId, SocketAddr),

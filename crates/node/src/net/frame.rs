@@ -120,6 +120,11 @@ pub(super) enum Whereabouts {
         outside: SocketAddr,
         inside: SocketAddr,
     },
+    /// The sender sees this peer's datagrams come from this address, and has just told it the same of the receiver.
+    Introduction {
+        key: PeerKey,
+        address: SocketAddr,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -22,6 +22,7 @@ use super::frame::{Frame, FrameError, Hello, Reader, Signal};
 use super::lanes::{self, Outbox, Parcel, Writer};
 use super::streams::{Lease, Opened};
 use crate::Counters;
+use crate::quic::Punch;
 use crate::tuning::{HANDSHAKE_TIMEOUT, HEARD_EVERY};
 
 /// How long a failed direction waits for the other, so that last words are still delivered.
@@ -93,6 +94,8 @@ pub(super) struct Link {
     pub remote: SocketAddr,
     /// Whether this end dialled.
     pub dialled: bool,
+    /// Whether both did, each at an address that nobody else could.
+    is_punched: bool,
     /// The other end's, with its address kept up to date.
     pub hello: Option<Hello>,
     /// Holds the hello instead, while another life of the same key may be running.
@@ -114,15 +117,24 @@ impl Link {
             Some(_) => Arc::new(shared.allowances.claim(&key)?.into()),
             None => Arc::default(),
         };
-        let Opened { connection, peer, listener, inbound, outbound, lease, released, .. } = opened;
+        let Opened { connection, peer, remote, listener, inbound, outbound, lease, released, .. } = opened;
         let (outbox, writer) = lanes::outbox();
         outbox.put(Signal::Hello(hello).into(), None);
-        let task = Task { connection, dialled: listener.is_none(), shared: shared.clone(), key, claim: claim.clone() };
+        // After a punch each end has seen the other's pass already, so neither waits for the other to speak.
+        let is_punched = Punch::target(&remote).is_some();
+        let task = Task {
+            connection,
+            dialled: listener.is_none() && !is_punched,
+            shared: shared.clone(),
+            key,
+            claim: claim.clone(),
+        };
         Some(Self {
             key,
             libp2p_peer: peer,
             remote: hello.seen,
             dialled: listener.is_none(),
+            is_punched,
             hello: None,
             doubt: None,
             probed_seconds: None,
@@ -141,7 +153,9 @@ impl Link {
 
     /// Whether the other end is known to listen at `address`.
     pub(super) fn leads_to(&self, address: SocketAddr) -> bool {
-        self.hello.is_some_and(|hello| hello.address == Some(address) || (self.dialled && self.remote == address))
+        self.hello.is_some_and(|hello| {
+            hello.address == Some(address) || (self.dialled && !self.is_punched && self.remote == address)
+        })
     }
 
     pub(super) fn send(&self, parcel: Parcel) -> Result<(), Overflow> {

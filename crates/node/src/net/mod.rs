@@ -9,6 +9,7 @@ mod frame;
 mod handshakes;
 mod housemates;
 mod intake;
+mod introductions;
 mod lanes;
 mod link;
 mod members;
@@ -101,6 +102,9 @@ pub(crate) struct Network {
     listen_address: SocketAddr,
     sessions: Sessions,
     dials: HashMap<SocketAddr, Dial>,
+    quic: Arc<Quic>,
+    /// Where each punch that is under way is aimed.
+    punches: HashMap<ConnectionId, SocketAddr>,
     reach: Reach,
     own_address: OwnAddress,
     porch: Porch,
@@ -134,6 +138,8 @@ impl Network {
             listen_address: listen,
             sessions: Sessions::new(max_queued_bytes),
             dials: HashMap::new(),
+            quic,
+            punches: HashMap::new(),
             reach: Reach::default(),
             own_address: OwnAddress::default(),
             porch: Porch::new(settings.routing_wait_seconds),
@@ -157,7 +163,7 @@ impl Network {
                 event => network.on_swarm_event(event),
             }
         }
-        quic.open(network.listen_address);
+        network.quic.open(network.listen_address);
         network.reach = Reach::new(settings.public_address.map(|public| match public.port() {
             0 => SocketAddr::new(public.ip(), network.listen_address.port()),
             _ => public,
@@ -193,6 +199,7 @@ impl Network {
         let witnesses: Vec<_> = known.take(WITNESSES).collect();
         self.sessions.hang_up_all();
         self.dials.clear();
+        self.punches.clear();
         self.reach = Reach::default();
         self.review_reach();
         witnesses.into_iter().for_each(|witness| _ = self.dial(witness));

@@ -71,6 +71,10 @@ impl Network {
                 self.reach.call_back_failed();
                 self.review_reach();
             }
+            Whereabouts::Introduction { key, address } => {
+                let introducer = *remote;
+                self.punch(introducer, key, address);
+            }
             Whereabouts::HasHousemate => {
                 let bound = Some(self.listen_address.ip()).filter(|ip| !ip.is_unspecified());
                 if let Some(ip) = bound.or_else(|| local_ip_towards(*remote)).filter(|ip| Scope::of(*ip) == Scope::Site)

@@ -18,7 +18,7 @@ use super::routing::{self, Kademlia};
 use super::streams::Streams;
 use crate::admission::{Admission, Doorway};
 use crate::keys::Identity;
-use crate::quic::{Answered, Quic, Race};
+use crate::quic::{Answered, Punch, Quic, Race};
 use crate::transport::{RawTransport, Socket};
 use crate::tuning::HANDSHAKE_TIMEOUT;
 
@@ -79,8 +79,10 @@ pub(super) fn swarm(
     admission: &Arc<Admission>,
 ) -> Swarm<Behaviour> {
     let (local, doorway) = (identity.keypair().public().to_peer_id(), Doorway::new(identity, admission.clone()));
+    let punch = Punch { quic: quic.clone(), doorway: doorway.clone() };
     let transport = Race { raw, quic: quic.clone() }
         .and_then(|(socket, answered), point| upgrade(socket, answered, point.is_dialer(), quic, doorway));
+    let transport = punch.or_transport(transport).map(|either, _| either.into_inner());
     let transport = TransportTimeout::new(transport, HANDSHAKE_TIMEOUT);
     let transport = Handshakes::at_most(MAX_HANDSHAKES_EACH_WAY as usize, Transport::boxed(transport));
     // macOS starts a process with room for 256 sockets, and Linux for 1,024. With fewer a peer only refuses some calls.

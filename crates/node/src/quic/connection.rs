@@ -48,6 +48,10 @@ impl Muxer {
     pub(super) fn new(connection: Connection, socket: impl Socket, dial: Option<(Arc<Prospects>, SocketAddr)>) -> Self {
         let on_failure = move || dial.iter().for_each(|(prospects, to)| prospects.on_failure(*to, Failure::Broken));
         tokio::spawn(watchdog::watch(connection.clone(), socket, on_failure));
+        Self::unwatched(connection)
+    }
+
+    pub(super) fn unwatched(connection: Connection) -> Self {
         Self { held: Arc::new(Held { connection, presence: OnceLock::new() }), inbound: None, outbound: None }
     }
 

@@ -3,7 +3,8 @@
 //! Every dial is made by TCP and by QUIC at once, to the same port. TCP decides whether anybody is there, so a peer that
 //! counts as dialable can be reached by those who have no UDP, and a call back never passes a NAT as a reply. If QUIC
 //! answers too, the dialler names that connection on the TCP socket, and knocks over QUIC. The socket then stays open and
-//! idle, since the kernel closes it for a process that is killed, and nothing does that for QUIC.
+//! idle, since the kernel closes it for a process that is killed, and nothing does that for QUIC. Only a [`Punch`] does
+//! without TCP.
 
 mod budget;
 mod connection;
@@ -11,7 +12,9 @@ mod controller;
 mod losses;
 mod pairing;
 mod prospects;
+mod punch;
 mod race;
+mod sightings;
 #[cfg(test)]
 mod tests;
 mod tls;
@@ -32,9 +35,11 @@ use tracing::{debug, warn};
 
 use self::connection::{Muxer, join};
 use self::controller::Controllers;
-use self::pairing::{Pairing, Tag, tag_of};
+use self::pairing::{Name, Pairing, Tag, tag_of};
 use self::prospects::{Failure, Prospects};
+pub(crate) use self::punch::Punch;
 pub(crate) use self::race::Race;
+use self::sightings::Sightings;
 use crate::admission::Doorway;
 use crate::keys::Identity;
 use crate::transport::{Datagrams, Socket};
@@ -60,6 +65,7 @@ pub(crate) struct Quic {
     endpoint: OnceLock<Endpoint>,
     pairing: Pairing,
     prospects: Arc<Prospects>,
+    pub sightings: Sightings,
 }
 
 /// A dial by QUIC that has been answered.
@@ -72,8 +78,8 @@ impl Quic {
     /// Until it has been [opened](Self::open), and always without `datagrams`, all is left to TCP.
     pub(crate) fn new(identity: &Identity, datagrams: Option<Datagrams>) -> Arc<Self> {
         let datagrams = datagrams.filter(|_| std::env::var_os(SWITCH).is_none_or(|value| value != "0"));
-        let (endpoint, pairing, prospects) = Default::default();
-        Arc::new(Self { identity: identity.clone(), datagrams, endpoint, pairing, prospects })
+        let (endpoint, pairing, prospects, sightings) = Default::default();
+        Arc::new(Self { identity: identity.clone(), datagrams, endpoint, pairing, prospects, sightings })
     }
 
     /// Takes the UDP port of the same number as the TCP port at `address`.
@@ -121,6 +127,7 @@ impl Quic {
         // UDP may lead to another machine than TCP does, and only TCP will say so. So the watch begins now.
         let muxer = Muxer::new(connection.clone(), socket, Some((self.prospects.clone(), address)));
         let presence = doorway.knock(key, join(connection.open_bi().await?)).await?;
+        self.sightings.add(key, &connection);
         Ok((peer, muxer.admit(presence)))
     }
 
@@ -128,7 +135,7 @@ impl Quic {
     pub(crate) async fn receive(&self, doorway: Doorway, mut socket: impl Socket) -> io::Result<(PeerId, Muxer)> {
         let mut tag = Tag::default();
         socket.read_exact(&mut tag).await?;
-        let Some(connection) = self.pairing.claim(tag).await else {
+        let Some(connection) = self.pairing.claim(Name::Tag(tag)).await else {
             // A router may give this port's UDP to a housemate that has called the dialler, and only its TCP to this peer.
             socket.write_all(&[watchdog::UDP_HAS_FAILED]).await?;
             // Closing with its ping unread would reset the socket, and could take that word with it.
@@ -138,6 +145,7 @@ impl Quic {
         let (peer, key) = identify(&connection)?;
         let muxer = Muxer::new(connection.clone(), socket, None);
         let presence = doorway.answer(key, join(connection.accept_bi().await?)).await?;
+        self.sightings.add(key, &connection);
         Ok((peer, muxer.admit(presence)))
     }
 }

@@ -1,10 +1,11 @@
-//! Answers calls by QUIC, and hands each to the TCP socket that names it.
+//! Answers calls by QUIC, and hands each to the TCP socket that names it, or to the punch that waits for its key.
 
 use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
 use noq::{Connection, Endpoint};
+use swarmstep_protocol::PeerKey;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -22,6 +23,12 @@ const CLAIM_PATIENCE: Duration = Duration::from_secs(2);
 /// What both ends of a connection call it, and nobody else can guess.
 pub(super) type Tag = [u8; 16];
 
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Name {
+    Tag(Tag),
+    Key(PeerKey),
+}
+
 pub(super) fn tag_of(connection: &Connection) -> io::Result<Tag> {
     let mut tag = Tag::default();
     connection.export_keying_material(&mut tag, b"swarmstep pairing", b"").or(Err(io::ErrorKind::Unsupported))?;
@@ -30,15 +37,15 @@ pub(super) fn tag_of(connection: &Connection) -> io::Result<Tag> {
 
 /// The sockets that wait for their connections. Each is a handshake, and those are bounded.
 #[derive(Clone, Default)]
-pub(super) struct Pairing(watch::Sender<HashMap<Tag, oneshot::Sender<Connection>>>);
+pub(super) struct Pairing(watch::Sender<HashMap<Name, oneshot::Sender<Connection>>>);
 
 impl Pairing {
-    /// The connection with this tag, once its handshake has ended.
-    pub(super) async fn claim(&self, tag: Tag) -> Option<Connection> {
+    /// The connection with this name, once its handshake has ended.
+    pub(super) async fn claim(&self, name: Name) -> Option<Connection> {
         let (give, given) = oneshot::channel();
         self.0.send_modify(|claims| {
             claims.retain(|_, claim| !claim.is_closed());
-            claims.insert(tag, give);
+            claims.insert(name, give);
         });
         timeout(CLAIM_PATIENCE, given).await.ok()?.ok()
     }
@@ -63,11 +70,11 @@ impl Pairing {
 
     async fn hand_over(self, call: noq::Incoming) -> io::Result<()> {
         let connection = call.await?;
-        let tag = tag_of(&connection)?;
+        let names = [Name::Tag(tag_of(&connection)?), Name::Key(super::identify(&connection)?.1)];
         // The sender is in `self`, so the wait cannot fail.
-        let _ = self.0.subscribe().wait_for(|claims| claims.contains_key(&tag)).await;
+        let _ = self.0.subscribe().wait_for(|claims| names.iter().any(|name| claims.contains_key(name))).await;
         self.0.send_if_modified(|claims| {
-            claims.remove(&tag).map(|claim| claim.send(connection));
+            names.iter().find_map(|name| claims.remove(name)).map(|claim| claim.send(connection));
             false
         });
         Ok(())

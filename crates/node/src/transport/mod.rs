@@ -42,7 +42,7 @@ pub fn multiaddr(address: SocketAddr) -> Multiaddr {
     Multiaddr::from(address.ip()).with(Protocol::Tcp(address.port()))
 }
 
-/// The TCP address that `address` begins with. A dialled address may go on with `/p2p/...`.
+/// The TCP or UDP address that `address` begins with. A dialled address may go on with `/p2p/...`.
 pub fn socket_address(address: &Multiaddr) -> Option<SocketAddr> {
     let mut parts = address.iter();
     let ip = match parts.next()? {
@@ -50,6 +50,6 @@ pub fn socket_address(address: &Multiaddr) -> Option<SocketAddr> {
         Protocol::Ip6(ip) => ip.to_canonical(),
         _ => return None,
     };
-    let Protocol::Tcp(port) = parts.next()? else { return None };
+    let (Protocol::Tcp(port) | Protocol::Udp(port)) = parts.next()? else { return None };
     Some(SocketAddr::new(ip, port))
 }

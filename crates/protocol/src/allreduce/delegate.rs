@@ -151,6 +151,7 @@ impl Delegate {
             let receipt = id != self.ask.receipt && self.report_timers.receipt.is_due(cx, HEARTBEAT, id, unheard);
             GroupTally {
                 roll: roll.then(|| leader.roll().map(|(info, seated)| (info.clone(), seated)).collect()),
+                links: if roll { leader.links() } else { Vec::new() },
                 receipt: leader.receipt().filter(|_| receipt).cloned(),
                 ..tally
             }

@@ -14,6 +14,7 @@ use crate::runtime::context::Context;
 use crate::training::quota;
 use crate::training::quota::Size;
 use crate::types::contribution::{Contribution, MAX_CONTRIBUTIONS, MAX_SPANS, SampleSet, sum_has_room};
+use crate::types::hubs::MAX_LINKS;
 use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, PeerKey, Samples, Seat};
 use crate::types::layout::Layout;
 use crate::types::norms::MedianNorm;
@@ -111,6 +112,7 @@ impl GroupLeader {
         let entry = &mut check_in.entry;
         if entry.offered.len() > MAX_CONTRIBUTIONS
             || !entry.info.is_own(from, cx.invitation_of(from))
+            || entry.links.len() > MAX_LINKS
             || check_in.group != self.group
         {
             return cx.refuse(Some(from), Refusal::Malformed);
@@ -292,7 +294,7 @@ impl GroupLeader {
             self.entries.values().filter(|entry| entry.stuck_at.is_some_and(|at| cx.since(at) > FEEDING_PATIENCE));
         let failing = failing.filter_map(|entry| entry.seat).find(|seat| owners.contains(seat));
         // Few can reach a stand-in, and nobody could take its place.
-        self.reducer.suspect(cx, worst.or(failing).filter(|&seat| plan.contact(seat).address.is_some()));
+        self.reducer.suspect(cx, worst.or(failing).filter(|&seat| plan.serves_group(seat)));
     }
 
     /// Bars an owner that does not report what half of those who have finished sending say it has taken. They are counted
@@ -323,7 +325,15 @@ impl GroupLeader {
         })
     }
 
-    /// The members that everyone can dial.
+    /// Whether the members still reach a hub. Once parts are under way, it is cheaper to do without those of a few.
+    fn is_reached(&self, hub: Seat) -> bool {
+        let others = self.entries.values().filter(|entry| entry.seat.is_some_and(|seat| seat != hub));
+        let hidden = others.map(|entry| &entry.check_in.entry).filter(|entry| entry.info.contact.address.is_none());
+        let tolerated = if self.reducer.fixed_owners().contains(&hub) { hidden.clone().count() / 8 } else { 0 };
+        hidden.filter(|entry| !entry.links.contains(&hub)).count() <= tolerated
+    }
+
+    /// The members that everyone can reach.
     fn candidates(&self, cx: &Context, plan: &Plan) -> Vec<(Seat, BytesPerSecond)> {
         let candidate = |&seat: &Seat| {
             let entry = self.entries.get(&plan.contact(seat).id).filter(|entry| entry.seat.is_some());
@@ -331,8 +341,8 @@ impl GroupLeader {
             self.tenure.candidate(cx, plan, seat, reported).filter(|_| entry.is_some() || self.reducer.presumes(seat))
         };
         let seats = plan.groups[self.group as usize].seats.iter();
-        let mut candidates: Vec<_> =
-            seats.filter(|&&seat| plan.contact(seat).address.is_some()).filter_map(candidate).collect();
+        let is_open = |seat| plan.contact(seat).address.is_some() || plan.is_hub(seat) && self.is_reached(seat);
+        let mut candidates: Vec<_> = seats.filter(|&&seat| is_open(seat)).filter_map(candidate).collect();
         if candidates.is_empty() {
             let able = self.entries.values().filter(|entry| entry.check_in.entry.may_own);
             // The leader may have no samples of its own.
@@ -445,6 +455,12 @@ impl GroupLeader {
         ready.map(|entry| (&entry.check_in.entry.info, entry.seat.is_some()))
     }
 
+    /// See [`GroupTally::links`].
+    pub fn links(&self) -> Vec<Vec<Seat>> {
+        let links = self.roll().map(|(info, _)| self.entries[&info.contact.id].check_in.entry.links.clone());
+        Some(Vec::from_iter(links)).filter(|all| all.iter().any(|links| !links.is_empty())).unwrap_or_default()
+    }
+
     /// How many members can be forecast.
     pub fn paces(&self) -> usize {
         self.entries.values().filter_map(|entry| self.pace_of(entry)).count()
@@ -475,6 +491,7 @@ impl GroupLeader {
             median_norm: self.outliers.own_median,
             is_delivered: self.is_delivered(),
             roll: None,
+            links: Vec::new(),
             receipt: None,
         }
     }

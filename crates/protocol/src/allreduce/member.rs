@@ -40,6 +40,8 @@ pub(crate) struct Status<'a> {
     pub norms: NormReport,
     pub offers: &'a [Offer],
     pub uplink: &'a Uplink,
+    /// See [`Entry::links`].
+    pub links: Vec<Seat>,
 }
 
 impl Status<'_> {
@@ -127,6 +129,7 @@ impl Member {
             holding: self.owner.holding(),
             stuck_in_group: stuck(&self.contributions),
             stuck_in_swarm: stuck(&self.sums),
+            links: status.links.clone(),
         };
         let (pace, backlog) = (status.pace.filter(|_| seat.is_some()), self.contributions.time_left(cx, status.uplink));
         let gap = self.follower.gap(cx, plan);

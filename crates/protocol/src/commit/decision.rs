@@ -7,6 +7,7 @@ use crate::allreduce::round_leader::RoundLeader;
 use crate::membership::turns::Turns;
 use crate::runtime::context::Context;
 use crate::types::anchor::SHORT_GRACE;
+use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
@@ -223,7 +224,8 @@ pub(crate) fn next_roster(
     idle: &[Seat],
 ) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.info.clone());
-    plan.roster.demoting(idle).succeed(before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]), epoch)
+    let present = before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]);
+    hubs::appoint(plan, &leader.register.links(), plan.roster.demoting(idle).succeed(present, epoch))
 }
 
 /// How a round ends.

@@ -60,6 +60,7 @@ impl Peer {
             }
             (Message::Knock | Message::Envelope(_) | Message::Taken(_) | Message::Ping(_) | Message::Pong(_), None) => {
             }
+            (Message::Introduce(other), None) => self.punching.introduce(cx, from, other),
             (Message::Have(have), None) => self.exchange.on_have(cx, &self.uplink, from, *have),
             (Message::Request(request), None) => {
                 let busy = self.round.as_ref().is_some_and(|round| round.backlog(cx, &self.uplink) > BUSY);

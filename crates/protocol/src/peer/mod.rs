@@ -32,6 +32,7 @@ use self::sync::Desk;
 use crate::allreduce::keeper::Keeper;
 use crate::finality::Anchoring;
 use crate::membership::lobby::Lobby;
+use crate::membership::punching::Punching;
 use crate::membership::rendezvous::Rendezvous;
 use crate::replica::Replica;
 use crate::replica::high_water_mark::Mark;
@@ -52,7 +53,7 @@ use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::action::{Action, JobId};
 use crate::wire::event::Event;
-use crate::wire::message::{Label, RoundMessage};
+use crate::wire::message::{Label, Message, RoundMessage};
 use crate::wire::note::{Activity, Note};
 use crate::wire::start::Start;
 
@@ -93,6 +94,7 @@ pub struct Peer {
     round: Option<Round>,
     lobby: Lobby,
     rendezvous: Rendezvous,
+    punching: Punching,
     desk: Desk,
     uplink: Uplink,
     exchange: Exchange,
@@ -158,6 +160,7 @@ impl Peer {
             round: None,
             lobby: Lobby::new(&cx, &start.addresses),
             rendezvous: Rendezvous::default(),
+            punching: Punching::default(),
             desk: Desk::default(),
             uplink: Uplink::default(),
             exchange: Exchange::default(),
@@ -191,6 +194,7 @@ impl Peer {
                 self.cx.heard_bytes(peer);
             }
             Event::Met(contact) => self.on_met(contact),
+            Event::Punched(peer) => self.cx.send(peer.into(), Message::Ping(Vec::new())),
             // That is the direct way, which was known to be broken.
             Event::Lost(peer) if self.cx.detours.lead_to(peer) => {}
             Event::Lost(peer) => self.on_lost(peer),
@@ -366,6 +370,7 @@ impl Peer {
             self.assure();
         }
         self.fetch_missed_seals();
+        self.punch();
         let rehearse = self.round.as_ref().and_then(|round| round.to_rehearse(&self.cx, &self.exchange));
         self.replica.advance(&mut self.cx, &mut self.exchange, rehearse);
         let (mates, guest) = self.round.as_ref().map_or((&[][..], true), |round| (&round.mates, round.seat.is_none()));
@@ -403,6 +408,13 @@ impl Peer {
             let hidden = hidden.choose(&mut cx.rng).filter(|_| cx.rng.random());
             hidden.copied().or_else(|| pick_donor(cx, tip, plan))
         });
+    }
+
+    fn punch(&mut self) {
+        let Some(round) = &mut self.round else { return };
+        self.punching.advance(&mut self.cx, &round.plan, round.leader());
+        round.mates.retain(|mate| mate.address.is_some());
+        round.mates.extend(self.punching.mates(&self.cx, &round.plan));
     }
 
     fn planned_format(&self, round: &Round) -> Option<Format> {
@@ -477,6 +489,7 @@ impl Peer {
             norms: self.training.norms(&self.cx, pace.is_some()),
             offers: self.training.offers(),
             uplink: &self.uplink,
+            links: self.punching.links(&round.plan),
         };
         round.advance(&mut self.cx, &status, &self.replica, &mut self.exchange, &mut self.keeper)
     }

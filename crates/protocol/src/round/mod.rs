@@ -64,7 +64,7 @@ pub(crate) struct Round {
     pub seat: Option<Seat>,
     /// When this peer came into it.
     pub entered_at: Time,
-    /// The dialable members of its group, from whom it fetches updates first.
+    /// The members of its group that it can dial or has punched a hole to, from whom it fetches updates first.
     pub mates: Vec<Contact>,
     /// See [`formats::Situation::median_share`].
     pub median_share: Option<Samples>,

@@ -37,7 +37,7 @@ impl Round {
             Some(placement) => &placement.candidates,
             None => plan.owners_of(cx.charter.model.gradient_chunks()),
         };
-        let stands_in = plan.contact(seat).address.is_none() && !self.member.owner.slice().is_empty();
+        let stands_in = !plan.serves_group(seat) && !self.member.owner.slice().is_empty();
         if self.group_leader.is_some() || self.decider.is_some() || owners.contains(&seat) || stands_in {
             self.delegate.get_or_insert_with(|| Delegate::new(cx.now));
         }

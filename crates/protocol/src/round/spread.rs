@@ -1,7 +1,8 @@
 //! How the draft gets to a peer: from whom, and ahead of whom.
 //!
 //! Most peers cannot be dialled, and only the few strong ones that can are able to serve them. So those serve first
-//! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can.
+//! whoever the swarm would otherwise wait for, and the strong peers that cannot be dialled serve the rest who can,
+//! and those who have punched a hole to them.
 
 use super::{Round, Status};
 use crate::allreduce::delegate::WARM_UP;
@@ -17,9 +18,9 @@ impl Round {
     /// What will wait for this peer to have the update.
     fn claim(&self, cx: &Context, status: &Status, exchange: &Exchange) -> Claim {
         let plan = &*self.plan;
-        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().map(|&mate| plan.info(mate));
+        let mates = plan.groups[plan.home_of(cx.me.id) as usize].seats.iter().filter(|&&mate| !plan.serves_group(mate));
         let strong = self.strong_uplink(cx.me.id);
-        let carriers = mates.filter(|mate| mate.contact.address.is_none() && mate.uplink.0 >= strong);
+        let carriers = mates.map(|&mate| plan.info(mate)).filter(|mate| mate.uplink.0 >= strong);
         let place = carriers.clone().position(|mate| mate.contact.id == cx.me.id);
         let samples: u64 = status.offers.iter().map(|offer| offer.contribution.samples().0).sum();
         let matters = samples.saturating_mul(4 * plan.roster.0.len() as u64) >= cx.charter.target.0;
@@ -27,6 +28,9 @@ impl Round {
         let urgency = match cx.me.address {
             _ if self.decider.is_some() => Urgency::Deciding,
             Some(_) if status.info.uplink.0 >= strong => Urgency::Seeding,
+            None if self.seat.is_some_and(|seat| plan.is_hub(seat)) && status.info.uplink.0 >= strong => {
+                Urgency::Seeding
+            }
             // One whose downlink needs most of an epoch for an update would fall behind if it waited its turn.
             _ if hard_pressed => Urgency::Computing,
             _ if !matters => Urgency::Following,

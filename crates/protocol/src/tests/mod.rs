@@ -6,6 +6,7 @@ mod ancestry;
 mod bitmap;
 mod contribution;
 mod formats;
+mod hubs;
 mod layers;
 mod layout;
 mod lineage;

@@ -8,6 +8,7 @@ pub(crate) mod branch;
 pub(crate) mod chain;
 pub(crate) mod charter;
 pub(crate) mod contribution;
+pub(crate) mod hubs;
 pub(crate) mod ids;
 pub(crate) mod keys;
 pub(crate) mod layout;

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use swarmstep_tensor::Hash;
 
+use super::hubs;
 use super::ids::{BytesPerSecond, Contact, PeerId, PeerKey, RoundId, Seat};
 use super::roster::{Member, PeerInfo, Roster};
 
@@ -40,6 +41,8 @@ pub struct GroupPlan {
     pub seats: Vec<Seat>,
     /// Those who lead the key, closest first. The first that answers is the group's proposer.
     pub leaders: Vec<Seat>,
+    /// The undialable members to whom the others punch holes. They serve those who get through, and may become hubs.
+    pub nominees: Vec<Seat>,
 }
 
 /// Who does what in one round.
@@ -96,7 +99,7 @@ impl Plan {
             let mut line = closest_strong(&roster, &seats, key, leaders);
             line.sort_by_key(demotion);
             line.truncate(leaders);
-            GroupPlan { key, leaders: line, seats }
+            GroupPlan { key, leaders: line, nominees: hubs::nominees(&roster, &seats), seats }
         };
         let mut groups: Vec<GroupPlan> = members.into_iter().enumerate().map(group).collect();
 
@@ -187,10 +190,20 @@ impl Plan {
         }
     }
 
-    /// The least uplink that counts as strong in a group: half of the best that can be dialled.
+    /// See [`Member::is_hub`].
+    pub(crate) fn is_hub(&self, seat: Seat) -> bool {
+        self.roster.0[seat.0 as usize].is_hub
+    }
+
+    /// Whether every member of its group can reach whoever has this seat.
+    pub(crate) fn serves_group(&self, seat: Seat) -> bool {
+        self.contact(seat).address.is_some() || self.is_hub(seat)
+    }
+
+    /// The least uplink that counts as strong in a group: half of the best that all its members can reach.
     pub(crate) fn strong_uplink(&self, group: u32) -> u32 {
-        let members = self.groups[group as usize].seats.iter().map(|&seat| self.info(seat));
-        members.filter(|info| info.contact.address.is_some()).map(|info| info.uplink.0 / 2).max().unwrap_or_default()
+        let members = self.groups[group as usize].seats.iter().filter(|&&seat| self.serves_group(seat));
+        members.map(|&seat| self.info(seat).uplink.0 / 2).max().unwrap_or_default()
     }
 
     /// Those who stand in line to lead a key.

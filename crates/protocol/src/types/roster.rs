@@ -110,6 +110,8 @@ pub struct Member {
     pub demoted_for: u8,
     /// The part of that which it has earned itself. Where all share an invitation, only this tells who has had a turn.
     pub failed_for: u8,
+    /// Whether it cannot be dialled, and yet every member of its group can reach it.
+    pub is_hub: bool,
 }
 
 impl Member {
@@ -119,7 +121,7 @@ impl Member {
     }
 }
 
-/// A member as it is encoded. A demotion is rare, so it goes in the spare bits of the group and otherwise takes no room.
+/// A member as it is encoded. Demotions and hubs are rare, so they go in the spare bits of the group and otherwise take no room.
 #[derive(Serialize, Deserialize)]
 struct Line<C> {
     info: C,
@@ -128,10 +130,13 @@ struct Line<C> {
 }
 
 const GROUP_BITS: u32 = 16;
+/// No roster has enough members to need this bit for their groups.
+const HUB: u32 = MAX_ROSTER as u32;
 
 impl Serialize for Member {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let group = self.group | u32::from(u16::from_le_bytes([self.demoted_for, self.failed_for])) << GROUP_BITS;
+        let group = group | if self.is_hub { HUB } else { 0 };
         Line { info: &self.info, group, since: self.since }.serialize(serializer)
     }
 }
@@ -139,7 +144,7 @@ impl Serialize for Member {
 impl From<Line<PeerInfo>> for Member {
     fn from(Line { info, group, since }: Line<PeerInfo>) -> Self {
         let [demoted_for, failed_for] = ((group >> GROUP_BITS) as u16).to_le_bytes();
-        Self { info, group: group % (1 << GROUP_BITS), since, demoted_for, failed_for }
+        Self { info, group: group % HUB, since, demoted_for, failed_for, is_hub: group & HUB != 0 }
     }
 }
 
@@ -196,7 +201,8 @@ impl Roster {
                 let (since, own) = old.map_or((epoch, 0), |old| (old.since, old.demoted_for));
                 let demoted_for = own.max(shared.get(&info.invitation).copied().unwrap_or(0)).saturating_sub(1);
                 let failed_for = old.map_or(0, |old| old.failed_for.saturating_sub(1));
-                let member = |group| Member { info: info.clone(), group, since, demoted_for, failed_for };
+                let member =
+                    |group| Member { info: info.clone(), group, since, demoted_for, failed_for, is_hub: false };
                 match old.map(|old| old.group).filter(|&group| (group as usize) < groups) {
                     Some(group) if sizes[group as usize] < level + usize::from(above_level > 0) => {
                         sizes[group as usize] += 1;

@@ -44,6 +44,9 @@ pub enum Action {
     Greet(SocketAddr),
     /// Close every connection to this peer, which has gone silent, so that the next message dials afresh.
     Hangup(PeerId),
+    /// If connections to both are open, tell each where the other's packets come from. Both then dial, and raise
+    /// [`Punched`](crate::Event::Punched) if they get through. A failure raises nothing.
+    Introduce(PeerId, PeerId),
     /// Ask Kademlia for the peers closest to this key, and raise [`Found`](crate::Event::Found).
     Lookup(Hash),
     /// Read the run's [records](crate::rendezvous) in the public DHT, and raise [`Listed`](crate::Event::Listed) for each.

@@ -26,6 +26,8 @@ pub enum Event {
     Heard(PeerId),
     /// A [`Greet`](crate::Action::Greet) was answered by this peer of our run, at this address.
     Met(Contact),
+    /// An [`Introduce`](crate::Action::Introduce) has led to a connection with this peer.
+    Punched(PeerId),
     /// The last connection to this peer closed, or a message for it could not be sent: the dial failed, another
     /// incarnation answered, or it has no address and no connection. Messages under way may be gone.
     Lost(PeerId),

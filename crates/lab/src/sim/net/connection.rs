@@ -18,6 +18,7 @@ use super::{FRAME_BYTES, Network};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(IDLE_SECONDS as u64);
 /// The dialler's and the listener's flights in turn: TCP's, Noise's, and the hellos.
 pub const HANDSHAKE_BYTES: [u64; 6] = [1, 1, 70, 240, 450, 280];
+const INTRODUCTION_BYTES: u64 = FRAME_BYTES + 50;
 /// How long a greeting over an open connection may go without a sign of life.
 const GREETING_TIMEOUT: Duration = Duration::from_secs(GREETING_SECONDS as u64);
 
@@ -27,6 +28,8 @@ pub enum Frame {
     Letter(Box<Letter>),
     Greet,
     Welcome,
+    /// Where the sender sees a peer that is about to dial the receiver.
+    Introduction(SocketAddr),
     Reset,
 }
 
@@ -47,6 +50,7 @@ pub struct End {
     /// The address that the connection was dialled at.
     address: SocketAddr,
     dialled: bool,
+    pub is_punched: bool,
     /// Where the other end is known to listen.
     leads_to: Option<SocketAddr>,
     /// Whether a greeting waits for its answer.
@@ -112,7 +116,22 @@ impl Network {
             dial.greets |= greets;
             return;
         }
-        let id = sockets.id;
+        self.begin_dial(now, machine, address, Dial { greets, punches: false });
+    }
+
+    /// Tells each of two peers where the other is, if connections to both are open.
+    pub fn introduce(&mut self, now: Duration, machine: usize, pair: [PeerId; 2]) {
+        let [Some(one), Some(other)] = pair.map(|id| self.sockets(machine).open.get(&id).map(|ends| ends[0])) else {
+            return;
+        };
+        for (own, about) in [(one, other), (other, one)] {
+            let address = self.hosts[self.ends[about].other.machine()].address;
+            self.wire.write(now, own, INTRODUCTION_BYTES, Frame::Introduction(address));
+        }
+    }
+
+    fn begin_dial(&mut self, now: Duration, machine: usize, address: SocketAddr, dial: Dial) {
+        let (id, is_punched) = (self.sockets(machine).id, dial.punches);
         let Some(listener) = machine_at(&self.hosts, address).filter(|&listener| listener != machine) else {
             return self.end_dial(machine, address);
         };
@@ -123,6 +142,7 @@ impl Network {
             stage,
             address,
             dialled,
+            is_punched,
             leads_to: None,
             greets: false,
             active_at: now,
@@ -131,7 +151,7 @@ impl Network {
         };
         self.ends.0[machine].insert(own.slot, end(machine, other, Stage::Shaking, true));
         self.ends.0[listener].insert(other.slot, end(listener, own, Stage::Unborn, false));
-        self.sockets(machine).dials.insert(address, Dial { greets });
+        self.sockets(machine).dials.insert(address, dial);
         self.sockets(machine).ends.insert(own);
         self.hosts[own.machine()].agenda.add(now + HANDSHAKE_TIMEOUT, Due::Timeout(own));
         self.wire.write(now, own, HANDSHAKE_BYTES[0], Frame::Handshake(0, id));
@@ -183,6 +203,11 @@ impl Network {
                 end.greets = false;
                 self.hosts[end.machine].events.push_back(Event::Met(Contact { id, address: end.leads_to }));
             }
+            (Stage::Open(_), Frame::Introduction(address)) => {
+                if !self.sockets(own.machine()).dials.contains_key(&address) {
+                    self.begin_dial(now, own.machine(), address, Dial { greets: false, punches: true });
+                }
+            }
             (Stage::Unborn, Frame::Handshake(flight, from)) => self.accept(now, own, flight, from),
             (Stage::Shaking, Frame::Handshake(flight, from)) => self.shake(now, own, flight, from),
             (_, Frame::Reset) => self.close(now, own),
@@ -192,8 +217,9 @@ impl Network {
 
     fn accept(&mut self, now: Duration, own: StreamId, flight: usize, from: PeerId) {
         let end = &mut self.ends[own];
+        let has_hole = end.is_punched && self.hosts[end.machine].has_hole_for(&self.hosts[end.other.machine()]);
         let host = &mut self.hosts[end.machine];
-        if !host.listens_at(end.address) {
+        if !(host.listens_at(end.address) || has_hole && host.address == end.address) {
             return;
         }
         let Some(sockets) = &mut host.sockets else { return self.close(now, own) };
@@ -204,7 +230,7 @@ impl Network {
     }
 
     fn shake(&mut self, now: Duration, own: StreamId, flight: usize, from: PeerId) {
-        let End { machine, other, address, dialled, .. } = self.ends[own];
+        let End { machine, other, address, dialled, is_punched, .. } = self.ends[own];
         if let Some(&bytes) = HANDSHAKE_BYTES.get(flight + 1) {
             let id = self.sockets(machine).id;
             self.wire.write(now, own, bytes, Frame::Handshake(flight + 1, id));
@@ -221,13 +247,15 @@ impl Network {
             self.close(now, stale);
         }
         let announced = self.hosts[self.ends[other].machine].sockets.as_ref().and_then(|sockets| sockets.announced);
-        (self.ends[own].stage, self.ends[own].leads_to) = (Stage::Open(from), dialled.then_some(address).or(announced));
+        (self.ends[own].stage, self.ends[own].leads_to) =
+            (Stage::Open(from), (dialled && !is_punched).then_some(address).or(announced));
         self.sockets(machine).open.entry(from).or_default().push(own);
         for letter in self.sockets(machine).unsent.remove(&from).into_iter().flat_map(|(_, letters)| letters) {
             self.adapter(machine).write(now, own, letter);
         }
+        self.hosts[machine].events.extend(is_punched.then_some(Event::Punched(from)));
         if dialled {
-            if self.sockets(machine).dials[&address].greets {
+            if self.sockets(machine).dials[&address].greets && !is_punched {
                 self.hosts[machine].events.push_back(Event::Met(Contact { id: from, address: Some(address) }));
             }
             self.end_dial(machine, address);

@@ -8,7 +8,7 @@ use swarmstep_protocol::{Event, Message, Payload, PeerId, PeerKey};
 use swarmstep_tensor::Hash;
 
 use super::wire::StreamId;
-use crate::scenario::Enrolled;
+use crate::scenario::{Enrolled, Punchability};
 use crate::sim::agenda::Agenda;
 
 const FIRST_IP: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
@@ -25,6 +25,8 @@ pub struct Letter {
 pub struct Dial {
     /// Whether the protocol wants to hear who answers.
     pub greets: bool,
+    /// Whether it follows an introduction. While it lasts, this machine's NAT lets the other's dial in.
+    pub punches: bool,
 }
 
 /// What lasts only as long as a process.
@@ -79,6 +81,7 @@ pub struct Host {
     /// A new address is a new port, so every address tells which machine it was given to.
     pub address: SocketAddr,
     pub dialable: bool,
+    pub punchability: Punchability,
     /// Whether it is told its address at the start, as those whom the invitation names are.
     pub named: bool,
     /// Its place in Kademlia's key space.
@@ -94,6 +97,7 @@ impl Host {
         Self {
             address: (Ipv4Addr::from_bits(FIRST_IP + enrolled.index as u32), FIRST_PORT).into(),
             dialable: enrolled.reachable,
+            punchability: enrolled.punchability,
             named: enrolled.bootstrap,
             place: Hash(key.0).prefix(),
             sockets: None,
@@ -110,6 +114,12 @@ impl Host {
     pub fn untested_address(&self, now: Duration, id: PeerId) -> Option<SocketAddr> {
         let sockets = self.sockets.as_ref().filter(|sockets| sockets.id == id && sockets.announced.is_none())?;
         sockets.refuted_at.is_none_or(|at| now < at).then_some(self.address)
+    }
+
+    /// Whether a punch by `other` gets through to this machine.
+    pub fn has_hole_for(&self, other: &Self) -> bool {
+        let dial = self.sockets.as_ref().and_then(|sockets| sockets.dials.get(&other.address));
+        dial.is_some_and(|dial| dial.punches) && self.punchability.joins(other.punchability)
     }
 
     /// Whether a dial of `address` gets through to this machine.

@@ -142,6 +142,10 @@ impl Network {
     /// A machine's process ends, and its connections are reset: at once, unless it has left of its own accord.
     pub fn detach(&mut self, now: Duration, machine: usize, has_left: bool) {
         for end in self.hosts[machine].sockets.take().into_iter().flat_map(|sockets| sockets.ends) {
+            // Only TCP tells of a kill, and a punched connection has none.
+            if !has_left && self.ends[end].is_punched {
+                self.sever(end);
+            }
             self.close_after(now, end, if has_left { FAREWELL_BYTES } else { 0 });
         }
         self.hosts[machine].events.clear();

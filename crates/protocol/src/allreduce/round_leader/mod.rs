@@ -48,6 +48,7 @@ use super::past::Past;
 use super::placement::Placement;
 use crate::runtime::context::Context;
 use crate::transfer::{Exchange, Uplink};
+use crate::types::hubs::MAX_LINKS;
 use crate::types::ids::{BytesPerSecond, Contact, Epoch, PeerId, Samples, Seat};
 use crate::types::norms::MedianNorm;
 use crate::types::payload::Manifest;
@@ -185,6 +186,7 @@ impl RoundLeader {
         {
             self.newcomers.greet(cx, plan, roll.iter().map(|(info, _)| info));
             self.register.enter(cx.now, from, roll);
+            self.register.link(from, group.as_mut().map(|group| std::mem::take(&mut group.links)).unwrap_or_default());
         }
         if let Some(receipt) = group.as_mut().and_then(|group| group.receipt.take()) {
             self.sum.receipts.file(cx, plan, terms, from, receipt);
@@ -509,6 +511,8 @@ fn is_well_formed(group: &GroupTally) -> bool {
     let roll = group.roll.as_deref().unwrap_or_default();
     roll.len() <= MAX_ENTRIES
         && roll.iter().all(|(info, _)| info.is_well_formed())
+        && group.links.len() <= roll.len()
+        && group.links.iter().all(|links| links.len() <= MAX_LINKS)
         && group.first.is_well_formed()
         && group.extra.is_well_formed()
         && group.counts.stuck.len() <= MAX_ENTRIES

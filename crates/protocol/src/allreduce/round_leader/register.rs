@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::runtime::context::Context;
-use crate::types::ids::{PeerId, PeerKey};
+use crate::types::hubs::Links;
+use crate::types::ids::{PeerId, PeerKey, Seat};
 use crate::types::roster::PeerInfo;
 use crate::types::time::{Time, ms};
 
@@ -17,6 +18,8 @@ pub(crate) struct Register {
     /// Each proposer's last roll: peer infos, each with whether that peer is seated.
     rolls: BTreeMap<PeerId, (Time, Vec<(PeerInfo, bool)>)>,
     mentions: Mentions,
+    /// Those that came with each proposer's last roll.
+    links: BTreeMap<PeerId, Links>,
 }
 
 /// How many lines of the rolls name each key.
@@ -43,6 +46,16 @@ impl Register {
         old.iter().for_each(|(info, _)| self.mentions.remove(info));
     }
 
+    /// Takes the [links](crate::wire::message::GroupTally::links) that came with the roll just entered.
+    pub fn link(&mut self, proposer: PeerId, links: Vec<Vec<Seat>>) {
+        let peers = self.rolls[&proposer].1.iter().map(|(info, _)| info.contact.id);
+        self.links.insert(proposer, peers.zip(links).filter(|(_, links)| !links.is_empty()).collect());
+    }
+
+    pub fn links(&self) -> Links {
+        self.links.values().flat_map(Links::clone).collect()
+    }
+
     /// Removes a peer that is known to be gone.
     pub fn strike(&mut self, peer: PeerId) {
         if let Some((_, roll)) = self.rolls.get_mut(&peer) {
@@ -54,6 +67,7 @@ impl Register {
         let expired =
             self.rolls.extract_if(.., |&proposer, (at, _)| cx.since(*at) >= ROLL_LIFE + cx.head_of_line(proposer));
         expired.flat_map(|(_, (_, roll))| roll).for_each(|(info, _)| self.mentions.remove(&info));
+        self.links.retain(|proposer, _| self.rolls.contains_key(proposer));
     }
 
     fn lines(&self) -> impl Iterator<Item = &(PeerInfo, bool)> {

@@ -34,8 +34,16 @@ fn leader_after(passes: Arc<dyn Passes>, fill: impl Fn(u32, &mut Tally)) -> Roun
     let terms = Terms { epoch: Epoch(1), bases: &[Hash([1; 32])], chunks: CHUNKS, verifier: VERIFIER };
     for index in 0..MACHINES {
         let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
-        let group =
-            GroupTally { counts, first, extra, median_norm: None, is_delivered: false, roll: None, receipt: None };
+        let group = GroupTally {
+            counts,
+            first,
+            extra,
+            median_norm: None,
+            is_delivered: false,
+            roll: None,
+            links: Vec::new(),
+            receipt: None,
+        };
         let mut tally = Tally { info: info(index, true, 1000), may_own: true, holding: None, group: Some(group) };
         fill(index, &mut tally);
         leader.on_tally(&mut cx, &plan, Seat(index), terms, peer(index), tally);
@@ -93,7 +101,16 @@ fn a_seal_waits_for_the_members_of_a_leader_that_has_stepped_down_until_they_hav
         let group = heads.map(|heads| {
             let (counts, first, extra) = (Counts::default(), Curve::default(), Curve::default());
             let roll = Some((0..heads).map(|at| (info(at, at < 2, 1000), true)).collect());
-            GroupTally { counts, first, extra, median_norm: None, is_delivered: false, roll, receipt: None }
+            GroupTally {
+                counts,
+                first,
+                extra,
+                median_norm: None,
+                is_delivered: false,
+                roll,
+                links: Vec::new(),
+                receipt: None,
+            }
         });
         let tally = Tally { info: info(index, true, 1000), may_own: true, holding: None, group };
         leader.on_tally(&mut cx, &plan, seat(index), terms, peer(index), tally);

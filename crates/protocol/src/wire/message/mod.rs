@@ -88,6 +88,8 @@ pub enum Message {
     AskSeal(Hash),
     /// That seal.
     MissedSeal(UncheckedSeal),
+    /// Asks the receiver to [introduce](crate::Action::Introduce) the sender to this peer, which it cannot dial.
+    Introduce(PeerId),
 }
 
 /// Which of a connection's two queues a message waits in.

@@ -126,6 +126,8 @@ pub struct Entry {
     pub stuck_in_group: Vec<Seat>,
     /// The same for the second round's.
     pub stuck_in_swarm: Vec<Seat>,
+    /// The nominees, of its own group and of others, to which it has punched a hole.
+    pub links: Vec<Seat>,
 }
 
 /// Why a peer lacks the newest state. The later in this list, the stronger its claim that a seal should wait.
@@ -249,6 +251,8 @@ pub struct GroupTally {
     pub is_delivered: bool,
     /// The members that are fit for the next roster, each with whether it is seated. Not in every tally.
     pub roll: Option<Vec<(PeerInfo, bool)>>,
+    /// The [links](Entry::links) of each line of the roll, or nothing if none has any.
+    pub links: Vec<Vec<Seat>>,
     /// The group's receipt, until it is acknowledged.
     pub receipt: Option<Receipt>,
 }
