@@ -41,3 +41,36 @@ fn a_port_that_the_router_grants_is_not_believed_if_no_call_comes_through_it() {
     swarm.train_together();
     assert_eq!((walled.upnp_forwards().unwrap(), nested.upnp_forwards().unwrap()), (1, 0));
 }
+
+#[test]
+fn a_router_without_upnp_opens_a_port_by_pcp_unless_forbidden_and_closes_it_on_leaving() {
+    let Some(mut swarm) = Swarm::found() else { return };
+    let mut home = swarm.home(Nat::Symmetric);
+    home.serve_pcp(swarm.folder()).unwrap();
+    let [first, forbidden] = [(); 2].map(|()| home.host().unwrap());
+    let requests =
+        format!("nft 'add rule inet router own ip saddr {} udp dport {{ 1900, 5351 }} counter'", forbidden.ip);
+    home.outside.run(&requests).unwrap();
+    swarm.join("forbidden", &forbidden, Way { upnp: false, ..UPNP }, None);
+    swarm.join("first", &first, UPNP, Some(at(&home.outside)));
+    swarm.train_together();
+    assert_eq!(home.upnp_forwards().unwrap(), 1);
+    swarm.leave("first");
+    assert_eq!(home.upnp_forwards().unwrap(), 0);
+    assert!(home.outside.run("nft list chain inet router own").unwrap().contains("packets 0"));
+}
+
+#[test]
+fn volunteers_are_found_dialable_though_a_proxy_hides_their_addresses_from_the_first_peer() {
+    for behind_router in [false, true] {
+        let Some(mut swarm) = Swarm::found() else { return };
+        let proxy = "chain calls { type nat hook input priority 100; iif wan snat to 172.17.0.1; }";
+        swarm.founder.run(&format!("nft 'table ip proxy {{ {proxy}; }}'")).unwrap();
+        let mut home = swarm.home(Nat::PortPreserving);
+        home.serve_upnp(swarm.folder()).unwrap();
+        let host = if behind_router { home.host() } else { swarm.internet.host() }.unwrap();
+        let address = at(if behind_router { &home.outside } else { &host });
+        swarm.join("ada", &host, Way { upnp: behind_router, ..UPNP }, Some(address));
+        swarm.train_together();
+    }
+}

@@ -119,11 +119,20 @@ impl Router {
 
     /// Starts miniupnpd, with its files in `folder`. It dies with the router, or with the calling thread.
     pub fn serve_upnp(&mut self, folder: &Path) -> io::Result<()> {
+        self.start_miniupnpd(folder, "")
+    }
+
+    /// The same with PCP and NAT-PMP, and no UPnP.
+    pub fn serve_pcp(&mut self, folder: &Path) -> io::Result<()> {
+        self.start_miniupnpd(folder, "enable_natpmp=yes\nenable_upnp=no\n")
+    }
+
+    fn start_miniupnpd(&mut self, folder: &Path, protocols: &str) -> io::Result<()> {
         let stem = folder.join(format!("miniupnpd-{}", self.outside.namespace.pid()));
         let settings = "ext_ifname=wan\nlistening_ip=lan\nsecure_mode=yes\nuuid=00000000-0000-4000-8000-000000000001\n\
                         upnp_table_name=router\nupnp_nat_table_name=router\nupnp_forward_chain=upnp_pass\n\
                         upnp_nat_chain=upnp_in\nupnp_nat_postrouting_chain=upnp_out\n";
-        std::fs::write(stem.with_extension("conf"), settings)?;
+        std::fs::write(stem.with_extension("conf"), [settings, protocols].concat())?;
         let mut daemon = self.outside.command("setpriv");
         daemon.args(["--pdeathsig", "KILL", "miniupnpd", "-d", "-f"]).arg(stem.with_extension("conf"));
         daemon.arg("-P").arg(stem.with_extension("pid")).stderr(std::fs::File::create(stem.with_extension("log"))?);
@@ -131,7 +140,7 @@ impl Router {
         Ok(())
     }
 
-    /// How many ports are forwarded because somebody asked by UPnP. It is an error if that differs for TCP and UDP.
+    /// How many ports are forwarded because somebody asked miniupnpd. It is an error if that differs for TCP and UDP.
     pub fn upnp_forwards(&self) -> io::Result<usize> {
         let rules = self.outside.run("nft list chain inet router upnp_in")?;
         let [tcp, udp] = ["0x6 ", "0x11 "].map(|protocol| rules.matches(protocol).count());

@@ -106,10 +106,8 @@ pub(super) struct SignedEvaluation {
 pub(super) enum Whereabouts {
     /// Where the sender can be dialled from now on.
     Address(Option<SocketAddr>),
-    /// Asks the receiver to dial this port, at the IP address that the sender's call comes from.
-    CallBack {
-        port: u16,
-    },
+    /// Asks the receiver to dial this port. The IP address counts only if a relay hides the sender's from the receiver.
+    CallBack(SocketAddr),
     CallBackFailed,
     /// Another peer calls from the receiver's IP address. Asks for an `Inside`.
     HasHousemate,

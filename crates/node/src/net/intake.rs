@@ -107,8 +107,9 @@ impl Network {
         let Some(link) = self.sessions.links.get_mut(&id) else { return };
         link.hello = Some(hello);
         self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, link.libp2p_peer, hello.address);
+        let link = &self.sessions.links[&id];
         if link.dialled {
-            self.reach.seen_as(hello.seen.ip())
+            self.reach.seen_as(self.own_ip(hello.seen, link.remote))
         } else {
             self.reach.dialled_at(hello.seen)
         }

@@ -15,6 +15,7 @@ mod link;
 mod members;
 mod muxer;
 mod own_address;
+mod port_mapping;
 mod reach;
 mod reachability;
 mod route;
@@ -26,7 +27,6 @@ mod stack;
 mod streams;
 #[cfg(test)]
 mod tests;
-mod upnp;
 
 use std::collections::HashMap;
 use std::io;
@@ -54,11 +54,11 @@ use self::lanes::Parcel;
 use self::link::Report;
 use self::members::Members;
 use self::own_address::OwnAddress;
+use self::port_mapping::PortMapping;
 use self::reach::Reach;
 use self::routing::Porch;
 use self::sessions::Sessions;
 use self::stack::Behaviour;
-use self::upnp::Upnp;
 use crate::Counters;
 use crate::admission::Admission;
 use crate::clock::Clock;
@@ -108,7 +108,7 @@ pub(crate) struct Network {
     reach: Reach,
     own_address: OwnAddress,
     porch: Porch,
-    upnp: Option<Upnp>,
+    port_mapping: Option<PortMapping>,
     shortcuts: Shortcuts,
     /// The address that the protocol and the other peers were last told.
     announced: Option<SocketAddr>,
@@ -143,7 +143,7 @@ impl Network {
             reach: Reach::default(),
             own_address: OwnAddress::default(),
             porch: Porch::new(settings.routing_wait_seconds),
-            upnp: None,
+            port_mapping: None,
             shortcuts: Shortcuts::default(),
             announced: None,
             shared: link::Shared { reports: sender, counters: settings.counters, max_chunk_values, allowances },
@@ -169,7 +169,8 @@ impl Network {
             _ => public,
         }));
         if settings.upnp {
-            network.upnp = Upnp::start(network.listen_address, network.reach.address().map(|given| given.port()));
+            network.port_mapping =
+                PortMapping::start(network.listen_address, network.reach.address().map(|given| given.port()));
         }
         network.review_reach();
         Ok(network)
@@ -244,7 +245,7 @@ impl Network {
             tokio::select! {
                 event = self.swarm.select_next_some() => self.on_swarm_event(event),
                 Some((link, report)) = self.reports.recv() => self.on_report(link, report),
-                Some(()) = reachability::port_changed(&mut self.upnp) => self.reach.doubt(),
+                Some(()) = reachability::port_changed(&mut self.port_mapping) => self.on_port_changed(),
                 () = self.admission.news.notified() => self.spread_revocations(),
                 () = self.admission.row_digests.changed.notified() => self.send_row_digests(),
                 _ = self.seconds.tick() => {
@@ -264,7 +265,7 @@ impl Network {
 
     /// Gives the messages that are under way a moment to arrive, and the router a moment to close its port.
     pub(crate) async fn close(mut self) {
-        let closed = OptionFuture::from(self.upnp.take().map(Upnp::close));
+        let closed = OptionFuture::from(self.port_mapping.take().map(PortMapping::close));
         let drained = async {
             while !self.sessions.is_empty() {
                 self.sessions.finish_all();

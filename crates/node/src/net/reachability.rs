@@ -1,6 +1,6 @@
 //! The network's part in finding, announcing and helping others to find the address at which a peer can be dialled.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use libp2p::swarm::ConnectionId;
 use swarmstep_protocol::Scope;
@@ -8,8 +8,8 @@ use tracing::debug;
 
 use super::frame::{Signal, Whereabouts};
 use super::link::Link;
+use super::port_mapping::PortMapping;
 use super::route::local_ip_towards;
-use super::upnp::Upnp;
 use super::{NetEvent, Network, housemates, routing};
 
 impl Network {
@@ -21,7 +21,29 @@ impl Network {
 
     /// The port at which calls from outside would come in.
     pub(super) fn outside_port(&self) -> u16 {
-        self.upnp.as_ref().and_then(|upnp| *upnp.port.borrow()).unwrap_or(self.listen_address.port())
+        self.mapped_address().unwrap_or(self.listen_address).port()
+    }
+
+    fn mapped_address(&self) -> Option<SocketAddr> {
+        self.port_mapping.as_ref().and_then(|mapping| *mapping.outside.borrow())
+    }
+
+    /// This peer's IP address, given that a call to `dialled` was `seen` to come from somewhere. A helper behind a relay
+    /// sees only that, so the router or the machine itself must tell.
+    pub(super) fn own_ip(&self, seen: SocketAddr, dialled: SocketAddr) -> IpAddr {
+        let known = || self.mapped_address().map(|outside| outside.ip()).or_else(|| local_ip_towards(dialled));
+        let known = is_relayed(seen, dialled).then(known).flatten();
+        known.filter(|ip| Scope::of(*ip) == Scope::World).unwrap_or(seen.ip())
+    }
+
+    /// The router has opened another port, or closed one.
+    pub(super) fn on_port_changed(&mut self) {
+        let calls = self.sessions.links.values().filter(|link| link.dialled);
+        let mut calls = calls.filter_map(|link| Some((link.hello?.seen, link.remote)));
+        if let Some((seen, dialled)) = calls.find(|&(seen, dialled)| is_relayed(seen, dialled)) {
+            self.reach.seen_as(self.own_ip(seen, dialled));
+        }
+        self.reach.doubt();
     }
 
     /// Announces any change in where this peer can be dialled, and asks for a call back if one is due.
@@ -38,13 +60,14 @@ impl Network {
         if let Some(ip) = self.reach.wants_call_back() {
             // A housemate's call may be turned round by the router, and so would prove nothing.
             let is_outside = |link: &Link| link.remote.ip() != ip || Scope::of(ip) < Scope::World;
-            let sees_us = |link: &Link| link.hello.as_ref().is_some_and(|hello| hello.seen.ip() == ip);
+            let sees_us =
+                |link: &Link| link.hello.as_ref().is_some_and(|hello| self.own_ip(hello.seen, link.remote) == ip);
             // The newest first, since an old link may have died unnoticed.
             let helpers: Vec<_> =
                 self.sessions.links.iter().rev().filter(|(_, it)| is_outside(it) && sees_us(it)).collect();
             if !helpers.is_empty() {
                 let helper = *helpers[self.reach.ask() as usize % helpers.len()].0;
-                self.tell(helper, Whereabouts::CallBack { port: self.outside_port() });
+                self.tell(helper, Whereabouts::CallBack(SocketAddr::new(ip, self.outside_port())));
             }
         }
     }
@@ -59,9 +82,12 @@ impl Network {
                 self.porch.learn(&mut self.swarm.behaviour_mut().kademlia, *libp2p_peer, address);
                 self.introduce_housemates(id);
             }
-            Whereabouts::CallBack { port } => {
-                // Only ever the caller's own IP address, so that nobody can aim this peer at a third party.
-                let address = SocketAddr::new(remote.ip(), port);
+            Whereabouts::CallBack(named) => {
+                // The caller's own IP address wherever that can be seen, and never another in this peer's own network.
+                let is_believed = is_relayed(*remote, hello.seen)
+                    && self.announced.is_some_and(|own| own.ip() == hello.seen.ip())
+                    && Scope::of(named.ip().to_canonical()) == Scope::World;
+                let address = if is_believed { named } else { SocketAddr::new(remote.ip(), named.port()) };
                 match self.dial_even_own(address) {
                     Some(dial) => dial.caller = Some(id),
                     None => self.tell(id, Whereabouts::CallBackFailed),
@@ -113,7 +139,12 @@ impl Network {
     }
 }
 
-/// Waits until the router has opened another port, or closed one. Without UPnP that is never.
-pub(super) async fn port_changed(upnp: &mut Option<Upnp>) -> Option<()> {
-    upnp.as_mut()?.port.changed().await.ok()
+/// Whether a call to the public address `dialled` has been passed on by a proxy, given where it was `seen` to come from.
+fn is_relayed(seen: SocketAddr, dialled: SocketAddr) -> bool {
+    Scope::of(dialled.ip()) == Scope::World && (Scope::of(seen.ip()) < Scope::World || seen.ip() == dialled.ip())
+}
+
+/// Waits until the router has opened another port, or closed one. Without port mapping that is never.
+pub(super) async fn port_changed(mapping: &mut Option<PortMapping>) -> Option<()> {
+    mapping.as_mut()?.outside.changed().await.ok()
 }
