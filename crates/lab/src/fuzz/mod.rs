@@ -37,6 +37,8 @@ pub const FIRST_KEEPERS_SEED: u64 = 1_000_000_000;
 pub const FIRST_OVERTAKING_SEED: u64 = 7_000_000_000;
 /// From this seed on, the organiser amends the run during the storm, and only the odd seeds have Muon.
 pub const FIRST_AMENDED_SEED: u64 = 1_000_000_000_000;
+/// From this seed on, every swarm is short of dialable uplink, and its peers punch holes.
+pub const FIRST_PUNCHING_SEED: u64 = 20_000_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
@@ -51,7 +53,11 @@ impl Case {
     /// Draws a seed's case.
     pub fn draw(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let draw_swarm = if seed < FIRST_STRAINED_SEED { swarm::draw } else { swarm::draw_strained };
+        let draw_swarm = match seed {
+            ..FIRST_STRAINED_SEED => swarm::draw,
+            FIRST_STRAINED_SEED..FIRST_PUNCHING_SEED => swarm::draw_strained,
+            FIRST_PUNCHING_SEED.. => swarm::draw_punching,
+        };
         let mut scenario = draw_swarm(seed, &mut rng);
         scenario.overtaking = seed >= FIRST_OVERTAKING_SEED && !seed.is_multiple_of(4);
         let storm = storm::draw(&mut scenario, &mut rng);

@@ -47,6 +47,18 @@ pub fn draw_strained(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
     }
 }
 
+/// The same for [`FIRST_PUNCHING_SEED`](super::FIRST_PUNCHING_SEED).
+pub fn draw_punching(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
+    let sizes = weighted(rng, &[(3, 4..7), (3, 7..17), (2, 17..48), (2, 50..101)]);
+    let size = rng.random_range(sizes);
+    let mut scenario = of_size(seed, rng, size);
+    shorten_uplinks(&mut scenario, rng, if size < SEVERAL_GROUPS.0 { 1 } else { SEVERAL_GROUPS.1 });
+    for class in scenario.classes.iter_mut().filter(|class| !class.reachable) {
+        class.punch_share = weighted(rng, &[(12, 1.0), (3, 0.95), (2, 0.7), (1, 0.0)]);
+    }
+    scenario
+}
+
 fn of_size(seed: u64, rng: &mut ChaCha8Rng, size: usize) -> Scenario {
     let run = Run {
         target_samples: 1,

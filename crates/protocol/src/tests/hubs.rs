@@ -60,9 +60,6 @@ fn strong_owners(plan: &Plan) -> Vec<usize> {
 fn where_seven_pairs_in_ten_can_be_joined_every_group_gets_strong_owners_and_few_members_move() {
     for size in [200, 800] {
         let plans = rounds(size, seven_in_ten);
-        for plan in &plans {
-            println!("{:?}", strong_owners(plan));
-        }
         assert_eq!(strong_owners(&plans[0])[0], 0);
         assert!(plans[3..].iter().all(|plan| strong_owners(plan)[0] >= 2));
         let moved = plans[9].roster.0.iter().filter(|it| plans[8].home_of(it.info.contact.id) != it.group).count();
