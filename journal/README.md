@@ -47,6 +47,8 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [quic](quic.md) | QUIC beside TCP, a sending rate that puts the household first, and messages that overtake chunks |
 | [kernel-links](kernel-links.md) | why real links were slower than the lab's, mplex in place of yamux, and lines that lose packets |
 | [invitations](invitations.md) | who gets a connection, at no extra round trip |
+| [hole-punching](hole-punching.md) | how peers behind NATs serve and sum, though only some pairs can be joined |
+| [port-mapping](port-mapping.md) | PCP, NAT-PMP and UPnP, and finding one's address behind a proxied peer |
 | [finding-the-swarm](finding-the-swarm.md) | records in BitTorrent's DHT that no one member can spoil |
 | [slow-links-and-caps](slow-links-and-caps.md) | where the volunteer's caps act, and when a link is too slow |
 
