@@ -111,11 +111,6 @@ impl IndexMut<StreamId> for Ends {
 impl Network {
     /// Dials an address, unless that is under way already.
     pub(super) fn dial(&mut self, now: Duration, machine: usize, address: SocketAddr, greets: bool) {
-        let sockets = self.sockets(machine);
-        if let Some(dial) = sockets.dials.get_mut(&address) {
-            dial.greets |= greets;
-            return;
-        }
         self.begin_dial(now, machine, address, Dial { greets, punches: false });
     }
 
@@ -131,7 +126,12 @@ impl Network {
     }
 
     fn begin_dial(&mut self, now: Duration, machine: usize, address: SocketAddr, dial: Dial) {
-        let (id, is_punched) = (self.sockets(machine).id, dial.punches);
+        let sockets = self.sockets(machine);
+        if let Some(under_way) = sockets.dials.get_mut(&address) {
+            under_way.greets |= dial.greets;
+            return;
+        }
+        let (id, is_punched) = (sockets.id, dial.punches);
         let Some(listener) = machine_at(&self.hosts, address).filter(|&listener| listener != machine) else {
             return self.end_dial(machine, address);
         };
@@ -204,9 +204,7 @@ impl Network {
                 self.hosts[end.machine].events.push_back(Event::Met(Contact { id, address: end.leads_to }));
             }
             (Stage::Open(_), Frame::Introduction(address)) => {
-                if !self.sockets(own.machine()).dials.contains_key(&address) {
-                    self.begin_dial(now, own.machine(), address, Dial { greets: false, punches: true });
-                }
+                self.begin_dial(now, own.machine(), address, Dial { greets: false, punches: true });
             }
             (Stage::Unborn, Frame::Handshake(flight, from)) => self.accept(now, own, flight, from),
             (Stage::Shaking, Frame::Handshake(flight, from)) => self.shake(now, own, flight, from),

@@ -78,5 +78,5 @@ async fn add(listen: SocketAddr, protocol: InternetProtocol, port: u16) -> Resul
 }
 
 fn default_router() -> Option<Ipv4Addr> {
-    netdev::get_default_gateway().ok()?.ipv4.first().copied()
+    netdev::default_gateway().ok()?.ipv4.first().copied()
 }
