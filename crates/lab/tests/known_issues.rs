@@ -23,9 +23,20 @@ fn plays_with(
     duration_s: u32,
     options: Options,
 ) -> impl Iterator<Item = Played> + use<> {
+    plays_of(20, run, classes, events, duration_s, options)
+}
+
+fn plays_of(
+    seeds: u32,
+    run: &str,
+    classes: &[String],
+    events: &str,
+    duration_s: u32,
+    options: Options,
+) -> impl Iterator<Item = Played> + use<> {
     let classes = classes.join(", ");
     let text = format!("duration_s = {duration_s}\nrun = {{ {run} }}\nclass = [{classes}]\nevent = [{events}]");
-    (1..=20).map(move |seed| {
+    (1..=seeds).map(move |seed| {
         let played = sim::play(&Scenario::parse(&format!("seed = {seed}\n{text}"), &[]).unwrap(), &options);
         assert!(played.halt.is_none() && played.report.events_missed.is_empty(), "seed {seed}: {}", played.report);
         played
@@ -172,7 +183,9 @@ fn restarted_peers_answer_within_a_minute_of_their_only_servers_return() {
     ];
     let events = "{ at_s = 52, do = 'kill', class = 'slow', share = 1.0, for_s = 3 },
                   { at_s = 57, do = 'sleep', class = 'server', for_s = 107 }";
-    let is_late = plays(run, &classes.map(|class| format!("{{ {class} }}")), events, 260).any(|played| {
+    // About one seed in ten shows the bug.
+    let classes = classes.map(|class| format!("{{ {class} }}"));
+    let is_late = plays_of(100, run, &classes, events, 260, Options::default()).any(|played| {
         let back = played.lines.iter().rfind(|line| is_of(line, "server") && matches!(line.entry, Entry::Online));
         let back_s = back.expect("it wakes").t;
         let (answered_s, ..) = told(&played, "slow").find(|told| told.0 > back_s).expect("it answers in the end");
