@@ -22,9 +22,7 @@ pub struct Fuzz {
     /// The seeds from A up to but not including B, or one seed, which is then played with a line for each seal.
     /// From 1000000 on they draw a codec too. From 10000000 on a quarter do, a third have several groups, and a third
     /// are short of uplink. From 1000000000 on the owners run the optimizer.
-    /// From 1000000000000 on the run is amended, and half have Muon
-    /// are short of uplink. From 1000000000 on the owners run the optimizer. From 20000000000 on
-    /// the peers punch holes
+    /// From 1000000000000 on the run is amended, and half have Muon. From 20000000000000 on the peers punch holes
     #[arg(long, value_name = "A..B", value_parser = seeds)]
     seeds: Range<u64>,
     /// How many seeds to play at once [default: one for each core]

@@ -38,7 +38,7 @@ pub const FIRST_OVERTAKING_SEED: u64 = 7_000_000_000;
 /// From this seed on, the organiser amends the run during the storm, and only the odd seeds have Muon.
 pub const FIRST_AMENDED_SEED: u64 = 1_000_000_000_000;
 /// From this seed on, every swarm is short of dialable uplink, and its peers punch holes.
-pub const FIRST_PUNCHING_SEED: u64 = 20_000_000_000;
+pub const FIRST_PUNCHING_SEED: u64 = 20_000_000_000_000;
 
 /// All that one seed draws.
 #[derive(Clone, Debug)]
