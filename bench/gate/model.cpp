@@ -55,13 +55,13 @@ __attribute__((noinline)) void multiply(const Left *left, const Right *right, Ou
 }
 
 template <int IN, int OUT> void linear(const Rows<IN> &in, const Words *weights, Rows<OUT> &out) {
-    alignas(64) static u32 pairs[TOKENS * IN / 2];
+    alignas(64) thread_local u32 pairs[TOKENS * IN / 2];
     FOR(t, TOKENS) FOR(i, IN / 16) ((Shorts *)pairs)[t * IN / 16 + i] = narrowed(in[t][i]);
     multiply<TOKENS, IN / 2, OUT, IN / 2, 1>(pairs, weights, out[0]);
 }
 
 template <int IN, int OUT> void linear_back(const Rows<IN> &in, Matrix &matrix, const Rows<OUT> &d_out, Rows<IN> &d_in) {
-    alignas(64) static Words left[TOKENS / 2][OUT / 16], right[TOKENS / 2][IN / 16];
+    alignas(64) thread_local Words left[TOKENS / 2][OUT / 16], right[TOKENS / 2][IN / 16];
     FOR(t, TOKENS / 2) {
         FOR(i, OUT / 16) left[t][i] = to_bf16(d_out[2 * t][i]) | to_bf16(d_out[2 * t + 1][i]) << 16;
         FOR(i, IN / 16) right[t][i] = to_bf16(in[2 * t][i]) | to_bf16(in[2 * t + 1][i]) << 16;
@@ -230,10 +230,10 @@ INLINE float cross_entropy(Floats *logits, long target, float counted) {
 // Returns the sum of the losses. `matrices` are each layer's four, then the head. `d_embedding` must begin as zeros.
 extern "C" double gradients(long contributors, const long *rows, const float *counted, const Turns &turns,
                             const Shorts *embedding, Shorts *d_embedding, Matrix *matrices) {
-    static Layer layers[LAYERS];
-    static Norm last;
-    alignas(64) static Rows<WIDTH> stream, change;
-    alignas(64) static Rows<VOCABULARY> logits;
+    thread_local Layer layers[LAYERS];
+    thread_local Norm last;
+    alignas(64) thread_local Rows<WIDTH> stream, change;
+    alignas(64) thread_local Rows<VOCABULARY> logits;
     double loss = 0;
     FOR(contributor, contributors) {
         auto place = [&](int t, int i) { return rows[t + t / CONTEXT] * (WIDTH / 16) + i; };

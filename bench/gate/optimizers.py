@@ -5,10 +5,9 @@ import math
 import torch
 from torch import Tensor
 
-from .codes import BLOCK_LEN, CODES, Senders
+from .codes import BLOCK_LEN, Senders, named
 from .model import TABLES
 from .trial import Trial
-from .whitening import Whitening
 
 DOWN_ROTATION = 0xFFFF
 
@@ -27,15 +26,15 @@ def orthogonalised(matrices: Tensor) -> Tensor:
 class Optimizer:
     """Steps one stack of matrices in place. Each matrix is a shard."""
 
-    def __init__(self, trial: Trial, name: str, stack: Tensor, whitening: Whitening | None) -> None:
-        self.trial, self.whitening, self.weights = trial, whitening, stack
+    def __init__(self, trial: Trial, name: str, stack: Tensor) -> None:
+        self.trial, self.weights = trial, stack
         self.is_adam = name in TABLES or trial.optimizer == "adamw"
         self.rate = {"embedding": trial.embedding_rate, "head": trial.head_rate}.get(name, trial.rate)
         self.decay, self.lookahead = (0.0, trial.table_lookahead) if name in TABLES else (trial.decay, trial.lookahead)
         self.mean, self.last, self.unsent = (torch.zeros_like(self.weights) for _ in range(3))
         self.square = torch.zeros_like(self.weights if self.is_adam else self.weights[:, :, :1])
         self.age = torch.zeros_like(self.weights[:, :1, :1])
-        self.owner = Senders([CODES[trial.down]], torch.tensor([DOWN_ROTATION]), torch.ones(1), 1, stack.device)
+        self.owner = Senders([named(trial.down)], torch.tensor([DOWN_ROTATION]), torch.ones(1), 1, stack.device)
 
     def step(self, gradient: Tensor, schedule: Tensor, is_kept: Tensor, seed: Tensor) -> None:
         """`schedule` is the share of the peak rate. `is_kept` has a 0 for each shard whose state is lost."""
@@ -61,10 +60,7 @@ class Optimizer:
         return (sent * (limit / largest).clamp(max=1)).clamp(-4 * limit, 4 * limit)
 
     def coded(self, step: Tensor, seed: Tensor) -> Tensor:
-        shaping = self.whitening if self.trial.step_shaping else None
-        step = shaping.scaled(step, self.trial.step_shaping) if shaping else step
-        step = self.owner.send(step.flatten(0, 1)[None], seed, is_unbiased=False).view_as(step)
-        return shaping.scaled(step, -self.trial.step_shaping) if shaping else step
+        return self.owner.send(step.flatten(0, 1)[None], seed, is_unbiased=False).view_as(step)
 
     def ahead(self, step: Tensor) -> Tensor:
         ahead = self.last.lerp(step, 1 + self.lookahead)

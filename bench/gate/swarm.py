@@ -1,27 +1,28 @@
 """The way up: each contributor codes its own gradient, each group codes its sum, and the owners take the mean."""
 
+import os
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import torch
 from torch import Tensor
 
-from .codes import CODES, Senders
-from .gradients import ByKernel, by_pytorch
-from .model import TABLES, Weights
+from .codes import Senders, named
+from .gradients import ByKernel, Gradients, by_pytorch
+from .model import Weights
 from .trial import Trial
-from .whitening import Whitening
 
 GROUP_SIZE = 32
+THREADS = int(os.environ.get("GATE_THREADS", "1"))
+"""How many groups a processor works on at once."""
 CLASSES = ["fibre"] * 5 + ["cable"] * 9 + ["old"] * 2 + ["dsl"] * 4
 """As in lexicon-400m. An old machine computes a tenth of what the others do."""
 
 
-def contributors(trial: Trial, classes: list[str], name: str, batch: int, device: torch.device) -> list[Senders]:
-    """Those who send one kind of matrix, `batch` at a time. Their weights make the sum of all a mean over tokens."""
+def contributors(trial: Trial, classes: list[str], batch: int, device: torch.device) -> list[Senders]:
+    """The senders, `batch` at a time. Their weights make the sum of all a mean over tokens."""
     fast = {"fibre": trial.fibre, "cable": trial.cable}
-    if name in trial.finer.split("+"):
-        fast = dict.fromkeys(fast, trial.finer_code)
-    codes = [CODES[fast.get(kind, trial.slow)] for kind in classes]
+    codes = [named(fast.get(kind, trial.slow)) for kind in classes]
     trust = torch.tensor([1 / (1 + code.variance) for code in codes])
     weights = trust / (trust * row_lengths(trial, classes) * trial.rows_each).sum()
     peers = torch.arange(len(classes))
@@ -43,31 +44,32 @@ class Swarm:
         self.counted = (torch.arange(trial.context) < lengths[:, None]).float().to(device)
         """For each token of each of an epoch's rows, 1 if its contributor gets as far."""
         self.batch = trial.contributors if device.type == "cuda" else GROUP_SIZE
-        self.contributors = {name: contributors(trial, classes, name, self.batch, device) for name in weights}
+        self.contributors = contributors(trial, classes, self.batch, device)
 
         groups = -(-trial.contributors // GROUP_SIZE)
         rotations = groups * GROUP_SIZE + torch.arange(groups) * bool(trial.rotations)
-        self.groups = Senders([CODES[trial.sums]] * groups, rotations, torch.ones(groups), groups, device)
-        self.contrast = torch.zeros(groups, 1, 1, device=device)
-        """The even groups less the odd ones: noise with nearly no signal."""
-        self.contrast[:-1:2], self.contrast[1::2] = 1, -1
-        whitened = weights if trial.directions else {}
-        self.whitenings = {name: Whitening(stack, trial.directions, name in TABLES) for name, stack in whitened.items()}
+        self.groups = Senders([named(trial.sums)] * groups, rotations, torch.ones(groups), groups, device)
+        self.pool = ThreadPoolExecutor(THREADS, initializer=torch.set_flush_denormal, initargs=(True,))
 
     def gradients(self, weights: Weights, rows: Tensor, seeds: dict[str, Tensor]) -> tuple[Tensor, Weights]:
         """The mean loss, and its gradient as the owners decode it."""
-        sums: dict[str, list[list[Tensor]]] = {name: [[] for _ in stack] for name, stack in weights.items()}
-        total, size = self.counted.new_zeros(()), self.batch * self.trial.rows_each
+        size = self.batch * self.trial.rows_each
         backward = partial(by_pytorch, self.trial, weights) if rows.is_cuda else ByKernel(self.trial, weights)
-        for batch, first in enumerate(range(0, len(rows), size)):
-            loss, gradients = backward(rows[first : first + size], self.counted[first : first + size].flatten())
-            total += loss
-            for (name, layer), own in gradients.items():
-                if whitening := self.whitenings.get(name):
-                    own = whitening.scaled(own, -self.trial.whitening, slice(layer, layer + 1))
-                senders = self.contributors[name][batch]
-                sums[name][layer].append(senders.send(own, seeds[name] + (layer << 16), self.column_scales(own)))
-        return total / self.counted.sum(), {name: self.mean(name, sums[name], seeds[name]) for name in weights}
+
+        def send(senders: Senders, rows: Tensor, counted: Tensor) -> tuple[Tensor, Gradients]:
+            loss, gradients = backward(rows, counted.flatten())
+            return loss, {key: senders.send(own, seed(*key), self.column_scales(own)) for key, own in gradients.items()}
+
+        def seed(name: str, layer: int) -> Tensor:
+            return seeds[name] + (layer << 16)
+
+        def mean(name: str, layer: int) -> Tensor:
+            return self.groups.send(torch.cat([batch[name, layer] for batch in sums]), seed(name, layer))
+
+        batches = self.contributors, torch.split(rows, size), torch.split(self.counted, size)
+        losses, sums = zip(*(self.pool.map(send, *batches) if THREADS > 1 else map(send, *batches)), strict=True)
+        means = {name: torch.cat([mean(name, at) for at in range(len(stack))]) for name, stack in weights.items()}
+        return torch.stack(losses).sum() / self.counted.sum(), means
 
     def column_scales(self, gradients: Tensor) -> Tensor | None:
         if not self.trial.column_scales:
@@ -75,13 +77,3 @@ class Swarm:
         norms: Tensor = torch.linalg.vector_norm(gradients, dim=1, dtype=torch.float32)
         # The root gives the least squared error.
         return (norms / (norms.mean(1, keepdim=True) + 1e-30) + 0.01).sqrt()
-
-    def mean(self, name: str, sums: list[list[Tensor]], seed: Tensor) -> Tensor:
-        """Of one stack of matrices, from each layer's batches of group sums."""
-        parts = torch.cat([torch.cat(batches) for batches in sums], 1)
-        mean = self.groups.send(parts, seed).view(len(sums), -1, parts.size(2))
-        if whitening := self.whitenings.get(name):
-            noise = self.groups.send(parts * self.contrast, seed).view_as(mean)
-            whitening.see(whitening.scaled(noise, self.trial.whitening), self.trial.whitening)
-            return whitening.scaled(mean, self.trial.whitening)
-        return mean

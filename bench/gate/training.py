@@ -12,7 +12,6 @@ from . import model
 from .optimizers import Optimizer
 from .swarm import Swarm
 from .trial import Trial
-from .whitening import RENEW_EVERY
 
 HELD_OUT_SHARE = 0.02
 HELD_OUT_TOKENS = 1 << 19
@@ -40,9 +39,7 @@ class Training:
         self.stale = {name: stack.bfloat16() for name, stack in self.weights.items()}
         """The weights before the newest, on which every gradient is computed."""
         self.swarm = Swarm(trial, self.weights, generator)
-        self.optimizers = {
-            name: Optimizer(trial, name, stack, self.swarm.whitenings.get(name)) for name, stack in self.weights.items()
-        }
+        self.optimizers = {name: Optimizer(trial, name, stack) for name, stack in self.weights.items()}
         self.starts = self.draw_starts(generator).to(device)
         self.kept = {
             name: self.draw_kept(len(it.weights), generator).to(device) for name, it in self.optimizers.items()
@@ -92,9 +89,6 @@ class Training:
                         self.step()
                     step = self.graph.replay
                 step()
-                if (epoch + 1) % RENEW_EVERY == 0:
-                    for whitening in self.swarm.whitenings.values():
-                        whitening.renew()
             yield
 
     def outcome(self) -> Outcome:

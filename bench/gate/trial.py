@@ -18,7 +18,7 @@ class Trial:
     rows_each: int = 2
 
     fibre: str = "2"
-    """The code of each class's contributions: bits a value, or `1/n`."""
+    """The code of each class's contributions: bits a value, or `1/n`. A `+` adds low-rank factors."""
     cable: str = "2"
     slow: str = "2"
     """DSL, and the slow machines."""
@@ -27,17 +27,8 @@ class Trial:
     """The code of the mean gradient, or of the owners' step."""
     rotations: int = 0
     """How many each group's members share. With 0 the whole swarm shares one, and so do the groups' sums."""
-    finer: str = ""
-    """Kinds of matrix, joined by `+`, that fibre and cable send in `finer_code`."""
-    finer_code: str = "1"
     column_scales: int = 0
     """With 1, each contributor divides each column by the root of its norm, and sends that along."""
-    directions: int = 0
-    """How many strong directions of each side of a matrix are shrunk before coding."""
-    whitening: float = 0.4
-    """The power of its strength by which a direction is shrunk."""
-    step_shaping: float = 0.0
-    """The power of its strength by which a direction of the step is enlarged before coding."""
 
     optimizer: str = "adamw"
     """`adamw` at the replicas, or `muon` at the owners."""

@@ -10,8 +10,8 @@ import torch
 
 from bench.gate import gradients, model
 from bench.gate.__main__ import carry_out, missing, read
-from bench.gate.check import check_kernel
-from bench.gate.codes import BLOCK_LEN, CODES, reference
+from bench.gate.check import check_kernel, with_strong_directions
+from bench.gate.codes import BLOCK_LEN, CODES, FACTORED, reference
 from bench.gate.optimizers import Optimizer
 from bench.gate.plan import searches
 from bench.gate.swarm import Swarm
@@ -38,12 +38,26 @@ def test_the_reference_decodes_to_what_the_rust_codes_do(width):
     rows[1::7], rows[2::5] = 0, rows[2::5] / 50
     output = subprocess.check_output([EXAMPLES / "round_trip", "32", str(width), "77"], input=rows.numpy().tobytes())
     names = ["1", "2", "3", "4", "1/4", "1/8", "1/16", "1/32", "1/64"]
-    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(len(names), 2, -1, BLOCK_LEN)
-    for name, both in zip(names, decoded, strict=True):
+    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(2, len(names), 2, -1, BLOCK_LEN)
+    for name, both in zip(names, decoded[0], strict=True):
         for is_unbiased, rust in zip((True, False), both, strict=True):
             own = reference(rows, CODES[name], 77, is_unbiased).view_as(rust)
             # The Rust rounds each block's scale.
             assert ((own - rust).norm(dim=1) <= 0.005 * own.norm(dim=1)).all(), (name, is_unbiased)
+
+
+@needs_examples
+@needs_compiler
+def test_the_reference_leaves_as_much_noise_as_the_rust_factors_do():
+    rows = with_strong_directions(1, 512, 512, torch.Generator().manual_seed(0))[0]
+    output = subprocess.check_output([EXAMPLES / "round_trip", "512", "512", "77"], input=rows.numpy().tobytes())
+    names = ["1+", "2+", "3+", "4+", "1/4+", "1/8+", "1/16+", "1/32+", "1/64+"]
+    decoded = torch.frombuffer(bytearray(output), dtype=torch.float32).view(2, len(names), 2, 512, 512)
+    for name, code in FACTORED.items():
+        rust, own = ((it - rows).square() for it in (decoded[1, names.index(name), 0], reference(rows, code, 77)))
+        # The Rust rounds the factors' scales, which changes how the rest is rounded. So only the noise's size agrees.
+        assert float(own.sum()) == pytest.approx(float(rust.sum()), rel=0.02), name
+        assert float(own[2::5].sum()) == pytest.approx(float(rust[2::5].sum()), rel=0.04), f"small rows in {name}"
 
 
 @needs_examples
@@ -59,7 +73,7 @@ def test_the_optimizers_step_as_the_rust_defaults_do(rule, name, settings, toler
     values = torch.randn(21, 1, 128, 64, generator=torch.Generator().manual_seed(0)) / 50
     output = subprocess.check_output([EXAMPLES / "steps", rule, "128", "64", ".02"], input=values.numpy().tobytes())
     rust, weights = torch.frombuffer(bytearray(output), dtype=torch.float32).view(1, 128, 64), values[0].clone()
-    optimizer = Optimizer(Trial().changed(f"rate=.02 head_rate=.02 decay=.002 {settings}"), name, weights, None)
+    optimizer = Optimizer(Trial().changed(f"rate=.02 head_rate=.02 decay=.002 {settings}"), name, weights)
     optimizer.owner.send = lambda exact, *_, **__: exact
     for gradient in values[1:]:
         optimizer.step(gradient, torch.tensor(1.0), torch.ones(1), torch.tensor([0]))
@@ -109,7 +123,7 @@ def test_a_search_follows_a_factor_while_the_loss_falls_and_keeps_only_what_help
 @needs_compiler
 def test_both_optimizers_learn_and_no_trial_is_run_twice(tmp_path):
     short = f"{TINY} contributors=8 epochs=40"
-    plan = f"{short}\n{short} {OWNERS} blackouts=1 | ? directions=4 step_shaping=.2 column_scales=1"
+    plan = f"{short}\n{short} {OWNERS} blackouts=1 | ? fibre=1+ cable=1/4+ column_scales=1"
     for _ in range(2):
         carry_out(plan, (torch.arange(20_000) % 61).short(), tmp_path / "results.csv", at_once=2)
     assert len((tmp_path / "results.csv").read_text().splitlines()) == 4

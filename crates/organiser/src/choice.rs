@@ -25,7 +25,7 @@ const MAX_CHECKPOINT_EVERY: u64 = 100;
 
 /// The codecs that are known to train this model well, from the exact to the coarsest.
 pub fn codecs_to_consider(model: &Model) -> Vec<Codec> {
-    LADDER.into_iter().chain(model.steps_at_owners().then_some(Codec::FITTED)).collect()
+    LADDER.into_iter().chain(model.steps_at_owners().then_some(Codec::FACTORED)).collect()
 }
 
 /// The most exact codec that gives short epochs, or else the coarsest that is known to train well. Where owners step,

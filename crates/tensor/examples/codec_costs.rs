@@ -20,7 +20,7 @@ const REPEATS: usize = 15;
 fn main() -> Result<(), Box<dyn Error>> {
     let mut names: Vec<String> = std::env::args().skip(1).collect();
     if names.is_empty() {
-        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1", "fitted", "fitted-1of32"]
+        names = ["f32", "bf16", "int8", "rot4-4", "rot3-3", "rot2-2", "rot1-1", "fitted", "fitted-1of32", "factored"]
             .map(String::from)
             .into();
     }

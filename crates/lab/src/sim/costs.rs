@@ -29,6 +29,10 @@ impl Rates {
             Format::Rot(Bits::Three) => (2.4, 0.35, 1.4),
             Format::Rot(Bits::Four) => (2.9, 0.52, 1.5),
             Format::OneOf(_) => (2.0, 0.17, 1.2),
+            Format::Factored(_) => {
+                let rest = Self::of(format.of_blocks());
+                (rest.encode_ns + 2.8, rest.add_ns + 0.6, rest.decode_ns + 0.6)
+            }
         };
         Self { encode_ns, add_ns, decode_ns }
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use swarmstep_tensor::{Bits, Format, Stage};
+use swarmstep_tensor::{Format, Stage};
 
 use crate::types::charter::Charter;
 use crate::types::contribution::Contribution;
@@ -15,8 +15,6 @@ use crate::types::progress::Outlook;
 use crate::types::seal::Update;
 use crate::types::time::ms;
 
-/// A typical link plans for nothing coarser than this, however long it takes.
-const TYPICAL_FORMAT: Format = Format::Rot(Bits::One);
 /// A link is typical from this share of the roster's median speed up.
 const TYPICAL_SPEED: f64 = 0.7;
 /// The share of the time from a seal to the next close that a slower link plans to upload for.
@@ -60,7 +58,7 @@ pub(crate) fn planned(charter: &Charter, situation: &Situation<impl Fn(u64) -> D
     let is_awaited = is_typical && situation.median_speed.0 > 0 && share >= FEW_SAMPLES * mean;
     let fits = |&format: &Format| {
         let bytes = charter.upload_bytes(Some(format));
-        let is_owed = is_awaited && format.added_variance() >= TYPICAL_FORMAT.added_variance();
+        let is_owed = is_awaited && format.added_variance() >= charter.codec.typical_upload().added_variance();
         speed.0 > 0 && bytes as f64 <= most_bytes && (is_owed || (situation.time_for)(bytes) <= time)
     };
     let finer = charter.format_for_many_samples().filter(|_| share >= MANY_SAMPLES * mean);

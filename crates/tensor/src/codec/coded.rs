@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use fearless_simd::dispatch;
 
 use super::block::BLOCK_LEN;
+use super::factors::{self, LowRank};
 use super::format::{Format, Stage};
 use super::gains;
 use super::level::level;
@@ -49,6 +50,10 @@ impl Shared {
     fn sections(&self) -> Packed<'_> {
         Packed::new(self.format, self.value_count, &self.bytes)
     }
+
+    fn low_rank_peak(&self) -> f32 {
+        LowRank::of(self.sections(), self.value_count).map_or(0.0, |low_rank| low_rank.peak())
+    }
 }
 
 impl Coded {
@@ -68,10 +73,17 @@ impl Coded {
         Self(Contents::Packed(Arc::new(shared)))
     }
 
-    fn pack(mut total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
-        let value_count = total.value_count;
-        let mut bytes = vec![0; format.bytes(value_count)];
-        let mut packer = Packer::new(format, fit, value_count, seed, &mut bytes);
+    fn pack(total: Total, format: Format, fit: Fit, row_starts: &[u32], seed: u64) -> Self {
+        let (value_count, mut rest) = (total.value_count, Vec::new());
+        let (mut total, mut bytes) = (total, vec![0; format.bytes(value_count)]);
+        let (blocks, section) = bytes.split_at_mut(format.of_blocks().bytes(value_count));
+        if !section.is_empty() {
+            rest.resize(value_count, 0.0);
+            dispatch!(level(), simd => total.write(simd, &mut rest));
+            factors::take_out(&mut rest, row_starts, seed, section);
+            total = Total::new([Term::Plain(&rest)], value_count, None);
+        }
+        let mut packer = Packer::new(format.of_blocks(), fit, value_count, seed, blocks);
         let mut gains = gains::Writer::new(format, row_starts);
         dispatch!(level(), simd => while let Some((first_block, blocks)) = total.next_blocks(simd) {
             for (index, block) in (first_block..).zip(blocks) {
@@ -218,11 +230,11 @@ impl Coded {
     /// It is exact for `f32` and `bf16`, and about 1% above the encoded chunk's peak for `int8`. For the rotating
     /// formats it is 20 (1 bit) to 45 (4 bits) times the root mean square of the largest block, give or take a fifth,
     /// and so in practice less than 64 times the encoded chunk's peak. For "1 of n" it is the Euclidean length of
-    /// the longest block. Rotating formats call a peak above 2e37 infinite.
+    /// the longest block. Factors add a bound on their product. Rotating formats call a peak above 2e37 infinite.
     pub fn peak(&self) -> f32 {
         match &self.0 {
             Contents::Plain(chunk) => chunk.peak(),
-            Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.sections().peak()),
+            Contents::Packed(shared) => *shared.peak.get_or_init(|| shared.sections().peak() + shared.low_rank_peak()),
         }
     }
 
@@ -230,7 +242,7 @@ impl Coded {
     pub fn rms_bound(&self) -> f32 {
         match &self.0 {
             Contents::Packed(shared) if shared.format.rotates() => {
-                (shared.sections().energy() / shared.value_count.max(1) as f64).sqrt() as f32
+                (shared.sections().energy() / shared.value_count.max(1) as f64).sqrt() as f32 + shared.low_rank_peak()
             }
             _ => self.peak(),
         }

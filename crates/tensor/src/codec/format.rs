@@ -2,7 +2,8 @@
 //!
 //! `f32` is the values and nothing else. The others cut the chunk into blocks of 256 values, pad the last with zeros,
 //! and are an 8-byte seed, then a 2-byte scale for each block (not `bf16`), then each block's codes, then the
-//! [gains](super::gains) of the few blocks that have any (not `bf16`). Numbers are little-endian.
+//! [factors](super::factors) if the format has them, then the [gains](super::gains) of the few blocks that have any
+//! (not `bf16`). Numbers are little-endian.
 //! Any bytes of the right length mean something, if only "not finite".
 
 use std::fmt;
@@ -10,10 +11,13 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::block::BLOCK_LEN;
+use super::fitted::Ladder;
 use super::gains::MAX_ENTRY_BYTES;
-use super::{fitted, one_of};
+use super::one_of;
 
 pub(super) const SEED_BYTES: usize = size_of::<u64>();
+/// This gives 256 rows of 1,024 values a rank of 7.
+const VALUES_PER_FACTOR_BYTE: usize = 52;
 
 /// How one chunk's values are written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,6 +31,16 @@ pub enum Format {
     /// Rotated at random, then rounded to the nearest of a few levels.
     Rot(Bits),
     /// Rotated at random. Then, of each so many values, only the place and the sign of the largest.
+    OneOf(Among),
+    /// A few strong directions of each matrix, and what they leave in a rotating format.
+    Factored(Rest),
+}
+
+/// The [`Format`] of what factors leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Rest {
+    Rot(Bits),
     OneOf(Among),
 }
 
@@ -81,7 +95,7 @@ impl Among {
 
 impl Format {
     /// Every format, in the order of their [tags](Self::tag). Tags are stored, so a new format goes last.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 21] = [
         Self::F32,
         Self::Bf16,
         Self::Int8,
@@ -94,6 +108,15 @@ impl Format {
         Self::OneOf(Among::Sixteen),
         Self::OneOf(Among::ThirtyTwo),
         Self::OneOf(Among::SixtyFour),
+        Self::Factored(Rest::Rot(Bits::One)),
+        Self::Factored(Rest::Rot(Bits::Two)),
+        Self::Factored(Rest::Rot(Bits::Three)),
+        Self::Factored(Rest::Rot(Bits::Four)),
+        Self::Factored(Rest::OneOf(Among::Four)),
+        Self::Factored(Rest::OneOf(Among::Eight)),
+        Self::Factored(Rest::OneOf(Among::Sixteen)),
+        Self::Factored(Rest::OneOf(Among::ThirtyTwo)),
+        Self::Factored(Rest::OneOf(Among::SixtyFour)),
     ];
 
     /// The small number that stands for it.
@@ -108,7 +131,7 @@ impl Format {
 
     /// The variance that it adds to values, over their own. Formats finer than 2 bits count as adding none.
     pub fn added_variance(self) -> f32 {
-        fitted::UPLOADS.iter().find(|(format, _)| *format == self).map_or(0.0, |&(_, variance)| variance)
+        Ladder::of(self).uploads.iter().find(|(format, _)| *format == self).map_or(0.0, |&(_, variance)| variance)
     }
 
     /// What a contribution's weight is divided by, so that a mean of several formats has the least noise.
@@ -118,20 +141,41 @@ impl Format {
 
     /// Whether it rotates its blocks.
     pub fn rotates(self) -> bool {
-        matches!(self, Self::Rot(_) | Self::OneOf(_))
+        matches!(self.of_blocks(), Self::Rot(_) | Self::OneOf(_))
+    }
+
+    /// The format of its blocks: itself, unless it is factored.
+    pub fn of_blocks(self) -> Self {
+        match self {
+            Self::Factored(Rest::Rot(bits)) => Self::Rot(bits),
+            Self::Factored(Rest::OneOf(among)) => Self::OneOf(among),
+            _ => self,
+        }
     }
 
     /// The size of a chunk of `value_count` values without its gains, of which a dense gradient has next to none.
     pub fn bytes(self, value_count: usize) -> usize {
         match self {
             Self::F32 => value_count * size_of::<f32>(),
+            Self::Factored(_) => self.of_blocks().bytes(value_count) + self.factor_bytes(value_count),
             _ => {
                 SEED_BYTES + (value_count.div_ceil(BLOCK_LEN) * (8 * self.scale_bytes() + self.code_bits())).div_ceil(8)
             }
         }
     }
 
-    /// The most that gains add to that.
+    /// How much of that is for factors.
+    pub(super) fn factor_bytes(self, value_count: usize) -> usize {
+        match self {
+            Self::Factored(Rest::OneOf(Among::ThirtyTwo | Among::SixtyFour)) => {
+                value_count / VALUES_PER_FACTOR_BYTE / 2
+            }
+            Self::Factored(_) => value_count / VALUES_PER_FACTOR_BYTE,
+            _ => 0,
+        }
+    }
+
+    /// The most that gains add to a chunk's size.
     pub fn max_gain_bytes(self, value_count: usize) -> usize {
         self.least_shift().map_or(0, |_| value_count.div_ceil(BLOCK_LEN) * MAX_ENTRY_BYTES)
     }
@@ -141,7 +185,7 @@ impl Format {
         match self {
             Self::F32 | Self::Bf16 => None,
             Self::Int8 => Some(4),
-            Self::Rot(_) | Self::OneOf(_) => Some(2),
+            Self::Rot(_) | Self::OneOf(_) | Self::Factored(_) => Some(2),
         }
     }
 
@@ -152,6 +196,7 @@ impl Format {
             Self::Bf16 | Self::Int8 => 1.02,
             Self::Rot(_) => 64.0,
             Self::OneOf(_) => 128.0,
+            Self::Factored(_) => 512.0,
         }
     }
 
@@ -159,7 +204,7 @@ impl Format {
     pub(super) fn scale_bytes(self) -> usize {
         match self {
             Self::F32 | Self::Bf16 => 0,
-            Self::Int8 | Self::Rot(_) | Self::OneOf(_) => 2,
+            Self::Int8 | Self::Rot(_) | Self::OneOf(_) | Self::Factored(_) => 2,
         }
     }
 
@@ -171,6 +216,7 @@ impl Format {
             Self::Int8 => 8 * BLOCK_LEN,
             Self::Rot(bits) => bits.count() * BLOCK_LEN,
             Self::OneOf(among) => one_of::block_bits(among.count()),
+            Self::Factored(_) => self.of_blocks().code_bits(),
         }
     }
 }
@@ -183,6 +229,7 @@ impl fmt::Display for Format {
             Self::Int8 => f.pad("int8"),
             Self::Rot(bits) => f.pad(&format!("{}bit", bits.count())),
             Self::OneOf(among) => f.pad(&format!("1of{}", among.count())),
+            Self::Factored(_) => f.pad(&format!("{}+", self.of_blocks())),
         }
     }
 }

@@ -58,6 +58,20 @@ mod tests {
         format!("{:.12}", Hash::of_value("golden", &facts))
     }
 
+    #[test]
+    fn every_instruction_set_gives_the_recorded_factors() {
+        let values = Chunk::from_values((0..100_000).map(|index| draw(1, index) as i16 as f32).collect());
+        for level in levels() {
+            FORCED.set(Some(level));
+            let coded = Codec::FACTORED.encode(&values, &Vec::from_iter((50..100_000).step_by(333)), 9);
+            assert_eq!(
+                format!("{:.12}", Hash::root(&[coded.hash(), coded.decode().hash()])),
+                "6a3004d508e7",
+                "with {level:?}"
+            );
+        }
+    }
+
     /// These hashes are from commit 5a969e5, and must never change.
     #[test]
     fn stored_updates_decode_to_the_bits_that_they_always_did() {

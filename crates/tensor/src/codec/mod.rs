@@ -10,6 +10,7 @@ mod bf16;
 mod block;
 mod coded;
 mod eden;
+mod factors;
 mod fitted;
 mod format;
 mod gains;
@@ -28,7 +29,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub use self::coded::{Coded, CodedBuffer, WrongLength};
-pub use self::format::{Among, Bits, Format, Stage};
+use self::fitted::Ladder;
+pub use self::format::{Among, Bits, Format, Rest, Stage};
 use crate::Chunk;
 
 /// A run's choice of format for each [`Stage`]. In text and in serde it is its name.
@@ -51,6 +53,8 @@ pub enum Codec {
     },
     /// `fitted`, or `fitted-<finest>` as in `fitted-1of8`: each contribution takes a format that fits its link. The
     /// update is a step in a third of a bit a value, so this is only for optimizers that run at the owners.
+    ///
+    /// With a [factored](Format::Factored) format its name is `factored`, and group sums are factored too.
     Fitted {
         /// The finest format that a contribution may take: 2 bits, 1 bit, or 1 of some number.
         finest: Format,
@@ -61,13 +65,15 @@ pub enum Codec {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "there is no codec `{0}`: choose f32, bf16, int8, rot<up>-<down> with 1 to 4 bits each, as in rot2-4, \
-     fitted, or fitted-<finest> with 2bit, 1of4, 1of8, 1of16, 1of32 or 1of64"
+     factored or fitted, alone or with -2bit, -1of4, -1of8, -1of16, -1of32 or -1of64"
 )]
 pub struct UnknownCodec(String);
 
 impl Codec {
     /// `fitted`, whose finest upload is 1 bit.
-    pub const FITTED: Self = Self::Fitted { finest: fitted::USUAL_FINEST };
+    pub const FITTED: Self = Self::Fitted { finest: Format::Rot(Bits::One) };
+    /// `factored`, whose finest upload is factors and 1 bit.
+    pub const FACTORED: Self = Self::Fitted { finest: Format::Factored(Rest::Rot(Bits::One)) };
 
     /// Every codec there is.
     pub fn all() -> impl Iterator<Item = Self> {
@@ -75,7 +81,7 @@ impl Codec {
         [Self::F32, Self::Bf16, Self::Int8]
             .into_iter()
             .chain(rotating)
-            .chain(fitted::UPLOADS.map(|(finest, _)| Self::Fitted { finest }))
+            .chain(Ladder::all_uploads().map(|finest| Self::Fitted { finest }))
     }
 
     /// The format in which chunks travel at `stage`. For contributions it is the finest of the [uploads](Self::uploads).
@@ -89,7 +95,7 @@ impl Codec {
             (Self::Rot { .. }, Stage::GroupSum) => Format::Rot(Bits::Four),
             (Self::Rot { down, .. }, Stage::Update) => Format::Rot(down),
             (Self::Fitted { finest }, Stage::Contribution) => finest,
-            (Self::Fitted { .. }, Stage::GroupSum) => fitted::GROUP_SUM,
+            (Self::Fitted { finest }, Stage::GroupSum) => Ladder::of(finest).group_sum,
             (Self::Fitted { .. }, Stage::Update) => fitted::STEP,
         }
     }
@@ -97,9 +103,14 @@ impl Codec {
     /// The formats that a contribution may take, from the finest to the coarsest.
     pub fn uploads(self) -> impl Iterator<Item = Format> + Clone {
         let finest = self.format(Stage::Contribution);
-        let table = if matches!(self, Self::Fitted { .. }) { &fitted::UPLOADS[..] } else { &[] };
+        let table = if matches!(self, Self::Fitted { .. }) { &Ladder::of(finest).uploads[..] } else { &[] };
         let coarser = table.iter().map(|&(format, _)| format).skip_while(move |&format| format != finest).skip(1);
         [finest].into_iter().chain(coarser)
+    }
+
+    /// A typical link plans for nothing coarser than this, however long it takes, unless the codec has nothing as fine.
+    pub fn typical_upload(self) -> Format {
+        Ladder::of(self.format(Stage::Contribution)).typical
     }
 
     /// The size of a chunk of `value_count` values at `stage`. See [`Format::bytes`].
@@ -136,6 +147,8 @@ impl fmt::Display for Codec {
             Self::Int8 => f.pad("int8"),
             Self::Rot { up, down } => f.pad(&format!("rot{}-{}", up.count(), down.count())),
             &Self::FITTED => f.pad("fitted"),
+            &Self::FACTORED => f.pad("factored"),
+            Self::Fitted { finest: finest @ Format::Factored(_) } => f.pad(&format!("factored-{}", finest.of_blocks())),
             Self::Fitted { finest } => f.pad(&format!("fitted-{finest}")),
         }
     }

@@ -31,14 +31,16 @@ fn place(format: Format, index: usize) -> Range<usize> {
 /// The bytes of a chunk, cut into their sections.
 #[derive(Clone, Copy)]
 pub(super) struct Packed<'a> {
+    /// That of its blocks.
     format: Format,
     pub seed: u64,
     scales: &'a [[u8; 2]],
     codes: &'a [u8],
+    pub factors: &'a [u8],
     pub gains: gains::Reader<'a>,
 }
 
-/// The same but for the gains, while they are written.
+/// The same but for the factors and gains, while they are written.
 pub(super) struct Packer<'a> {
     format: Format,
     fit: Fit,
@@ -51,6 +53,8 @@ impl<'a> Packed<'a> {
     /// `bytes` must be at least as long as `format` says.
     pub fn new(format: Format, value_count: usize, bytes: &'a [u8]) -> Self {
         let (bytes, gains) = bytes.split_at(format.bytes(value_count));
+        let format = format.of_blocks();
+        let (bytes, factors) = bytes.split_at(format.bytes(value_count));
         let (seed, rest) = bytes.split_first_chunk().expect("the length was checked");
         let (scales, codes) = rest.split_at(value_count.div_ceil(BLOCK_LEN) * format.scale_bytes());
         Self {
@@ -58,6 +62,7 @@ impl<'a> Packed<'a> {
             seed: u64::from_le_bytes(*seed),
             scales: scales.as_chunks().0,
             codes,
+            factors,
             gains: gains::Reader(gains),
         }
     }
@@ -66,10 +71,17 @@ impl<'a> Packed<'a> {
         self.format.rotates().then_some(self.seed)
     }
 
+    /// Whether a block that has a scale is all zeros.
+    #[inline(always)]
+    pub fn is_zero(&self, index: usize) -> bool {
+        Scale(u16::from_le_bytes(self.scales[index])) == Scale::ZERO
+    }
+
+    /// That of its blocks.
     pub fn peak(&self) -> f32 {
         let scale = Scale(self.scales.iter().map(|scale| u16::from_le_bytes(*scale)).fold(0, u16::max));
         match self.format {
-            Format::F32 => unreachable!("f32 is never packed"),
+            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
             Format::Bf16 => bf16::peak(self.codes),
             Format::Int8 => int8::peak(scale),
             Format::Rot(_) | Format::OneOf(_) => self.length(scale),
@@ -103,7 +115,7 @@ impl<'a> Packed<'a> {
         let codes = || &self.codes[place(self.format, index)];
         let scale = || Scale(u16::from_le_bytes(self.scales[index]));
         match self.format {
-            Format::F32 => unreachable!("f32 is never packed"),
+            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
             Format::Bf16 => bf16::add(codes(), total),
             Format::Int8 => int8::add(scale(), codes(), total),
             Format::Rot(bits) => eden::add(simd, bits, scale(), codes(), total),
@@ -127,7 +139,7 @@ impl<'a> Packer<'a> {
         let codes = &mut self.codes[place(self.format, index)];
         let seed = block_seed(self.seed, index);
         let scale = match self.format {
-            Format::F32 => unreachable!("f32 is never packed"),
+            Format::F32 | Format::Factored(_) => unreachable!("no block has this format"),
             Format::Bf16 => return bf16::encode(block, seed, codes),
             Format::Int8 => int8::encode(block, seed, codes),
             Format::Rot(_) | Format::OneOf(_) => self.write_rotated(simd, index, block, seed),

@@ -3,6 +3,7 @@
 use fearless_simd::Simd;
 
 use super::block::{BLOCK_LEN, Block};
+use super::factors::LowRank;
 use super::noise::block_seed;
 use super::packed::Packed;
 use super::rotation::rotate_back;
@@ -42,6 +43,7 @@ struct Batch<'a> {
 pub(super) struct Total<'a> {
     /// In the order of their first terms.
     batches: Vec<Batch<'a>>,
+    low_ranks: Vec<LowRank<'a>>,
     divisor: Option<f32>,
     pub value_count: usize,
     next_block: usize,
@@ -51,18 +53,21 @@ pub(super) struct Total<'a> {
 impl<'a> Total<'a> {
     /// There must be at least one term, and each must have `value_count` values.
     pub fn new(terms: impl IntoIterator<Item = Term<'a>>, value_count: usize, divide_by: Option<f32>) -> Self {
-        let mut batches: Vec<Batch> = Vec::new();
+        let (mut batches, mut low_ranks) = (Vec::<Batch>::new(), Vec::new());
         for term in terms {
             let rotation_seed = match term {
                 Term::Plain(_) => None,
-                Term::Packed(packed) => packed.rotation_seed(),
+                Term::Packed(packed) => {
+                    low_ranks.extend(LowRank::of(packed, value_count));
+                    packed.rotation_seed()
+                }
             };
             match batches.iter_mut().find(|batch| batch.rotation_seed == rotation_seed) {
                 Some(batch) => batch.terms.push(term),
                 None => batches.push(Batch { rotation_seed, terms: vec![term] }),
             }
         }
-        Self { batches, divisor: divide_by, value_count, next_block: 0, tile: Tile::zeros() }
+        Self { batches, low_ranks, divisor: divide_by, value_count, next_block: 0, tile: Tile::zeros() }
     }
 
     /// The next few blocks, the last of all padded with zeros, and the index of the first.
@@ -81,6 +86,11 @@ impl<'a> Total<'a> {
             let other = other.get_or_insert_with(Tile::zeros);
             batch.write(simd, first_block, &mut other.0[..blocks.len()]);
             add(other.0.as_flattened(), blocks);
+        }
+        for low_rank in &mut self.low_ranks {
+            for (index, block) in (first_block..).zip(blocks.iter_mut()) {
+                low_rank.add_block(simd, index, block);
+            }
         }
         let (values, padding) = blocks.as_flattened_mut().split_at_mut(len);
         if let Some(divisor) = self.divisor {

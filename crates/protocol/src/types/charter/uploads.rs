@@ -1,6 +1,6 @@
 //! How a contribution is encoded: its format, its seed, and how much less a noisy one counts.
 
-use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Stage};
+use swarmstep_tensor::{Bits, Chunk, Codec, Coded, Format, Hash, Rest, Stage};
 
 use super::Charter;
 use crate::types::ids::Epoch;
@@ -40,7 +40,11 @@ impl Charter {
     /// A finer format than those, for a contribution with so many of the samples that its noise would dominate the mean.
     /// A codec that names its finest format has none.
     pub(crate) fn format_for_many_samples(&self) -> Option<Format> {
-        (self.codec == Codec::FITTED).then_some(Format::Rot(Bits::Two))
+        match self.codec {
+            Codec::FITTED => Some(Format::Rot(Bits::Two)),
+            Codec::FACTORED => Some(Format::Factored(Rest::Rot(Bits::Two))),
+            _ => None,
+        }
     }
 
     /// The format of a contribution that names this one, or none.
