@@ -118,7 +118,7 @@ fn the_peak_is_within_its_slack_for_hard_matrices_of_any_magnitude() {
         |_, _| 1.0,
         |at, _| f32::from(at % 1025 == 0),
         |at, value| if at % 1024 == 5 { 1.0 } else { value * 1e-4 },
-        |at, _| if (at / 1024 & at & 7).count_ones() % 2 == 0 { 1.0 } else { -1.0 },
+        |at, _| if ((at / 1024) & at & 7).count_ones().is_multiple_of(2) { 1.0 } else { -1.0 },
     ];
     for (kind, size) in kinds.into_iter().flat_map(|kind| [1e-24, 1.0, 1e24, 1e30].map(|size| (kind, size))) {
         let values = plain.values.iter().enumerate().map(|(at, &value)| size * kind(at, value)).collect();
