@@ -5,8 +5,8 @@ from collections.abc import Callable
 import torch
 from torch import Tensor, nn
 
-MOMENTUM, NESTEROV, BETA1, BETA2, EPSILON = 0.95, 0.9, 0.8, 0.95, 1e-10
-EMBEDDING_RATE_SCALE, HEAD_WIDTH, VECTOR_RATE_SCALE, WEIGHT_DECAY, KEEP = 1.0, 64, 0.1, 0.02, 0.99
+MOMENTUM, NESTEROV, BETA1, BETA2, EPSILON = 0.95, 0.9, 0.9, 0.95, 1e-10
+EMBEDDING_RATE_SCALE, HEAD_WIDTH, VECTOR_RATE_SCALE, WEIGHT_DECAY, KEEP = 3.3, 43, 0.1, 0.01, 0.99
 
 
 def orthogonalised(matrix: Tensor) -> Tensor:

@@ -65,7 +65,7 @@ def test_the_reference_leaves_as_much_noise_as_the_rust_factors_do():
     ("rule", "name", "settings", "tolerance"),
     [
         ("adamw", "up", "", 1e-4),
-        ("table", "head", "optimizer=muon beta1=.8 beta2=.95 table_lookahead=3", 1e-4),
+        ("table", "head", "optimizer=muon beta1=.9 beta2=.95 table_lookahead=3", 1e-4),
         ("matrix", "up", "optimizer=muon momentum=.95 lookahead=3", 0.04),  # Here Newton-Schulz is in bf16.
     ],
 )

@@ -294,7 +294,7 @@ fn each_matrix_of_gpt2_and_of_llama_is_a_shard() {
     for (model, roles) in llamas.into_iter().map(|it| (it, [168, 0, 1, 1, 24])).chain([(gpt2, [0, 48, 0, 2, 24])]) {
         assert_eq!(counts_by_role(&model), roles);
         let head = model.tensors().iter().find(|it| ["lm_head.weight", "wte.weight"].contains(&&*it.name)).unwrap();
-        assert_eq!(model.groups()[head.group].rate_scale, 64.0 / head.shape[1] as f64);
+        assert_eq!(model.groups()[head.group].rate_scale, 43.0 / head.shape[1] as f64);
         assert!(model.chunk_len() > 100_000);
         for (shard, matrix) in model.shards().iter().zip(&model.tensors()[..roles[0] + roles[1]]) {
             assert_eq!((shard.chunks().len() * model.chunk_len()) as u64, matrix.parameters());

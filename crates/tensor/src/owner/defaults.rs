@@ -1,13 +1,15 @@
 //! The owners' optimizer as it is by default: which tensors get which rule, and every number of the recipe.
+//!
+//! The numbers are those of bench/gate/gate.plan, but for the rate itself.
 
 use crate::{Feedback, Format, Model, Moments, Muon, Optimizer, OwnersAdam, ParameterGroup, Schedule, Tensor};
 
 /// The rate of an embedding that is not also the head, over that of matrices.
-const EMBEDDING_RATE_SCALE: f64 = 1.0;
+const EMBEDDING_RATE_SCALE: f64 = 3.3;
 /// A head of up to this width has the rate of matrices. A wider one has less, so that its logits move no faster.
-const HEAD_WIDTH: f64 = 64.0;
+const HEAD_WIDTH: f64 = 43.0;
 const VECTOR_RATE_SCALE: f64 = 0.1;
-const MATRIX_WEIGHT_DECAY: f64 = 0.02;
+const MATRIX_WEIGHT_DECAY: f64 = 0.01;
 
 /// A matrix with a shorter side than this has too few directions to even out.
 const LEAST_SIDE: u64 = 16;
@@ -51,7 +53,7 @@ impl Muon {
 impl OwnersAdam {
     /// The default.
     pub const DEFAULT: Self = Self {
-        moments: Moments { beta1: 0.8, beta2: 0.95, epsilon: 1e-10 },
+        moments: Moments { beta1: 0.9, beta2: 0.95, epsilon: 1e-10 },
         cautious: true,
         feedback: Feedback::DEFAULT,
     };
