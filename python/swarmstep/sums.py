@@ -2,14 +2,17 @@
 
 import threading
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from itertools import groupby
+from operator import itemgetter
 
 import torch
 
 from . import _core, devices
 from .edits import Edits
 from .errors import SwarmstepError
+from .records import Values
 from .verdict import Outcome, Verdict
 
 BATCHES_AFTER_A_DROP = 16
@@ -58,10 +61,11 @@ class _Sum:
         self.tensors.clear()
         self.is_torn = False
 
-    def take_parts(self, device: devices.Device) -> Iterator[devices.Part]:
-        """Each is freed as soon as it has been copied."""
-        offsets = [offset for offset, values in self.tensors.items() if values.device == device.place]
-        return ((offset, self.tensors.pop(offset)) for offset in offsets)
+    def download(self, write: Callable[[int, Values], None]) -> None:
+        """Writes the tensors in the run's order. Each is freed as soon as it has been copied."""
+        places = [(offset, self.tensors[offset].device) for offset in sorted(self.tensors)]
+        for place, run in groupby(places, key=itemgetter(1)):
+            devices.at(place).download(((offset, self.tensors.pop(offset)) for offset, _ in run), write)
 
 
 class Sums:
@@ -164,7 +168,7 @@ class Sums:
             self._sums.clear()
 
     def _deliver(self) -> None:
-        """Gives the node the sum that it has cut, if any. If that fails, the next call gives it an empty one."""
+        """Gives the node the sum that it has cut, if any. If that fails, it gets an empty one now or at the next call."""
         if (key := self._node.cut_sum()) is None:
             return
         total = self._sums.setdefault(key, _Sum())
@@ -177,9 +181,8 @@ class Sums:
             self._collect(total, waits=True)
             if not total.is_compared:
                 self._compare()
-            for device in list(devices.grouped(total.tensors.items())):
-                device.download(total.take_parts(device), self._node.write_sum)
-        for outcome in total.outcomes.values():
-            if outcome.drop_reason:
-                self._node.count_dropped(outcome.drop_reason)
-        self._node.deliver_sum([(at, it.loss, it.weight) for at, it in total.outcomes.items() if not it.drop_reason])
+            for outcome in total.outcomes.values():
+                if outcome.drop_reason:
+                    self._node.count_dropped(outcome.drop_reason)
+            counted = [(at, it.loss, it.weight) for at, it in total.outcomes.items() if not it.drop_reason]
+            self._node.deliver_sum(counted, lambda: total.download(self._node.write_sum))

@@ -17,7 +17,7 @@ fn main() {
     let mut state = stand_in.initial_state();
     print!("{} parameters; held-out loss {:.2}", stand_in.model().parameters(), stand_in.held_out_loss(&state));
     for number in 1..=30 {
-        let update = mean(&gradient(&stand_in, &state, number).into_chunks());
+        let update = mean(&gradient(&stand_in, &state, number).into_chunks().map(Into::into).collect::<Vec<_>>());
         state = stand_in.model().step(&state, &update, number).expect("the gradient is sound");
         print!(" {:.2}", stand_in.held_out_loss(&state));
     }
@@ -29,7 +29,7 @@ fn main() {
         let state = timed("initial state", || stand_in.initial_state());
         timed("held-out loss", || stand_in.held_out_loss(&state));
         let gradient = timed("1,000 samples", || gradient(&stand_in, &state, 0));
-        let total = timed("into chunks", || gradient.into_chunks());
+        let total = timed("into chunks", || gradient.into_chunks().map(Into::into).collect::<Vec<_>>());
         let update = mean(&total);
         let next = timed("step", || stand_in.model().step(&state, &update, 1).expect("the gradient is sound"));
         timed("state's root", || Chunk::root(&next));

@@ -53,8 +53,11 @@ pub trait Gradient: Send + 'static {
         1.0
     }
 
-    /// The sum, cut as the model cuts gradients.
-    fn into_chunks(self) -> Vec<Chunk>;
+    /// The sum, cut as the model cuts gradients. If it ends early, nothing is offered.
+    ///
+    /// Several threads take turns at the iterator. Each makes its item a chunk, encodes that and frees it, so a sum that
+    /// is kept elsewhere is never whole in the node's memory.
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send;
 }
 
 /// For starting a peer that does not train: `Node::start(config, None::<NoTrainer>, ())`.
@@ -71,7 +74,7 @@ impl Trainer for NoTrainer {
 impl Gradient for NoTrainer {
     fn absorb(&mut self, _: Self) {}
 
-    fn into_chunks(self) -> Vec<Chunk> {
-        match self {}
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
+        std::iter::empty::<Chunk>()
     }
 }

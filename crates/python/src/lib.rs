@@ -5,6 +5,7 @@
 //! or hold up the interpreter.
 
 mod calls;
+mod chunker;
 mod describe;
 mod desk;
 mod errors;

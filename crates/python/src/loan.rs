@@ -119,11 +119,12 @@ impl Gradient for Share {
         if let Self::Held(held) = self { held.buffer_growth() } else { 1.0 }
     }
 
-    fn into_chunks(self) -> Vec<Chunk> {
-        match self {
-            Self::Own(sum) => sum.into_iter().map(Chunk::from_values).collect(),
-            Self::Held(held) => held.into_chunks(),
-            Self::Nothing | Self::Lent { .. } => Vec::new(),
-        }
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
+        let chunks: Box<dyn Iterator<Item = Vec<f32>> + Send> = match self {
+            Self::Own(sum) => Box::new(sum.into_iter()),
+            Self::Held(held) => Box::new(held.into_chunks()),
+            Self::Nothing | Self::Lent { .. } => Box::new(std::iter::empty()),
+        };
+        chunks.map(Chunk::from_values)
     }
 }

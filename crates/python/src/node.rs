@@ -249,18 +249,26 @@ impl PyNode {
         Ok(py.detach(|| sums.wait_for_cut()))
     }
 
-    /// Takes a part of that sum. What is never written is zero.
+    /// Says which batches that sum has, each with its loss and weight. No others count. Then calls `download`, which
+    /// writes the sum while the node encodes it. If that raises, none of the sum counts.
+    fn deliver_sum(
+        &self,
+        batches: Vec<(Serial, Option<f32>, Option<f64>)>,
+        download: Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
+        let sums = &self.life()?.desk.sums;
+        sums.begin_delivery(outcomes.collect::<PyResult<_>>()?);
+        let written = download.call0().map(drop);
+        download.py().detach(|| sums.end_delivery(written.is_ok()));
+        written
+    }
+
+    /// Takes the next part of the sum that is being delivered. What is never written is zero.
     fn write_sum(&self, py: Python<'_>, offset: usize, values: PyReadonlyArray1<'_, f32>) -> PyResult<()> {
         let (sums, values) = (&self.life()?.desk.sums, values.as_slice()?);
         let fits = py.detach(|| sums.write(offset, values));
-        fits.then_some(()).ok_or_else(|| PyValueError::new_err("the gradient is larger than the model"))
-    }
-
-    /// Says which batches that sum has, each with its loss and weight. No others count.
-    fn deliver_sum(&self, batches: Vec<(Serial, Option<f32>, Option<f64>)>) -> PyResult<()> {
-        let outcomes = batches.into_iter().map(|(serial, loss, weight)| Ok((serial, outcome(loss, weight)?)));
-        self.life()?.desk.sums.deliver(outcomes.collect::<PyResult<_>>()?);
-        Ok(())
+        fits.then_some(()).ok_or_else(|| PyValueError::new_err("the gradient does not fit the model"))
     }
 
     /// Answers the turn with a batch that is not finite, or else too large.

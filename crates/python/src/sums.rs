@@ -4,14 +4,15 @@
 //! each batch's [`Outcome`] with the sum, and the contribution names only the batches that the sum has.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 
 use swarmstep_node::Loss;
 use swarmstep_protocol::{Amount, Charter, Computed, Contribution, Weight};
-use swarmstep_tensor::{Chunk, Hash};
+use swarmstep_tensor::Hash;
 
+use crate::chunker::Chunker;
 use crate::patience::SLICE;
-use crate::threads;
 
 /// Counts a peer's batches. A sum has the number of its first batch.
 pub type Serial = u64;
@@ -24,6 +25,8 @@ pub struct Sums {
     charter: Arc<Charter>,
     account: Mutex<Account>,
     changed: Condvar,
+    /// Of the sum that is being delivered. It waits for the encoders, so it is not in the account.
+    chunker: Mutex<Option<Chunker>>,
 }
 
 #[derive(Default)]
@@ -33,25 +36,29 @@ struct Account {
     placed: (Serial, Option<Serial>),
     /// The sums that the node has not given up.
     wanted: HashSet<Serial>,
-    /// The sum that it waits for, and as much of it as has arrived. It gathers one at a time.
-    cut: Option<(Serial, Vec<Vec<f32>>)>,
+    /// The sum that it waits for. It gathers one at a time.
+    cut: Option<Serial>,
     delivered: Option<Delivery>,
     has_ended: bool,
 }
 
 #[derive(Default)]
 struct Delivery {
-    chunks: Vec<Vec<f32>>,
+    chunks: Option<Receiver<Vec<f32>>>,
     outcomes: HashMap<Serial, Outcome>,
 }
 
 impl Sums {
     pub fn new(charter: Arc<Charter>) -> Self {
-        Self { charter, account: Mutex::default(), changed: Condvar::new() }
+        Self { charter, account: Mutex::default(), changed: Condvar::new(), chunker: Mutex::default() }
     }
 
     fn account(&self) -> MutexGuard<'_, Account> {
         self.account.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn chunker(&self) -> MutexGuard<'_, Option<Chunker>> {
+        self.chunker.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn change(&self, edit: impl FnOnce(&mut Account)) {
@@ -70,7 +77,7 @@ impl Sums {
         let mut account = self.account();
         account.announced += 1;
         let batches = vec![Announced { serial: account.announced, computed, state, buffer_growth }];
-        (account.announced, HeldSum { sums: self.clone(), serial: account.announced, batches, chunks: Vec::new() })
+        (account.announced, HeldSum { sums: self.clone(), serial: account.announced, batches, chunks: None })
     }
 
     /// Waits a moment for the node to say which sum a batch belongs to, if to any.
@@ -87,7 +94,7 @@ impl Sums {
 
     /// The sum that the node waits for.
     pub fn cut(&self) -> Option<Serial> {
-        self.account().cut.as_ref().map(|(serial, _)| *serial)
+        self.account().cut
     }
 
     /// Waits a moment for the node to cut a sum, or to end.
@@ -96,31 +103,26 @@ impl Sums {
             == Some(true)
     }
 
-    /// Takes values of the sum that was cut. False if the model has none at that `offset`.
-    pub fn write(&self, offset: usize, mut values: &[f32]) -> bool {
-        let model = &self.charter.model;
-        let mut account = self.account();
-        let Some((_, chunks)) = &mut account.cut else { return true };
-        let (mut skipped, mut copies) = (offset % model.chunk_len(), Vec::new());
-        for chunk in chunks.iter_mut().skip(offset / model.chunk_len()) {
-            let Some(room) = chunk.get_mut(std::mem::take(&mut skipped)..).filter(|_| !values.is_empty()) else {
-                break;
-            };
-            let (here, rest) = values.split_at(room.len().min(values.len()));
-            copies.push((&mut room[..here.len()], here));
-            values = rest;
-        }
-        threads::copy(copies);
-        values.is_empty()
-    }
-
-    /// The sum that was cut has been written, and has the batches with these `outcomes`.
-    pub fn deliver(&self, outcomes: HashMap<Serial, Outcome>) {
+    /// The sum that was cut has the batches with these `outcomes`. Its values follow, and then
+    /// [`end_delivery`](Self::end_delivery) must.
+    pub fn begin_delivery(&self, outcomes: HashMap<Serial, Outcome>) {
+        let (chunker, chunks) = Chunker::new(&self.charter.model);
+        *self.chunker() = Some(chunker);
         self.change(|account| {
-            if let Some((_, chunks)) = account.cut.take() {
-                account.delivered = Some(Delivery { chunks, outcomes });
+            if account.cut.take().is_some() {
+                account.delivered = Some(Delivery { chunks: Some(chunks), outcomes });
             }
         });
+    }
+
+    /// See [`Chunker::write`].
+    pub fn write(&self, offset: usize, values: &[f32]) -> bool {
+        self.chunker().as_mut().is_some_and(|chunker| chunker.write(offset, values))
+    }
+
+    /// Nothing is offered of a sum unless it `is_whole`.
+    pub fn end_delivery(&self, is_whole: bool) {
+        self.chunker().take().filter(|_| is_whole).into_iter().for_each(Chunker::finish);
     }
 
     /// The node has stopped.
@@ -141,7 +143,7 @@ pub struct HeldSum {
     sums: Arc<Sums>,
     serial: Serial,
     batches: Vec<Announced>,
-    chunks: Vec<Vec<f32>>,
+    chunks: Option<Receiver<Vec<f32>>>,
 }
 
 impl HeldSum {
@@ -158,12 +160,10 @@ impl HeldSum {
     }
 
     pub fn cut(&self) {
-        let model = &self.sums.charter.model;
-        let zeros = (0..model.gradient_chunks()).map(|index| vec![0.0; model.gradient_chunk_len(index)]).collect();
-        self.sums.change(|account| account.cut = Some((self.serial, zeros)));
+        self.sums.change(|account| account.cut = Some(self.serial));
     }
 
-    /// Waits for the sum. Gives what it is made of, unless that is what was announced.
+    /// Waits for the sum to be on its way. Gives what it is made of, unless that is what was announced.
     pub fn revise(&mut self, announced: &Contribution) -> Option<Contribution> {
         let is_awaited = |account: &mut Account| account.delivered.is_none() && !account.has_ended;
         let waited = self.sums.changed.wait_while(self.sums.account(), is_awaited);
@@ -189,8 +189,8 @@ impl HeldSum {
         self.batches.iter().map(|batch| batch.buffer_growth).sum::<f32>() / self.batches.len() as f32
     }
 
-    pub fn into_chunks(mut self) -> Vec<Chunk> {
-        self.chunks.drain(..).map(Chunk::from_values).collect()
+    pub fn into_chunks(mut self) -> impl Iterator<Item = Vec<f32>> {
+        self.chunks.take().into_iter().flatten()
     }
 }
 

@@ -42,8 +42,8 @@ impl Gradient for Sum {
         self.0 += other.0;
     }
 
-    fn into_chunks(self) -> Vec<Chunk> {
-        self.1.into_iter().map(|len| Chunk::from_values(vec![self.0 as f32; len])).collect()
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
+        self.1.into_iter().map(move |len| Chunk::from_values(vec![self.0 as f32; len]))
     }
 }
 

@@ -71,7 +71,7 @@ impl Swarm {
         gradients.into_iter().for_each(|gradient| total.absorb(gradient));
         let id = Name::from(format!("c{}", self.next_sample));
         self.write(Entry::Offered(Offered::new(id.clone(), epoch, spans).into()));
-        (id, total.into_chunks())
+        (id, total.into_chunks().map(Into::into).collect())
     }
 
     /// Closes an epoch with three groups of three.

@@ -53,13 +53,17 @@ impl GradientSum {
 
     /// The contribution's chunks, each made only when it is asked for.
     pub(crate) fn chunks<'a>(&self, stand_in: &'a StandIn) -> impl Iterator<Item = Chunk> + use<'a> {
+        (0..stand_in.model.gradient_chunks()).map(self.values(stand_in.clone())).map(Chunk::from_values)
+    }
+
+    /// Makes the values of the chunk with any index.
+    pub(super) fn values(&self, stand_in: StandIn) -> impl Fn(u32) -> Vec<f32> + use<> {
         let mut network = Network::zeroed();
         network.values_mut().iter_mut().zip(&self.network).for_each(|(value, &total)| *value = total as f32 / ONE);
         let padding = Noise::new("padding gradient", &(stand_in.seed, &self.samples));
         // It grows as a sum of independent gradients would.
         let count: u64 = self.samples.iter().map(|range| range.end - range.start).sum();
         let bound = PADDING_BOUND * (count as f32).sqrt();
-        (0..stand_in.model.gradient_chunks())
-            .map(move |index| Chunk::from_values(stand_in.chunk_values(index, &network, padding, bound)))
+        move |index| stand_in.chunk_values(index, &network, padding, bound)
     }
 }

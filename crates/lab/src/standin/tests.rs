@@ -19,7 +19,7 @@ fn contribution(trainer: &mut StandInTrainer, state: &[Chunk], first_samples: &[
     let mut batches = first_samples.iter().map(|&first| trainer.compute(batch(state, first)).1);
     let mut total = batches.next().unwrap();
     batches.for_each(|gradient| total.absorb(gradient));
-    total.into_chunks()
+    total.into_chunks().map(Into::into).collect()
 }
 
 fn train(stand_in: &StandIn, steps: u64, samples: u32) -> Vec<Chunk> {

@@ -63,17 +63,28 @@ impl Gradient for StandInGradient {
         self.poisoned_by = self.poisoned_by.take().or(other.poisoned_by);
     }
 
-    fn into_chunks(self) -> Vec<Chunk> {
-        let mut chunks: Vec<Chunk> = self.sum.chunks(&self.stand_in).collect();
-        if let Some(controls) = self.poisoned_by {
-            // A single value in a single chunk is the hardest to catch: every other owner gets a sound part.
-            let turn = controls.next_poison();
-            let index = turn % chunks.len();
-            let mut values = chunks[index].values().to_vec();
-            values[0] = POISONS[turn % POISONS.len()];
-            chunks[index] = Chunk::from_values(values);
-        }
-        chunks
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
+        let (count, values) = (self.stand_in.model.gradient_chunks(), Arc::new(self.sum.values(self.stand_in)));
+        let turn = self.poisoned_by.map(|controls| controls.next_poison());
+        (0..count).zip(std::iter::repeat(values)).map(move |(index, values)| {
+            Unmade(move || {
+                let mut values = values(index);
+                // A single value in a single chunk is the hardest to catch: every other owner gets a sound part.
+                if let Some(turn) = turn.filter(|turn| turn % count as usize == index as usize) {
+                    values[0] = POISONS[turn % POISONS.len()];
+                }
+                values
+            })
+        })
+    }
+}
+
+/// A chunk that is made by the thread that encodes it.
+struct Unmade<F>(F);
+
+impl<F: FnOnce() -> Vec<f32>> From<Unmade<F>> for Chunk {
+    fn from(Unmade(make): Unmade<F>) -> Self {
+        Self::from_values(make())
     }
 }
 

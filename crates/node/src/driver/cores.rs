@@ -1,5 +1,6 @@
 //! Shares out work on a large model's chunks among a few cores.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::thread;
 
@@ -16,7 +17,11 @@ pub fn threads_for(model: &Model) -> usize {
 }
 
 /// What `work` makes of each item and its index, in order. An item is dropped as soon as it has been worked on.
-pub(super) fn map<T: Send, U: Send>(model: &Model, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {
+pub(super) fn map<T, U: Send>(
+    model: &Model,
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    work: impl Fn(u32, T) -> U + Sync,
+) -> Vec<U> {
     map_on(threads_here(model), items, work)
 }
 
@@ -25,11 +30,20 @@ pub(super) fn threads_here(model: &Model) -> usize {
     threads_for(model).min(thread::available_parallelism().map_or(1, usize::from))
 }
 
-fn map_on<T: Send, U: Send>(threads: usize, items: Vec<T>, work: impl Fn(u32, T) -> U + Sync) -> Vec<U> {
-    let mut results: Vec<Option<U>> = items.iter().map(|_| None).collect();
-    let queue = Mutex::new((0..).zip(items).zip(&mut results));
-    let next = || queue.lock().expect("taking an item cannot panic").next();
-    let drain = || std::iter::from_fn(next).for_each(|((index, item), result)| *result = Some(work(index, item)));
+fn map_on<T, U: Send>(
+    threads: usize,
+    items: impl IntoIterator<Item = T, IntoIter: Send>,
+    work: impl Fn(u32, T) -> U + Sync,
+) -> Vec<U> {
+    let (queue, results) = (Mutex::new((0..).zip(items).fuse()), Mutex::new(BTreeMap::new()));
+    // A panic reaches the caller when the scope ends.
+    let next = || queue.lock().ok()?.next();
+    let drain = || {
+        while let Some((index, item)) = next() {
+            let result = work(index, item);
+            results.lock().expect("storing a result cannot panic").insert(index, result);
+        }
+    };
     thread::scope(|scope| {
         for _ in 1..threads {
             // Without a helper it only takes longer.
@@ -37,7 +51,7 @@ fn map_on<T: Send, U: Send>(threads: usize, items: Vec<T>, work: impl Fn(u32, T)
         }
         drain();
     });
-    results.into_iter().flatten().collect()
+    results.into_inner().expect("storing a result cannot panic").into_values().collect()
 }
 
 #[cfg(test)]
@@ -53,6 +67,6 @@ mod tests {
             together.wait();
             (index, item)
         };
-        assert_eq!(map_on(4, (100..140).collect(), work), (0..40).zip(100..140).collect::<Vec<_>>());
+        assert_eq!(map_on(4, 100..140, work), (0..40).zip(100..140).collect::<Vec<_>>());
     }
 }

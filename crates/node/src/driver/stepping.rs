@@ -55,7 +55,7 @@ impl Step {
             let update: Option<Vec<_>> = band.gradient().map(|index| self.update[index as usize].take()).collect();
             Some((band, pages.into_iter().collect::<Option<Vec<Page>>>()?, update?))
         };
-        let bands = model.bands().into_iter().filter_map(whole).collect();
+        let bands: Vec<_> = model.bands().into_iter().filter_map(whole).collect();
         let stepped = cores::map(model, bands, |_, (band, pages, update)| {
             let clipped = |(index, page): (u32, &Page)| Ok(clip.apply(model, index, page.read()?.decode()));
             let decode = || band.gradient().zip(&update).map(clipped).collect::<io::Result<Vec<_>>>();
@@ -74,7 +74,8 @@ impl Step {
 
     /// Reads the whole update, whichever bands are to be stepped. It is decoded again for the step, to save the memory.
     fn clip(&self, model: &Model, max_norm: f64, counters: &Counters) -> Result<Clip, Error> {
-        let pages = self.update.iter().map(Option::as_ref).collect::<Option<_>>().ok_or(StepError::UpdateLayout)?;
+        let pages =
+            self.update.iter().map(Option::as_ref).collect::<Option<Vec<_>>>().ok_or(StepError::UpdateLayout)?;
         let squared_norms = cores::map(model, pages, |index, page: &Page| {
             counters.charge(Labour::Decode, || Ok(model.squared_norm(index, &page.read()?.decode())))
         });

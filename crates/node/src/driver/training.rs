@@ -33,7 +33,7 @@ pub(super) enum Task {
 enum GatherError {
     #[error("no batch was added to it")]
     Empty,
-    #[error("the trainer's gradient does not have the model's shape")]
+    #[error("the trainer's gradient broke off, or does not have the model's shape")]
     Shape,
 }
 
@@ -94,36 +94,35 @@ fn gather(
     if contribution.spans.is_empty() {
         return reports.send(Ok(Event::Finished { job, output: None }));
     }
-    let (buffer_growth, chunks) = (sum.buffer_growth(), sum.into_chunks());
-    if !charter.model.fits_gradient(&chunks) {
+    let buffer_growth = sum.buffer_growth();
+    let Some((chunks, length)) = encode(&charter, counters, &contribution, sum.into_chunks()) else {
         return reports.finish_with(job, GATHERING, Err(GatherError::Shape));
-    }
-    let (chunks, length) = encode(&charter, counters, &contribution, chunks);
+    };
     reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));
     reports.send(Ok(Event::Finished { job, output: Some(chunks) }));
 }
 
-/// Gives the chunks and the gradient's Euclidean length, and frees each chunk as it goes. One that is unsound stays as it
-/// is, for the protocol to refuse.
+/// Gives the chunks and the gradient's Euclidean length, if it has the model's shape, and frees each chunk as it goes.
+/// One that is unsound stays as it is, for the protocol to refuse.
 fn encode(
     charter: &Charter,
     counters: &Counters,
     contribution: &Contribution,
-    chunks: Vec<Chunk>,
-) -> (Vec<Payload>, f32) {
-    let (limit, encoding) = (charter.limit_for(contribution.amount()), contribution.encoding());
-    let encoded = cores::map(&charter.model, chunks, |index, chunk| {
+    chunks: impl Iterator<Item = impl Into<Chunk>> + Send,
+) -> Option<(Vec<Payload>, f32)> {
+    let (model, limit, encoding) = (&charter.model, charter.limit_for(contribution.amount()), contribution.encoding());
+    let encoded = cores::map(model, chunks, |index, chunk| {
+        let chunk = Some(chunk.into()).filter(|chunk| chunk.len() == model.gradient_chunk_len(index))?;
         counters.charge(Labour::Encode, || {
-            let squared_norm = charter.model.squared_norm(index, &chunk);
+            let squared_norm = model.squared_norm(index, &chunk);
             let payload = match chunk.peak() <= limit {
-                true => {
-                    measured(encoding.encode(charter.codec_of(index), index, &chunk, &charter.model.row_starts(index)))
-                }
+                true => measured(encoding.encode(charter.codec_of(index), index, &chunk, &model.row_starts(index))),
                 false => measured(chunk),
             };
-            (payload, squared_norm)
+            Some((payload, squared_norm))
         })
     });
-    let (chunks, squared_norms): (Vec<Payload>, Vec<f64>) = encoded.into_iter().unzip();
-    (chunks, squared_norms.into_iter().sum::<f64>().sqrt() as f32)
+    let (chunks, squared_norms): (Vec<Payload>, Vec<f64>) = encoded.into_iter().collect::<Option<_>>()?;
+    (chunks.len() == model.gradient_chunks() as usize)
+        .then(|| (chunks, squared_norms.into_iter().sum::<f64>().sqrt() as f32))
 }

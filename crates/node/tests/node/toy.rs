@@ -138,8 +138,8 @@ impl Gradient for Sum {
         self.0.iter_mut().zip(other.0).for_each(|(sum, value)| *sum += value);
     }
 
-    fn into_chunks(self) -> Vec<Chunk> {
-        model().cut(&self.0)
+    fn into_chunks(self) -> impl Iterator<Item = impl Into<Chunk>> + Send {
+        model().cut(&self.0).into_iter()
     }
 }
 

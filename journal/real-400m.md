@@ -1,0 +1,8 @@
+# Real peers at 400M
+
+The step at the owners, the fitted codes and QUIC had only been simulated at full size.
+
+**The question for many machines.** One machine holds about fifteen such peers, which is one group: no second level of
+several sums, no draft that spreads through a hundred peers, and a few owners with all of Muon's work. With 100 online, each
+on a machine of its own and with packets of 1,500 bytes, is the simulator's rate within 10% of the real one, and in which
+stage of the round do they differ?
