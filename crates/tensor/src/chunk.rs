@@ -5,7 +5,7 @@ use std::fmt;
 use std::io::{self, Read};
 use std::sync::{Arc, OnceLock};
 
-use crate::Hash;
+use crate::{Hash, with_widest_vectors};
 
 /// An immutable run of `f32` values. Clones share the values, the hash and the peak.
 #[derive(Clone)]
@@ -67,7 +67,12 @@ impl Chunk {
 
     /// The largest magnitude, or infinity if any value is NaN, computed once.
     pub fn peak(&self) -> f32 {
-        *self.0.peak.get_or_init(|| peak(self.values()))
+        *self.0.peak.get_or_init(|| {
+            with_widest_vectors(
+                #[inline(always)]
+                || peak(self.values()),
+            )
+        })
     }
 
     /// The root of the state or update that `chunks` make up.

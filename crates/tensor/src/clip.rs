@@ -3,7 +3,7 @@
 //! The norm is of the decoded update, and is put together from one number for each chunk. So the chunks can be read
 //! one at a time, on any threads or peers.
 
-use crate::{Chunk, Model};
+use crate::{Chunk, Model, with_widest_vectors};
 
 /// PyTorch adds this to the norm.
 const EPSILON: f64 = 1e-6;
@@ -58,13 +58,25 @@ impl Model {
 /// The sum of the squares.
 pub(crate) fn squared_length(values: &[f32]) -> f64 {
     let (rows, rest) = values.as_chunks::<LANES>();
-    let mut totals = [0.0; LANES];
-    let mut add = |row: &[f32]| {
-        totals.iter_mut().zip(row).for_each(|(total, &value)| *total += f64::from(value) * f64::from(value));
-    };
-    rows.iter().for_each(|row| add(row));
-    add(rest);
+    let mut totals = with_widest_vectors(
+        #[inline(always)]
+        || {
+            let mut totals = [0.0; LANES];
+            for row in rows {
+                add_squares(&mut totals, row);
+            }
+            totals
+        },
+    );
+    add_squares(&mut totals, rest);
     totals.into_iter().sum()
+}
+
+#[inline(always)]
+fn add_squares(totals: &mut [f64; LANES], row: &[f32]) {
+    for (total, &value) in totals.iter_mut().zip(row) {
+        *total += f64::from(value) * f64::from(value);
+    }
 }
 
 #[cfg(test)]

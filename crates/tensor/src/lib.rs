@@ -24,6 +24,7 @@ mod schedule;
 mod state;
 mod step;
 mod sum;
+mod vectors;
 pub mod weights;
 
 pub use band::Band;
@@ -39,3 +40,4 @@ pub use place::{Kind, Place};
 pub use schedule::{Decay, Schedule};
 pub use state::StepError;
 pub use sum::sum;
+pub use vectors::with_widest_vectors;

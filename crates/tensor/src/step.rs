@@ -5,7 +5,7 @@ use crate::model::STEPPED_PLANES;
 use crate::plane::{Editor, Reader};
 use crate::rule::{Adam, Sgd};
 use crate::state::{StepError, finite};
-use crate::{Band, Chunk, Dtype, Model, Optimizer, buffers};
+use crate::{Band, Chunk, Dtype, Model, Optimizer, buffers, with_widest_vectors};
 
 /// The most values worked on at a time, so that they fit the fastest cache.
 const BLOCK_LEN: usize = 2048;
@@ -139,9 +139,15 @@ impl Walk<'_> {
     fn subtract(&mut self, decay: f32, largest_move: f32, mut left: u64) {
         while left > 0 {
             let len = next_block(&mut left, [self.planes[0].ahead()]);
-            for (weight, step) in self.planes[0].edit(len).iter_mut().zip(self.update.take(len)) {
-                *weight -= step.clamp(-largest_move, largest_move) + decay * *weight;
-            }
+            let (weights, steps) = (self.planes[0].edit(len), self.update.take(len));
+            with_widest_vectors(
+                #[inline(always)]
+                move || {
+                    for (weight, step) in weights.iter_mut().zip(steps) {
+                        *weight -= step.clamp(-largest_move, largest_move) + decay * *weight;
+                    }
+                },
+            );
         }
     }
 

@@ -1,7 +1,7 @@
 //! Random numbers that can be read at any position, and that no library's upgrade can change.
 
 use serde::Serialize;
-use swarmstep_tensor::Hash;
+use swarmstep_tensor::{Hash, with_widest_vectors};
 
 /// An endless sequence of random bits: SplitMix64, whose nth output needs none of those before it.
 #[derive(Clone, Copy, Debug)]
@@ -13,6 +13,7 @@ impl Noise {
         Self(Hash::of_value(purpose, key).prefix())
     }
 
+    #[inline(always)]
     fn bits(self, position: u64) -> u64 {
         let z = self.0.wrapping_add(position.wrapping_mul(0x9e37_79b9_7f4a_7c15));
         let z = (z ^ (z >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -21,8 +22,21 @@ impl Noise {
     }
 
     /// The value at `position`, uniform between `-bound` and `bound`.
+    #[inline(always)]
     pub(super) fn value(self, position: u64, bound: f32) -> f32 {
         (self.bits(position) >> 32) as i32 as f32 * (bound / -(i32::MIN as f32))
+    }
+
+    /// Writes the [values](Self::value) from position `first` on.
+    pub(super) fn fill(self, first: u64, bound: f32, values: &mut [f32]) {
+        with_widest_vectors(
+            #[inline(always)]
+            move || {
+                for (at, value) in values.iter_mut().enumerate() {
+                    *value = self.value(first.wrapping_add(at as u64), bound);
+                }
+            },
+        );
     }
 
     /// Reads the sequence from its start, as whole numbers: each call gives one below its argument.
