@@ -7,6 +7,7 @@ use swarmstep_protocol::{Action, Charter, Event, JobId, Note, Payload, Work};
 use swarmstep_tensor::{Chunk, Coded};
 use tracing::{debug, warn};
 
+use super::optimizing::{Goal, Job};
 use super::replaying::Replay;
 use super::stepping::{Manner, Step};
 use super::{Driver, arithmetic, shelving, storage, training};
@@ -20,6 +21,9 @@ impl Driver {
                 (self.cause, self.stopped) = (Some(StopError::Unreadable(error.kind())), true);
                 return;
             }
+        }
+        if !self.shard_jobs.is_empty() {
+            self.arithmetic.submit(arithmetic::Task::Shards(std::mem::take(&mut self.shard_jobs)));
         }
     }
 
@@ -86,7 +90,7 @@ impl Driver {
         Ok(())
     }
 
-    fn begin(&self, job: JobId, work: Work) {
+    fn begin(&mut self, job: JobId, work: Work) {
         match work {
             Work::Gather { accumulator, contribution, charter } => {
                 self.train(training::Task::Gather(job, accumulator, contribution, charter))
@@ -96,10 +100,11 @@ impl Driver {
                     indices.into_iter().zip(columns.iter().map(|parts| parts.iter().map(page).collect())).collect();
                 self.arithmetic.submit(arithmetic::Task::Sum { job, columns, divisor, stage, charter });
             }
-            Work::Measure(parts) => self.arithmetic.submit(arithmetic::Task::Measure(job, parts.into())),
+            Work::Measure(parts) => self.shard_jobs.push(Job { id: job, parts: parts.into(), goal: Goal::Length }),
             Work::Optimize { parts, state, parent, clip } => {
-                let (parts, number, charter) = (parts.into(), parent.closed + 1, parent.next_charter(&self.charter));
-                self.arithmetic.submit(arithmetic::Task::Optimize { job, parts, state, number, clip, charter });
+                let goal =
+                    Goal::Step { state, number: parent.closed + 1, clip, charter: parent.next_charter(&self.charter) };
+                self.shard_jobs.push(Job { id: job, parts: parts.into(), goal });
             }
             Work::Step { state, update, number, charter } => {
                 self.step(job, Manner::Copy, all(&state), all(&update), (number, charter))

@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use swarmstep_protocol::{Charter, Event, JobId, Payload, Weight};
-use swarmstep_tensor::{Clip, Stage, StepOrder};
+use swarmstep_protocol::{Charter, Event, JobId, Weight};
+use swarmstep_tensor::{Shard, Stage, StepOrder};
 
 use super::cores;
-use super::optimizing::Parts;
+use super::optimizing::{Goal, Job, Pool};
 use super::replaying::Replay;
 use super::stepping::{self, Step};
-use super::worker::{Reports, Worker, measured};
+use super::worker::{Reports, Worker, measured, timed};
 use crate::counters::Labour;
 use crate::disk::{Page, Shelf};
 use crate::{Counters, StopError};
@@ -18,9 +18,28 @@ use crate::{Counters, StopError};
 pub(super) enum Task {
     Replay(JobId, Replay),
     Sum { job: JobId, columns: Vec<(u32, Vec<Page>)>, divisor: Option<Weight>, stage: Stage, charter: Arc<Charter> },
-    Measure(JobId, Parts),
-    Optimize { job: JobId, parts: Parts, state: Option<Payload>, number: u64, clip: Clip, charter: Arc<Charter> },
+    Shards(Vec<Job>),
     Step(JobId, Step, Arc<Charter>),
+}
+
+impl Task {
+    fn summary(&self, shards: &[Shard]) -> String {
+        match self {
+            Self::Sum { columns, .. } => {
+                let parts: usize = columns.iter().map(|(_, parts)| parts.len()).sum();
+                format!("summing {parts} parts of {} chunks", columns.len())
+            }
+            Self::Shards(jobs) => {
+                let parts: usize = jobs.iter().flat_map(|job| &job.parts.columns).map(Vec::len).sum();
+                let cost: u64 = jobs.iter().map(|job| shards[job.parts.shard as usize].cost()).sum();
+                format!("optimizing {parts} parts of {} shards that cost {cost}", jobs.len())
+            }
+            Self::Replay(_, replay) => format!("replaying {} steps", replay.steps.len()),
+            Self::Step(_, step, _) => {
+                format!("stepping {} chunks ({:?})", step.state.iter().flatten().count(), step.manner)
+            }
+        }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,47 +57,59 @@ pub(super) fn spawn(
     reports: &Reports,
 ) -> io::Result<Worker<Task>> {
     let shards = if charter.model.steps_at_owners() { charter.model.shards() } else { Vec::new() };
-    Worker::spawn("arithmetic", reports, move |task, reports| match task {
-        Task::Sum { job, columns, divisor, stage, charter } => {
-            // Each column's parts are let go as soon as they are summed.
-            let sums = cores::map(&charter.model, columns, |_, (index, pages)| {
-                let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
-                let even = parts
-                    .first()
-                    .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
-                let starts = charter.model.row_starts(index);
-                let sum =
-                    || measured(charter.codec_of(index).sum(&parts, &starts, divisor.map(Weight::divisor), stage));
-                even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
-            });
-            match sums.into_iter().collect::<Result<_, _>>() {
-                // Their senders will not send them again, so only a peer that goes gets its chunks to another owner.
-                Err(SumError::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
-                sums => reports.finish_with(job, "sum a chunk's parts", sums),
+    let pool = charter.model.steps_at_owners().then(|| Pool::start(&charter.model)).transpose()?;
+    Worker::spawn("arithmetic", reports, move |task: Task, reports| {
+        timed(task.summary(&shards), || match task {
+            Task::Sum { job, columns, divisor, stage, charter } => {
+                // Each column's parts are let go as soon as they are summed.
+                let sums = cores::map(&charter.model, columns, |_, (index, pages)| {
+                    let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
+                    let even = parts
+                        .first()
+                        .is_some_and(|first| parts.iter().all(|part| part.value_count() == first.value_count()));
+                    let starts = charter.model.row_starts(index);
+                    let sum =
+                        || measured(charter.codec_of(index).sum(&parts, &starts, divisor.map(Weight::divisor), stage));
+                    even.then(|| counters.charge(Labour::Sum, sum)).ok_or(SumError::Uneven)
+                });
+                match sums.into_iter().collect::<Result<_, _>>() {
+                    // Their senders will not send them again, so only a peer that goes gets its chunks to another owner.
+                    Err(SumError::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
+                    sums => reports.finish_with(job, "sum a chunk's parts", sums),
+                }
             }
-        }
-        Task::Measure(job, parts) => {
-            let shard = &shards[parts.shard as usize];
-            let length = parts.measure(&charter.model, shard, &counters);
-            if let Ok(length) = length {
-                reports.send(Ok(Event::Measured { job, length }));
+            Task::Shards(jobs) => {
+                let shard = |job: &Job| &shards[job.parts.shard as usize];
+                let work = |job| work_on_shard(&charter, shard(&job), job, &counters, reports);
+                pool.as_ref().expect("the run has shards").work_through(jobs, |job| shard(job).cost(), work);
             }
-            finish_shard(reports, job, length.map(|_| Vec::new()));
-        }
-        Task::Optimize { job, parts, state, number, clip, charter } => {
-            let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
-            let (shard, order) = (&shards[parts.shard as usize], StepOrder { number, clip, format, seed: 0, threads });
-            finish_shard(reports, job, parts.optimize(&charter.model, shard, state, &order, &counters));
-        }
-        Task::Replay(job, replay) => reports.finish_with(job, "replay steps", replay.take(&charter.model, &shelf)),
-        Task::Step(job, step, charter) => {
-            let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
-            reports.finish_with(job, "take a step", next);
-        }
+            Task::Replay(job, replay) => reports.finish_with(job, "replay steps", replay.take(&charter.model, &shelf)),
+            Task::Step(job, step, charter) => {
+                let next = step.take(&charter.model, charter.clauses.clip_norm, &shelf, &counters);
+                reports.finish_with(job, "take a step", next);
+            }
+        })
     })
 }
 
-fn finish_shard(reports: &Reports, job: JobId, result: Result<Vec<Payload>, stepping::Error>) {
+fn work_on_shard(
+    charter: &Charter,
+    shard: &Shard,
+    Job { id: job, parts, goal }: Job,
+    counters: &Counters,
+    reports: &Reports,
+) {
+    let result = match goal {
+        Goal::Length => parts.measure(&charter.model, shard, counters).map(|length| {
+            reports.send(Ok(Event::Measured { job, length }));
+            Vec::new()
+        }),
+        Goal::Step { state, number, clip, charter } => {
+            let (format, threads) = (charter.codec.format(Stage::Update), cores::threads_here(&charter.model));
+            let order = StepOrder { number, clip, format, seed: 0, threads };
+            parts.optimize(&charter.model, shard, state, &order, counters)
+        }
+    };
     match result {
         Err(stepping::Error::Read(error)) => reports.send(Err(StopError::Unreadable(error.kind()))),
         result => reports.finish_with(job, "run the optimizer on a shard", result),

@@ -68,6 +68,8 @@ pub(crate) struct Driver {
     reports: mpsc::UnboundedReceiver<Result<Event, StopError>>,
     training: Option<Worker<training::Task>>,
     arithmetic: Worker<arithmetic::Task>,
+    /// Those that the protocol asks for together are handed over together.
+    shard_jobs: Vec<optimizing::Job>,
     shelving: Worker<shelving::Task>,
     storage: Storage,
     charter: Arc<Charter>,
@@ -178,6 +180,7 @@ impl Driver {
             training: training.map_err(StartError::Threads)?,
             arithmetic: arithmetic::spawn(charter.clone(), shelf.clone(), counters.clone(), &outlet)
                 .map_err(StartError::Threads)?,
+            shard_jobs: Vec::new(),
             shelving: shelving::spawn(shelf, &outlet).map_err(StartError::Threads)?,
             storage: Storage::spawn(folder, charter.clone(), &outlet).map_err(StartError::Threads)?,
             charter,

@@ -1,9 +1,13 @@
-//! An owner's work on one shard in a run that steps at its owners: the mean gradient, and its length or its step.
+//! An owner's work in a run that steps at its owners: each shard's mean gradient, and its length or its step.
 
+use std::cmp::Reverse;
 use std::io;
+use std::sync::{Arc, Mutex};
 
-use swarmstep_protocol::{Contents, Payload, ShardParts, Weight};
-use swarmstep_tensor::{Chunk, Coded, Format, Hash, Model, Shard, ShardState, StepError, StepOrder};
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use swarmstep_protocol::{Charter, Contents, JobId, Payload, ShardParts, Weight};
+use swarmstep_tensor::{Chunk, Clip, Coded, Format, Hash, Model, Shard, ShardState, StepError, StepOrder};
 
 use super::actions::page;
 use super::cores;
@@ -12,6 +16,18 @@ use super::worker::measured;
 use crate::Counters;
 use crate::counters::Labour;
 use crate::disk::Page;
+
+/// What is asked of one shard.
+pub(super) struct Job {
+    pub id: JobId,
+    pub parts: Parts,
+    pub goal: Goal,
+}
+
+pub(super) enum Goal {
+    Length,
+    Step { state: Option<Payload>, number: u64, clip: Clip, charter: Arc<Charter> },
+}
 
 /// The groups' sums of one shard.
 pub(super) struct Parts {
@@ -45,6 +61,26 @@ impl From<ShardParts> for Parts {
     }
 }
 
+/// The threads that work on an owner's shards.
+pub(super) struct Pool(ThreadPool);
+
+impl Pool {
+    pub(super) fn start(model: &Model) -> io::Result<Self> {
+        let builder = ThreadPoolBuilder::new().num_threads(cores::threads_here(model));
+        builder.thread_name(|_| "optimizer".into()).build().map(Self).map_err(io::Error::other)
+    }
+
+    /// Each thread takes whole shards, the dearest first, since much of a step cannot be shared. One that finds none
+    /// left helps with the others' sums and matrix products.
+    pub(super) fn work_through<T: Send>(&self, mut jobs: Vec<T>, cost: impl Fn(&T) -> u64, work: impl Fn(T) + Sync) {
+        jobs.sort_by_key(|job| Reverse(cost(job)));
+        let queue = Mutex::new(jobs.into_iter());
+        let next = || queue.lock().expect("taking a job cannot panic").next();
+        self.0.broadcast(|_| std::iter::from_fn(next).for_each(&work));
+    }
+}
+
+/// These are for a [`Pool`]'s threads.
 impl Parts {
     /// The Euclidean length of the shard's mean gradient.
     pub(super) fn measure(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<f32, Error> {
@@ -67,14 +103,14 @@ impl Parts {
     }
 
     fn mean(self, model: &Model, shard: &Shard, counters: &Counters) -> Result<Vec<Chunk>, Error> {
-        let means = cores::map(model, self.columns, |at, pages| {
+        let means = self.columns.into_par_iter().enumerate().map(|(at, pages)| {
             let parts = pages.iter().map(Page::read).collect::<io::Result<Vec<_>>>()?;
-            let len = model.gradient_chunk_len(shard.chunks().start + at);
+            let len = model.gradient_chunk_len(shard.chunks().start + at as u32);
             if parts.is_empty() || parts.iter().any(|part| part.value_count() != len) {
                 return Err(StepError::UpdateLayout.into());
             }
             Ok(counters.charge(Labour::Sum, || Coded::total(&parts, Some(self.divisor.divisor()))))
         });
-        means.into_iter().collect()
+        means.collect()
     }
 }

@@ -27,7 +27,7 @@ impl Replay {
         }
         let mut state = Vec::from_iter(self.state.into_iter().map(Some));
         let with_pages = |band: Band| (Vec::from_iter(band.state().filter_map(|at| state[at as usize].take())), band);
-        let bands = model.bands().into_iter().map(with_pages).collect();
+        let bands: Vec<_> = model.bands().into_iter().map(with_pages).collect();
         let stepped = cores::map(model, bands, |_, (pages, band): (Vec<Page>, Band)| {
             let mut chunks: Vec<Chunk> = pages.into_iter().map(|page| page.take(shelf)).collect::<io::Result<_>>()?;
             for (number, charter, update) in &self.steps {

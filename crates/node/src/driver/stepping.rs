@@ -11,7 +11,7 @@ use crate::counters::Labour;
 use crate::disk::{Page, Shelf};
 
 /// What becomes of the states before and after: [`Work`](swarmstep_protocol::Work)'s three kinds of step.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Manner {
     Copy,
     Rehearse,

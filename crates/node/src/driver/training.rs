@@ -12,7 +12,7 @@ use swarmstep_protocol::{AccumulatorId, Charter, Contribution, Event, JobId, Pay
 use swarmstep_tensor::Chunk;
 
 use super::cores;
-use super::worker::{Reports, Worker, measured};
+use super::worker::{Reports, Worker, measured, timed};
 use crate::counters::Labour;
 use crate::disk::WeakPage;
 use crate::{Batch, Computed, Counters, Gradient, StopError, Trainer};
@@ -95,7 +95,8 @@ fn gather(
         return reports.send(Ok(Event::Finished { job, output: None }));
     }
     let buffer_growth = sum.buffer_growth();
-    let Some((chunks, length)) = encode(&charter, counters, &contribution, sum.into_chunks()) else {
+    let Some((chunks, length)) = timed("encoding", || encode(&charter, counters, &contribution, sum.into_chunks()))
+    else {
         return reports.finish_with(job, GATHERING, Err(GatherError::Shape));
     };
     reports.send(Ok(Event::Measured { job, length: length * buffer_growth }));

@@ -7,10 +7,11 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use swarmstep_protocol::{Event, JobId, Payload};
 use swarmstep_tensor::{Chunk, Coded};
-use tracing::warn;
+use tracing::{debug, warn};
 
 use crate::StopError;
 use crate::disk::Page;
@@ -46,6 +47,13 @@ pub(super) fn measured(chunk: impl Into<Coded>) -> Payload {
     payload.hash();
     payload.peak();
     payload
+}
+
+/// Logs how long some work took. The simulator's costs are fitted to these lines.
+pub(super) fn timed<T>(what: impl Display, work: impl FnOnce() -> T) -> T {
+    let (began, result) = (Instant::now(), work());
+    debug!("{what} took {} ms", began.elapsed().as_millis());
+    result
 }
 
 pub(super) struct Worker<T> {
