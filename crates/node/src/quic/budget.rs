@@ -63,6 +63,8 @@ pub(super) struct Budget {
     step: f64,
     lateness: Duration,
     has_filled_line: bool,
+    /// Whether the last round was busy. What a round sees acknowledged was mostly sent in that one.
+    was_busy: bool,
     /// The connections that have bulk to send, and when each will count as stalled.
     senders: HashMap<u64, Instant>,
     round: Option<Round>,
@@ -114,6 +116,7 @@ impl Default for Budget {
             step: LONGEST_STEP,
             lateness: Duration::ZERO,
             has_filled_line: false,
+            was_busy: false,
             senders: HashMap::new(),
             round: None,
         }
@@ -196,13 +199,15 @@ impl Budget {
     fn adjust(&mut self, now: Instant, round: &Round) {
         let carried = round.acked_bytes as f64 / (now - round.began).as_secs_f64();
         let stands = round.queue > self.target();
+        let is_loaded = std::mem::replace(&mut self.was_busy, round.is_busy) && round.is_busy;
         if let Some(before) = self.paused_at_bytes_per_s.take() {
             if !stands {
                 // The queue was this peer's own, so the line has become slower.
                 (self.bytes_per_s, self.line_bytes_per_s) = (before, before);
             }
-        } else if !round.is_busy && carried < self.bytes_per_s / (3.0 * HEADROOM) {
+        } else if !is_loaded && carried < self.bytes_per_s / (3.0 * HEADROOM) {
             // Heartbeats say nothing of the line, so the rate is kept through a rest.
+            self.pause_due = None;
         } else {
             self.line_bytes_per_s = self.line_bytes_per_s.max(carried);
             let growth = self.growth(now, round, carried);

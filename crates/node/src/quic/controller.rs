@@ -35,6 +35,9 @@ const REGROWTH: f64 = 1.0 / 16.0;
 const LOSS_MEMORY_PACKETS: f64 = 128.0;
 /// The least round trip is that of this period and the last, so that a longer route is not taken for a queue for ever.
 const BASE_PERIOD: Duration = Duration::from_secs(60);
+/// Links that gather packets, or ask for room first, hold a full one longer than a short one, which is no queue.
+/// Up to this much of the difference is put down to that.
+const MAX_BULK_DELAY: Duration = Duration::from_millis(8);
 const WAKE_EVERY: Duration = Duration::from_millis(50);
 /// tokio rounds a deadline up twice.
 const TIMER_GRAIN: Duration = Duration::from_millis(2);
@@ -77,7 +80,7 @@ impl ControllerFactory for Controllers {
             lossy_until: now,
             in_flight: 0,
             acked_bytes: 0,
-            least: [None; 2],
+            least: [Least::NONE; 2],
             period_began: now,
             round_trip: FIRST_ROUND_TRIP,
             loss: 0.0,
@@ -97,12 +100,31 @@ struct Sharer {
     lossy_until: Instant,
     in_flight: u64,
     acked_bytes: u64,
-    /// The least round trip in this period, and in the last.
-    least: [Option<Duration>; 2],
+    /// In this period, and in the last.
+    least: [Least; 2],
     period_began: Instant,
     /// The lesser of the latest and the smoothed one, so that neither one late packet nor an old queue counts.
     round_trip: Duration,
     loss: f64,
+}
+
+/// The least round trips in some time.
+#[derive(Clone, Copy, Debug)]
+struct Least {
+    of_any: Option<Duration>,
+    of_full: Option<Duration>,
+}
+
+impl Least {
+    const NONE: Self = Self { of_any: None, of_full: None };
+
+    fn lower(&mut self, took: Duration, is_full: bool) {
+        let lowered = |least: Option<Duration>| Some(least.map_or(took, |least| least.min(took)));
+        self.of_any = lowered(self.of_any);
+        if is_full {
+            self.of_full = lowered(self.of_full);
+        }
+    }
 }
 
 impl Sharer {
@@ -110,9 +132,15 @@ impl Sharer {
         lock(&self.budget)
     }
 
-    /// The round trip with no queue.
+    /// A short packet's round trip with no queue.
+    fn short_base(&self) -> Duration {
+        self.least.iter().filter_map(|least| least.of_any).min().unwrap_or(FIRST_ROUND_TRIP)
+    }
+
+    /// And a full packet's.
     fn base(&self) -> Duration {
-        self.least.into_iter().flatten().min().unwrap_or(FIRST_ROUND_TRIP)
+        let (short, full) = (self.short_base(), self.least.iter().filter_map(|least| least.of_full).min());
+        full.map_or(short, |full| full.min(short + MAX_BULK_DELAY))
     }
 
     fn share(&self) -> u64 {
@@ -156,17 +184,18 @@ impl Controller for Sharer {
 
     fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: u64, _: bool, rtt: &RttEstimator) {
         if now >= self.period_began + BASE_PERIOD {
-            (self.least, self.period_began) = ([None, self.least[0]], now);
+            (self.least, self.period_began) = ([Least::NONE, self.least[0]], now);
         }
-        let took = now - sent;
+        let (took, is_full) = (now - sent, 4 * bytes > 3 * self.mtu);
         self.acked_bytes += bytes;
-        self.least[0] = Some(self.least[0].map_or(took, |least| least.min(took)));
+        self.least[0].lower(took, is_full);
         self.round_trip = took.min(rtt.get());
         self.loss -= self.loss / LOSS_MEMORY_PACKETS;
         if 2.0 * self.in_flight as f64 > self.own_window {
             self.grow(bytes);
         }
-        self.budget().on_ack(now, Ack { sent, bytes, base: self.base() });
+        let base = if is_full { self.base() } else { self.short_base() };
+        self.budget().on_ack(now, Ack { sent, bytes, base });
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, has_nothing_to_send: bool, _: Option<u64>) {

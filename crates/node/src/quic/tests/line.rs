@@ -45,6 +45,10 @@ struct State {
     line: Line,
     luck: StdRng,
     uplink_drained_at: Instant,
+    /// The home's downlink, if it has a limit: its Mbit/s, and when it will have drained.
+    downlink: Option<(f64, Instant)>,
+    /// How much longer a full packet takes than a short one, beyond its time on the lines.
+    bulk_delay: Duration,
     inboxes: HashMap<u16, Inbox>,
     count: u64,
 }
@@ -63,14 +67,26 @@ fn address(port: u16) -> SocketAddr {
 impl World {
     pub fn new(line: Line) -> Self {
         let (luck, uplink_drained_at) = (StdRng::seed_from_u64(1), Instant::now());
-        Self(Arc::new(Mutex::new(State { line, luck, uplink_drained_at, inboxes: HashMap::new(), count: 0 })))
+        Self(Arc::new(Mutex::new(State {
+            line,
+            luck,
+            uplink_drained_at,
+            downlink: None,
+            bulk_delay: Duration::ZERO,
+            inboxes: HashMap::new(),
+            count: 0,
+        })))
     }
 
     /// A node in the home.
     pub fn peer(&self) -> Endpoint {
+        self.node(1)
+    }
+
+    fn node(&self, port: u16) -> Endpoint {
         let mut transport = transport_config();
         transport.congestion_controller_factory(Controllers::start());
-        self.machine(1, transport)
+        self.machine(port, transport)
     }
 
     /// Another machine there, which uses Cubic as most TCP does.
@@ -80,7 +96,7 @@ impl World {
 
     /// Connects to a new receiver, which adds what it reads to `bytes`.
     pub async fn connect(&self, from: &Endpoint, bytes: &Arc<AtomicU64>) -> Connection {
-        let port = (FIRST_FAR_PORT..).find(|port| !self.0.lock().unwrap().inboxes.contains_key(port)).unwrap();
+        let port = self.free_port();
         let (far, bytes) = (self.machine(port, transport_config()), bytes.clone());
         tokio::spawn(async move {
             let connection = far.accept().await.unwrap().await.unwrap();
@@ -93,6 +109,28 @@ impl World {
             }
         });
         from.connect(address(port), "peer").unwrap().await.unwrap()
+    }
+
+    /// Connects to a new node. Gives the home's end and the far one.
+    pub async fn link(&self, from: &Endpoint) -> (Connection, Connection) {
+        let port = self.free_port();
+        let far = self.node(port);
+        let (near, far) =
+            tokio::join!(from.connect(address(port), "peer").unwrap(), async { far.accept().await.unwrap().await });
+        (near.unwrap(), far.unwrap())
+    }
+
+    fn free_port(&self) -> u16 {
+        (FIRST_FAR_PORT..).find(|port| !self.0.lock().unwrap().inboxes.contains_key(port)).unwrap()
+    }
+
+    /// As a link does that gathers packets, or must ask for room before it sends a long one.
+    pub fn delay_bulk(&self, delay: Duration) {
+        self.0.lock().unwrap().bulk_delay = delay;
+    }
+
+    pub fn limit_downlink(&self, mbit: f64) {
+        self.0.lock().unwrap().downlink = Some((mbit, Instant::now()));
     }
 
     /// How long a packet would wait in the home's router now.
@@ -127,13 +165,15 @@ impl State {
         let inbox = self.inboxes.get_mut(&to)?;
         let due = if from < FIRST_FAR_PORT {
             let left_at = pass(&mut self.uplink_drained_at, now, line.up_mbit)?;
+            let latency = latency + self.bulk_delay * u32::from(packet.len() > 1000);
             pass(&mut inbox.drained_at, left_at + latency, line.down_mbit)?
         } else {
             // One draw for each 20 ms, since it is the medium that is busy and not the packet that is unlucky.
             if inbox.drained_at + ms(20) < now {
                 inbox.drained_at = now + ms(self.luck.random_range(0..=line.jitter_ms));
             }
-            inbox.drained_at.max(now) + latency
+            let at = inbox.drained_at.max(now);
+            self.downlink.as_mut().map_or(Some(at), |(mbit, drained_at)| pass(drained_at, at, *mbit))? + latency
         };
         if !self.luck.random_bool(line.loss) {
             self.count += 1;

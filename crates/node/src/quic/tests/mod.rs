@@ -1,5 +1,6 @@
 //! What an uploading peer gets of its line, and what it leaves to its household.
 
+mod epochs;
 mod line;
 
 use std::sync::Arc;

@@ -1,0 +1,124 @@
+//! What a peer gets of its line with an epoch's traffic: small chunks under a window, just after a download.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use noq::Connection;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use super::CABLE;
+use super::line::{Line, World};
+
+const CHUNKS: usize = 1526;
+const UPDATE_CHUNK_BYTES: usize = 12_300;
+
+#[derive(Clone, Copy, Debug)]
+struct Home {
+    line: Line,
+    down_mbit: f64,
+    /// Of its contribution.
+    chunk_bytes: usize,
+}
+
+const DSL_HOME: Home =
+    Home { line: Line { up_mbit: 10.0, round_trip_ms: 140, ..CABLE }, down_mbit: 60.0, chunk_bytes: 8200 };
+const CABLE_HOME: Home = Home { line: Line { round_trip_ms: 70, ..CABLE }, down_mbit: 300.0, chunk_bytes: 34_800 };
+
+/// Sends chunks from the first end of each link in turn, as the protocol does: only `window_bytes` go unanswered.
+async fn push(links: &[(Connection, Connection)], chunk_bytes: usize, window_bytes: f64) {
+    let (chunk, window) = (vec![0; chunk_bytes], window_bytes as usize / chunk_bytes);
+    let (room, mut streams, mut tasks) = (Arc::new(Semaphore::new(window)), Vec::new(), JoinSet::new());
+    for (sender, receiver) in links.iter().cloned() {
+        let ((stream, mut answers), room, mut chunk) = (sender.open_bi().await.unwrap(), room.clone(), chunk.clone());
+        streams.push(stream);
+        tasks.spawn(async move {
+            while answers.read_exact(&mut [0; 16]).await.is_ok() {
+                room.add_permits(1);
+            }
+        });
+        tasks.spawn(async move {
+            let (mut answers, mut chunks) = receiver.accept_bi().await.unwrap();
+            while chunks.read_exact(&mut chunk).await.is_ok() && answers.write_all(&[0; 16]).await.is_ok() {}
+        });
+    }
+    for index in 0..CHUNKS {
+        room.acquire().await.unwrap().forget();
+        streams[index % links.len()].write_all(&chunk).await.unwrap();
+    }
+    drop(room.acquire_many(window as u32).await);
+}
+
+/// Five epochs. Each upload begins `lead_s` before a download of the update should end, and full packets are
+/// `bulk_ms` late. Gives the share of the uplink that the last four got, and the 99th percentile of its queue in ms.
+async fn epochs(Home { line, down_mbit, chunk_bytes }: Home, owners: usize, lead_s: f64, bulk_ms: u64) -> (f64, u128) {
+    let (world, mut outwards) = (World::new(line), Vec::new());
+    let (peer, round_trip_s) = (world.peer(), line.round_trip_ms as f64 / 1e3);
+    world.limit_downlink(down_mbit);
+    world.delay_bulk(Duration::from_millis(bulk_ms));
+    for _ in 0..owners {
+        let (near, far) = world.link(&peer).await;
+        [&near, &far].iter().for_each(|end| end.set_receive_window(crate::quic::WINDOW_BYTES.into()));
+        // Short messages give the least round trip.
+        let (mut messages, _) = near.open_bi().await.unwrap();
+        for _ in 0..10 {
+            messages.write_all(&[0; 16]).await.unwrap();
+            sleep(Duration::from_millis(20)).await;
+        }
+        drop(far.accept_bi().await);
+        outwards.push((near, far));
+    }
+    let inwards = Vec::from_iter(outwards.iter().take(6).cloned().map(|(near, far)| (far, near)));
+    let window = |mbit: f64| mbit / 8e-6 * (0.35 + round_trip_s);
+    let seconds = |chunk_bytes: usize, mbit: f64| (CHUNKS * chunk_bytes) as f64 * 8e-6 / mbit + round_trip_s;
+    let (mut times, mut queues) = (Vec::new(), Vec::new());
+    for _ in 0..5 {
+        let upload = async {
+            sleep(Duration::from_secs_f64((seconds(UPDATE_CHUNK_BYTES, down_mbit) - lead_s).max(0.0))).await;
+            let (began, mut pushed) =
+                (Instant::now(), std::pin::pin!(push(&outwards, chunk_bytes, window(line.up_mbit))));
+            while tokio::time::timeout(Duration::from_millis(3), &mut pushed).await.is_err() {
+                queues.push(world.queue().as_millis());
+            }
+            times.push(began.elapsed().as_secs_f64());
+        };
+        tokio::join!(push(&inwards, UPDATE_CHUNK_BYTES, window(down_mbit)), upload);
+        sleep(Duration::from_secs(3)).await;
+    }
+    queues.sort_unstable();
+    (4.0 * seconds(chunk_bytes, line.up_mbit) / times[1..].iter().sum::<f64>(), queues[queues.len() * 99 / 100])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rest_is_not_taken_for_a_line_that_has_become_slow() {
+    let (share, _) = epochs(DSL_HOME, 12, 2.5, 4).await;
+    assert!(share > 0.9, "{share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn full_packets_that_take_longer_than_short_ones_are_not_taken_for_a_queue() {
+    let (share, _) = epochs(DSL_HOME, 12, -1.0, 8).await;
+    assert!(share > 0.9, "{share}");
+}
+
+/// For journal/real-400m.md: `cargo test -p swarmstep-node many_homes -- --ignored --nocapture`.
+#[test]
+#[ignore = "a measurement"]
+fn many_homes() {
+    let play = |home, (owners, bulk_ms), lead_s| {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        let (share, queue_ms) = runtime.block_on(epochs(home, owners, lead_s, bulk_ms));
+        format!("{share:.3} {queue_ms:3}")
+    };
+    for home in [DSL_HOME, CABLE_HOME] {
+        for case in [(12, 0), (24, 0), (12, 4), (24, 4), (12, 8)] {
+            let row = std::thread::scope(|scope| {
+                [-1.0, 0.5, 2.5]
+                    .map(|lead_s| scope.spawn(move || play(home, case, lead_s)))
+                    .map(|it| it.join().unwrap())
+            });
+            println!("{} | {} Mbit/s, {} owners, bulk {} ms late", row.join(" | "), home.line.up_mbit, case.0, case.1);
+        }
+    }
+}
