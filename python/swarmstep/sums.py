@@ -168,7 +168,7 @@ class Sums:
             self._sums.clear()
 
     def _deliver(self) -> None:
-        """Gives the node the sum that it has cut, if any. If that fails, it gets an empty one now or at the next call."""
+        """Gives the node the sum that it has cut, if any. If that fails, none of its batches count."""
         if (key := self._node.cut_sum()) is None:
             return
         total = self._sums.setdefault(key, _Sum())

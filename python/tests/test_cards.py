@@ -283,3 +283,23 @@ def test_a_sum_is_handed_over_while_the_loop_is_elsewhere(office, card):
     model(TEXT[rows].to(card.place), LABELS[rows].to(card.place)).backward()
     optimizer.step()
     wait_until(lambda: optimizer.status()["epoch"] == 1)
+
+
+@pytest.mark.parametrize("pieces", [1, 1000], ids=["midway", "after_the_last_value"])
+def test_a_sum_whose_download_fails_is_not_offered(office, card, monkeypatch, pieces):
+    loop, download = Loop(office, card), card.download
+    loop.go_to(1)
+
+    def break_off(parts, write):
+        monkeypatch.setattr(card, "download", download)
+        writers = iter([write] * pieces)
+        download(parts, lambda *piece: next(writers, Mock())(*piece))
+        raise RuntimeError("the card fell off the bus")
+
+    monkeypatch.setattr(card, "download", break_off)
+    with pytest.raises(RuntimeError, match="fell off"):
+        loop.go_to(3)
+    loop.model.zero_grad()
+    loop.go_to(3)
+    loop.assert_is_sgd()
+    assert loop.wait_for_drops() > 0

@@ -30,7 +30,7 @@ const CABLE_HOME: Home = Home { line: Line { round_trip_ms: 70, ..CABLE }, down_
 async fn push(links: &[(Connection, Connection)], chunk_bytes: usize, window_bytes: f64) {
     let (chunk, window) = (vec![0; chunk_bytes], window_bytes as usize / chunk_bytes);
     let (room, mut streams, mut tasks) = (Arc::new(Semaphore::new(window)), Vec::new(), JoinSet::new());
-    for (sender, receiver) in links.iter().cloned() {
+    for (sender, receiver) in links {
         let ((stream, mut answers), room, mut chunk) = (sender.open_bi().await.unwrap(), room.clone(), chunk.clone());
         streams.push(stream);
         tasks.spawn(async move {
@@ -38,6 +38,7 @@ async fn push(links: &[(Connection, Connection)], chunk_bytes: usize, window_byt
                 room.add_permits(1);
             }
         });
+        let receiver = receiver.clone();
         tasks.spawn(async move {
             let (mut answers, mut chunks) = receiver.accept_bi().await.unwrap();
             while chunks.read_exact(&mut chunk).await.is_ok() && answers.write_all(&[0; 16]).await.is_ok() {}
