@@ -6,3 +6,7 @@ The step at the owners, the fitted codes and QUIC had only been simulated at ful
 several sums, no draft that spreads through a hundred peers, and a few owners with all of Muon's work. With 100 online, each
 on a machine of its own and with packets of 1,500 bytes, is the simulator's rate within 10% of the real one, and in which
 stage of the round do they differ?
+
+**The second question.** The first run was 13% slower than the simulator, mostly in uploads by QUIC. Two faults of its
+controller were then found in paused time. A shared machine's delays look like queues, so it cannot say whether those
+were the cause. Do the fixes close the gap, and what does each piece of arithmetic take on four idle cores?

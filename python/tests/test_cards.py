@@ -300,6 +300,7 @@ def test_a_sum_whose_download_fails_is_not_offered(office, card, monkeypatch, pi
     with pytest.raises(RuntimeError, match="fell off"):
         loop.go_to(3)
     loop.model.zero_grad()
+    loop.optimizer.skip()
     loop.go_to(3)
     loop.assert_is_sgd()
     assert loop.wait_for_drops() > 0

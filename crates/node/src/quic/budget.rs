@@ -5,7 +5,7 @@
 //! and its queue short, a flow that fills the queue is given way to, and a packet lost at random changes nothing.
 //! journal/quic.md has the measurements, and the designs that lost.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
 use tracing::trace;
@@ -67,6 +67,9 @@ pub(super) struct Budget {
     was_busy: bool,
     /// The connections that have bulk to send, and when each will count as stalled.
     senders: HashMap<u64, Instant>,
+    /// The rate that each connection's bytes in flight stand for, and when it will count as stalled.
+    uses: BTreeMap<u64, (f64, Instant)>,
+    used_bytes_per_s: f64,
     round: Option<Round>,
 }
 
@@ -118,22 +121,33 @@ impl Default for Budget {
             has_filled_line: false,
             was_busy: false,
             senders: HashMap::new(),
+            uses: BTreeMap::new(),
+            used_bytes_per_s: 0.0,
             round: None,
         }
     }
 }
 
 impl Budget {
-    /// How much a connection with this round trip may have on its way.
-    pub(super) fn window(&self, base: Duration) -> u64 {
+    /// How much a connection with this round trip may have on its way: an equal share, or all that the others leave.
+    pub(super) fn window(&self, connection: u64, base: Duration) -> u64 {
         if self.paused_at_bytes_per_s.is_some() {
             return 0;
         }
-        (self.bytes_per_s * (base + self.target()).as_secs_f64()) as u64 / self.senders.len().max(1) as u64
+        let others = self.used_bytes_per_s - self.uses.get(&connection).map_or(0.0, |(own, _)| *own);
+        let share = (self.bytes_per_s / self.senders.len().max(1) as f64).max(self.bytes_per_s - others);
+        (share * (base + self.target()).as_secs_f64()) as u64
+    }
+
+    /// A connection now has so many bytes on their way.
+    pub(super) fn on_flight(&mut self, now: Instant, connection: u64, bytes: u64, base: Duration) {
+        let bytes_per_s = bytes as f64 / (base + self.target()).as_secs_f64();
+        let before = self.uses.insert(connection, (bytes_per_s, stalled_at(now, base)));
+        self.used_bytes_per_s += bytes_per_s - before.map_or(0.0, |(before, _)| before);
     }
 
     pub(super) fn on_bulk(&mut self, now: Instant, connection: u64, round_trip: Duration) {
-        self.senders.insert(connection, now + (STALLED_AFTER.0 * round_trip).max(STALLED_AFTER.1));
+        self.senders.insert(connection, stalled_at(now, round_trip));
     }
 
     pub(super) fn is_sender(&self, connection: u64) -> bool {
@@ -182,6 +196,8 @@ impl Budget {
         if is_far && now >= round.began + SHORTEST_ROUND && sent >= round.began + lead {
             let round = std::mem::replace(round, Round::begin(now));
             self.senders.retain(|_, stalled_at| *stalled_at > now);
+            self.uses.retain(|_, (_, stalled_at)| *stalled_at > now);
+            self.used_bytes_per_s = self.uses.values().map(|(bytes_per_s, _)| bytes_per_s).sum();
             self.adjust(now, &round);
         }
     }
@@ -263,6 +279,10 @@ impl Budget {
         let ceiling = self.overflow.map_or(f64::INFINITY, |overflow| overflow.ceiling(now, base_s));
         correction.clamp(1.0 + step, 1.0 + LONGEST_STEP).min(ceiling / rate).max(1.0)
     }
+}
+
+fn stalled_at(now: Instant, round_trip: Duration) -> Instant {
+    now + (STALLED_AFTER.0 * round_trip).max(STALLED_AFTER.1)
 }
 
 impl Overflow {

@@ -144,7 +144,12 @@ impl Sharer {
     }
 
     fn share(&self) -> u64 {
-        self.budget().window(self.base())
+        self.budget().window(self.id, self.base())
+    }
+
+    fn set_in_flight(&mut self, now: Instant, bytes: u64) {
+        self.in_flight = bytes;
+        self.budget().on_flight(now, self.id, bytes, self.base());
     }
 
     fn queue(&self) -> Duration {
@@ -170,7 +175,7 @@ impl Controller for Sharer {
     fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
         // Acknowledgements and heartbeats fill no packet.
         if bytes >= self.mtu {
-            self.in_flight += bytes;
+            self.set_in_flight(now, self.in_flight + bytes);
             if self.in_flight >= self.least_window() {
                 self.budget().on_bulk(now, self.id, self.round_trip);
             }
@@ -198,8 +203,8 @@ impl Controller for Sharer {
         self.budget().on_ack(now, Ack { sent, bytes, base });
     }
 
-    fn on_end_acks(&mut self, _: Instant, in_flight: u64, has_nothing_to_send: bool, _: Option<u64>) {
-        self.in_flight = in_flight;
+    fn on_end_acks(&mut self, now: Instant, in_flight: u64, has_nothing_to_send: bool, _: Option<u64>) {
+        self.set_in_flight(now, in_flight);
         if has_nothing_to_send {
             self.budget().on_idle(self.id);
         }

@@ -20,14 +20,18 @@ struct Home {
     down_mbit: f64,
     /// Of its contribution.
     chunk_bytes: usize,
+    /// See [`push`].
+    favour: usize,
 }
 
 const DSL_HOME: Home =
-    Home { line: Line { up_mbit: 10.0, round_trip_ms: 140, ..CABLE }, down_mbit: 60.0, chunk_bytes: 8200 };
-const CABLE_HOME: Home = Home { line: Line { round_trip_ms: 70, ..CABLE }, down_mbit: 300.0, chunk_bytes: 34_800 };
+    Home { line: Line { up_mbit: 10.0, round_trip_ms: 140, ..CABLE }, down_mbit: 60.0, chunk_bytes: 8200, favour: 1 };
+const CABLE_HOME: Home =
+    Home { line: Line { round_trip_ms: 70, ..CABLE }, down_mbit: 300.0, chunk_bytes: 34_800, favour: 1 };
 
 /// Sends chunks from the first end of each link in turn, as the protocol does: only `window_bytes` go unanswered.
-async fn push(links: &[(Connection, Connection)], chunk_bytes: usize, window_bytes: f64) {
+/// The first three links get `favour` times the others' share.
+async fn push(links: &[(Connection, Connection)], favour: usize, chunk_bytes: usize, window_bytes: f64) {
     let (chunk, window) = (vec![0; chunk_bytes], window_bytes as usize / chunk_bytes);
     let (room, mut streams, mut tasks) = (Arc::new(Semaphore::new(window)), Vec::new(), JoinSet::new());
     for (sender, receiver) in links {
@@ -44,16 +48,22 @@ async fn push(links: &[(Connection, Connection)], chunk_bytes: usize, window_byt
             while chunks.read_exact(&mut chunk).await.is_ok() && answers.write_all(&[0; 16]).await.is_ok() {}
         });
     }
-    for index in 0..CHUNKS {
+    let turns = (0..favour).flat_map(|lap| (0..links.len()).filter(move |&link| link < 3 || link % favour == lap));
+    for link in turns.cycle().take(CHUNKS) {
         room.acquire().await.unwrap().forget();
-        streams[index % links.len()].write_all(&chunk).await.unwrap();
+        streams[link].write_all(&chunk).await.unwrap();
     }
     drop(room.acquire_many(window as u32).await);
 }
 
 /// Five epochs. Each upload begins `lead_s` before a download of the update should end, and full packets are
 /// `bulk_ms` late. Gives the share of the uplink that the last four got, and the 99th percentile of its queue in ms.
-async fn epochs(Home { line, down_mbit, chunk_bytes }: Home, owners: usize, lead_s: f64, bulk_ms: u64) -> (f64, u128) {
+async fn epochs(
+    Home { line, down_mbit, chunk_bytes, favour }: Home,
+    owners: usize,
+    lead_s: f64,
+    bulk_ms: u64,
+) -> (f64, u128) {
     let (world, mut outwards) = (World::new(line), Vec::new());
     let (peer, round_trip_s) = (world.peer(), line.round_trip_ms as f64 / 1e3);
     world.limit_downlink(down_mbit);
@@ -78,13 +88,13 @@ async fn epochs(Home { line, down_mbit, chunk_bytes }: Home, owners: usize, lead
         let upload = async {
             sleep(Duration::from_secs_f64((seconds(UPDATE_CHUNK_BYTES, down_mbit) - lead_s).max(0.0))).await;
             let (began, mut pushed) =
-                (Instant::now(), std::pin::pin!(push(&outwards, chunk_bytes, window(line.up_mbit))));
+                (Instant::now(), std::pin::pin!(push(&outwards, favour, chunk_bytes, window(line.up_mbit))));
             while tokio::time::timeout(Duration::from_millis(3), &mut pushed).await.is_err() {
                 queues.push(world.queue().as_millis());
             }
             times.push(began.elapsed().as_secs_f64());
         };
-        tokio::join!(push(&inwards, UPDATE_CHUNK_BYTES, window(down_mbit)), upload);
+        tokio::join!(push(&inwards, 1, UPDATE_CHUNK_BYTES, window(down_mbit)), upload);
         sleep(Duration::from_secs(3)).await;
     }
     queues.sort_unstable();
@@ -103,6 +113,12 @@ async fn full_packets_that_take_longer_than_short_ones_are_not_taken_for_a_queue
     assert!(share > 0.9, "{share}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn owners_of_many_chunks_get_the_share_that_owners_of_few_leave_unused() {
+    let (share, _) = epochs(Home { favour: 6, ..DSL_HOME }, 12, 0.5, 0).await;
+    assert!(share > 0.9, "{share}");
+}
+
 /// For journal/real-400m.md: `cargo test -p swarmstep-node many_homes -- --ignored --nocapture`.
 #[test]
 #[ignore = "a measurement"]
@@ -112,8 +128,8 @@ fn many_homes() {
         let (share, queue_ms) = runtime.block_on(epochs(home, owners, lead_s, bulk_ms));
         format!("{share:.3} {queue_ms:3}")
     };
-    for home in [DSL_HOME, CABLE_HOME] {
-        for case in [(12, 0), (24, 0), (12, 4), (24, 4), (12, 8)] {
+    for home in [DSL_HOME, CABLE_HOME].map(|home| Home { favour: 6, ..home }) {
+        for case in [(12, 0), (24, 4)] {
             let row = std::thread::scope(|scope| {
                 [-1.0, 0.5, 2.5]
                     .map(|lead_s| scope.spawn(move || play(home, case, lead_s)))
