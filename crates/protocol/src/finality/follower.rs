@@ -136,7 +136,8 @@ impl Follower {
         // A leader whose ballot waits for disks keeps its turn for both phases, however quick the epochs are.
         let has_time =
             |it: &&Following| it.is_slow && it.slow_since.is_some_and(|at| cx.now - at < 2 * SLOW_BALLOT_LIFE);
-        let kept = self.following.as_ref().filter(has_time);
+        // Those who heard of its resignation first have gone on, and the voters must not be split between two leaders.
+        let kept = self.following.as_ref().filter(has_time).filter(|it| !cx.resignations.has(&it.leader.id.key));
         let kept = kept.and_then(|it| duties.leaders.iter().position(|leader| leader.id == it.leader.id));
         let turn = kept.map_or_else(|| turn(cx, position.head), |place| place as u64);
         let Some(leader) = choose_leader(cx, &duties.leaders, turn, &self.following, &mut self.passed_over) else {
