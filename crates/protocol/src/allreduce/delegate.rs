@@ -99,6 +99,7 @@ impl Delegate {
         self.closing = (is_near && brief.heads.is_some()).then_some((leader, since));
         self.deadline.on_brief(now, brief.offered);
         self.follower.outlook = Dated::new(now, brief.outlook);
+        self.follower.next_outlook = Dated::new(now, brief.next_outlook);
         (self.median_norm, self.outliers) = (brief.median_norm, brief.outliers);
         (self.ask, self.layout, self.horizon) = (brief.ask, Some(brief.orders.layout), brief.horizon.get());
     }

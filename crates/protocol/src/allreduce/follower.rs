@@ -24,6 +24,8 @@ pub(crate) struct Follower {
     pub view: View,
     /// The last that any leader gave.
     pub outlook: Dated,
+    /// The same for the next epoch.
+    pub next_outlook: Dated,
     began: Time,
     /// When the leader last answered, or when we turned to it.
     spoke: Time,
@@ -39,6 +41,7 @@ impl Follower {
             key,
             view: View(0),
             outlook: Dated::default(),
+            next_outlook: Dated::default(),
             began: now,
             spoke: now,
             answered: false,

@@ -20,7 +20,7 @@ use crate::types::layout::Layout;
 use crate::types::norms::MedianNorm;
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
-use crate::types::progress::{Curve, Outlook, Pace};
+use crate::types::progress::{Curve, FIRST_HORIZON, Outlook, Pace};
 use crate::types::receipt::{Receipt, ReceiptError, Set, Terms};
 use crate::types::roster::PeerInfo;
 use crate::types::time::{Time, ms};
@@ -35,6 +35,8 @@ const MAX_COMPLAINTS: usize = 64;
 const FEEDING_PATIENCE: Duration = ms(6000);
 /// While churn is high, a set gets this long, and the time to send its sum, before a larger one is named.
 const NAMING_GAP: Duration = ms(1500);
+/// A member that says its upload is about to end is believed for so many head starts, once in a round.
+const HEAD_STARTS_AWAITED: u32 = 3;
 
 struct Entry {
     check_in: CheckIn,
@@ -55,12 +57,23 @@ struct Entry {
     told: Told<(Orders, Option<Layout>, bool)>,
 }
 
+impl Entry {
+    /// When all that it has offered should be with the owners. What is overdue is expected to be as late again.
+    fn upload_left(&self, cx: &Context) -> Duration {
+        let late = self.sent_at.map(|at| cx.since(at).saturating_sub(SILENCE)).unwrap_or_default();
+        self.check_in.sending_for.get().saturating_sub(cx.now - self.at) + late
+    }
+}
+
 /// What has come down from the swarm's key, to be passed on.
 pub(crate) struct Word<'a> {
     pub ask: &'a Ask,
     pub dropouts: Dropouts,
+    /// How long before an upload ends it may be named.
+    pub head_start: Duration,
     pub swarm_layout: Option<&'a Layout>,
     pub outlook: Outlook,
+    pub next_outlook: Outlook,
     pub median_norm: Option<MedianNorm>,
     pub last_median_norm: Option<MedianNorm>,
     pub outliers: &'a [PeerKey],
@@ -81,7 +94,9 @@ pub(crate) struct GroupLeader {
     allowance: Allowance<{ MAX_CONTRIBUTIONS * MAX_SPANS }>,
     reducer: Reducer,
     outliers: Outliers,
-    /// The offers that every owner has, but for those that are `excluded` because they are outliers or another group has
+    /// When each member's upload was first about to end.
+    ending_at: BTreeMap<PeerId, Time>,
+    /// The offers that every owner has or is about to, but for those that are `excluded` because they are outliers or another group has
     /// them, or for which the sum has no room.
     complete: Vec<Hash>,
     excluded: Vec<Hash>,
@@ -101,6 +116,7 @@ impl GroupLeader {
             allowance: Allowance::default(),
             reducer: Reducer::new(seat, layout),
             outliers: Outliers::new(&cx.charter),
+            ending_at: BTreeMap::new(),
             complete: Vec::new(),
             excluded: Vec::new(),
             receipt: None,
@@ -208,6 +224,7 @@ impl GroupLeader {
             }
         };
         self.reducer.set_churn(word.dropouts.churn, kept.max(few));
+        self.await_uploads(cx, word.head_start);
         self.bar_stuck_owners(cx, plan);
         self.bar_silent_owners(cx, plan);
         self.reducer.bar_overdue(cx, plan, |_, _| Duration::ZERO);
@@ -224,11 +241,27 @@ impl GroupLeader {
         self.notify(cx, plan, view, word);
     }
 
+    /// Counts on the uploads that will end within the head start.
+    fn await_uploads(&mut self, cx: &Context, head_start: Duration) {
+        let mut awaited = Vec::new();
+        for (&id, (contributor, _)) in &self.offers {
+            let Some(entry) = self.entries.get(contributor) else { continue };
+            // To take one back costs a whole sum, so it may fall behind by that long.
+            let allowed = if self.ending_at.contains_key(contributor) { 2 * head_start } else { head_start };
+            if entry.upload_left(cx) < allowed
+                && cx.now - *self.ending_at.entry(*contributor).or_insert(cx.now) < HEAD_STARTS_AWAITED * head_start
+            {
+                awaited.push(id);
+            }
+        }
+        self.reducer.await_only(awaited);
+    }
+
     /// Names what is complete if the swarm asks for more than is named, and makes a receipt once that is summed.
     fn reduce(&mut self, cx: &Context, ask: &Ask, churn: Churn) {
         self.excluded.clone_from(&ask.exclude);
         self.excluded.extend(self.outliers.contributions());
-        let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.is_complete(*id);
+        let counts = |id: &Hash| !self.excluded.contains(id) && self.reducer.may_name(*id);
         let (mut samples, mut spans) = (Samples(0), 0);
         self.complete.clear();
         for (&id, (_, offer)) in self.offers.iter().filter(|(id, _)| counts(id)) {
@@ -393,6 +426,7 @@ impl GroupLeader {
                     dropout: word.dropouts.recent(cx.now),
                     swarm_layout,
                     outlook: word.outlook,
+                    next_outlook: word.next_outlook,
                     share: dealt.zip(rate(entry)).map(|(all, rate)| quota::share(all, rate, total_rate)),
                     working,
                     mark: word.mark,
@@ -468,19 +502,18 @@ impl GroupLeader {
 
     /// The group's totals, without its roll and its receipt.
     pub fn tally(&self, cx: &Context, horizon: Duration) -> GroupTally {
-        let (mut first, mut extra) = (vec![(Duration::ZERO, self.samples_in(&self.complete))], Vec::new());
-        let under_way = self.offers.iter().filter(|(id, _)| !self.complete.contains(id) && !self.excluded.contains(id));
+        let arrived = Vec::from_iter(self.complete.iter().copied().filter(|&id| self.reducer.is_complete(id)));
+        let (mut first, mut extra) = (vec![(Duration::ZERO, self.samples_in(&arrived))], Vec::new());
+        let under_way = self.offers.iter().filter(|(id, _)| !arrived.contains(id) && !self.excluded.contains(id));
         for (_, (contributor, contribution)) in under_way {
             let sending = |entry: &&Entry| entry.check_in.entry.offered.contains(contribution);
             let Some(entry) = self.entries.get(contributor).filter(sending) else { continue };
-            // What should have arrived and has not is expected to be as late again.
-            let late = entry.sent_at.map(|at| cx.since(at).saturating_sub(SILENCE)).unwrap_or_default();
-            first.push((
-                entry.check_in.sending_for.get().saturating_sub(cx.now - entry.at) + late,
-                contribution.samples(),
-            ));
+            first.push((entry.upload_left(cx), contribution.samples()));
         }
+        let mut next = Vec::new();
         for entry in self.entries.values().filter(|entry| entry.seat.is_some()) {
+            let next_pace = self.pace_of(entry).and(entry.check_in.next_pace);
+            next.extend(next_pace.iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, FIRST_HORIZON)));
             let curve = if entry.has_cut { &mut extra } else { &mut first };
             curve.extend(self.pace_of(entry).iter().flat_map(|pace| pace.arrivals(cx.now - entry.at, horizon)));
         }
@@ -488,6 +521,7 @@ impl GroupLeader {
             counts: self.counts(),
             first: Curve::of(first),
             extra: Curve::of(extra),
+            next: Curve::of(next),
             median_norm: self.outliers.own_median,
             is_delivered: self.is_delivered(),
             roll: None,

@@ -37,6 +37,7 @@ pub(crate) struct Status<'a> {
     pub owes_sum: bool,
     pub mark: Epoch,
     pub pace: Option<Pace>,
+    pub next_pace: Option<Pace>,
     pub norms: NormReport,
     pub offers: &'a [Offer],
     pub uplink: &'a Uplink,
@@ -68,6 +69,8 @@ pub(crate) struct Member {
     pub outliers: Vec<PeerKey>,
     /// Sends this peer's contributions to the group's owners.
     pub contributions: Feeder,
+    /// Whether the set that it sums as an owner has its own last contribution.
+    is_awaited: bool,
     pub owner: Owner,
     /// Sends its chunks of the group's sum to the second round's owners.
     pub sums: Feeder,
@@ -82,6 +85,7 @@ impl Member {
             share: None,
             outliers: Vec::new(),
             contributions: Feeder::new(plan.id, Level::Group),
+            is_awaited: false,
             owner: Owner::default(),
             sums: Feeder::new(plan.id, Level::Swarm),
         }
@@ -98,11 +102,19 @@ impl Member {
         self.outliers =
             notice.screening.iter().flat_map(|it| it.outliers.iter().copied()).take(Notice::MAX_OUTLIERS).collect();
         self.follower.outlook = Dated::new(now, notice.outlook);
+        self.follower.next_outlook = Dated::new(now, notice.next_outlook);
         self.owner.obey(seat, &notice.orders);
         self.contributions.set_layout(now, &notice.orders.layout);
         if let Some(layout) = &notice.swarm_layout {
             self.sums.set_layout(now, layout);
         }
+    }
+
+    /// Sends one part, if there is one. The whole swarm waits for the group's sum, and that for the named contributions.
+    pub fn feed(&mut self, cx: &mut Context, plan: &Plan, uplink: &mut Uplink) -> bool {
+        self.is_awaited && self.contributions.feed(cx, plan, uplink)
+            || self.sums.feed(cx, plan, uplink)
+            || self.contributions.feed(cx, plan, uplink)
     }
 
     pub fn advance(&mut self, cx: &mut Context, plan: &Plan, seat: Option<Seat>, status: &Status, lag: Option<Lag>) {
@@ -113,6 +125,7 @@ impl Member {
             }
         }
         self.owner.advance(cx);
+        self.is_awaited = offers.last().is_some_and(|offer| self.owner.is_named(offer.id));
 
         let Key::Group(group) = self.follower.key else { return };
         let paused = self.follower.outlook.at(cx.now) == Outlook::Drafted;
@@ -133,10 +146,12 @@ impl Member {
         };
         let (pace, backlog) = (status.pace.filter(|_| seat.is_some()), self.contributions.time_left(cx, status.uplink));
         let gap = self.follower.gap(cx, plan);
+        let is_closing = matches!(self.follower.outlook.at(cx.now), Outlook::Closing | Outlook::Drafted);
+        let next_pace = pace.and(status.next_pace).filter(|_| is_closing);
         let progress = (entry.clone(), pace.is_some(), backlog.is_zero());
         if self.cadence.is_due(cx, self.follower.heartbeat(gap), gap, self.owner.vouched(), progress) {
             let has_fed = self.sums.has_started() && self.sums.left() == 0;
-            let check_in = CheckIn { group, entry, pace, sending_for: backlog.into(), has_fed };
+            let check_in = CheckIn { group, entry, pace, next_pace, sending_for: backlog.into(), has_fed };
             cx.send_in(plan.id, self.follower.leader(plan), RoundMessage::CheckIn(check_in));
         }
     }

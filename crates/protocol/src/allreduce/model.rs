@@ -133,6 +133,8 @@ struct Group {
     contributions: [Contribution; 2],
     ids: [Hash; 2],
     budget: Budget,
+    /// Whether sets may be named before their parts have come.
+    has_head_start: bool,
 }
 
 /// The first contribution's gradient is 1 and the second's 10, so a sum says what is in it.
@@ -168,7 +170,7 @@ impl Machine {
 impl Group {
     fn new(second: std::ops::Range<u64>, budget: Budget) -> Self {
         let contributions = [0..2, second].map(|samples| contribution(samples, EPOCH, BASE));
-        Self { ids: contributions.each_ref().map(Contribution::id), contributions, budget }
+        Self { ids: contributions.each_ref().map(Contribution::id), contributions, budget, has_head_start: false }
     }
 
     fn set(&self, set: &[usize]) -> Set {
@@ -224,6 +226,7 @@ impl Model for Group {
         let mut reducer = Reducer::new(Seat(0), None);
         staff(&mut reducer, OWNERS);
         reducer.fix();
+        reducer.await_only(if self.has_head_start { self.ids.to_vec() } else { Vec::new() });
         let (owners, proposers) = (vec![Real::new(Machine::default()); OWNERS], vec![Real::new(reducer)]);
         vec![State { owners, proposers, delayed: None, signed: BTreeMap::new(), left: self.budget }]
     }
@@ -240,7 +243,7 @@ impl Model for Group {
             for owner in reducer.owners().into_iter().map(|seat| seat.0 as usize) {
                 steps.extend([Step::Order { proposer, owner }, Step::Report { owner, proposer }]);
             }
-            let complete = |&set: &usize| SETS[set].iter().all(|&index| reducer.is_complete(self.ids[index]));
+            let complete = |&set: &usize| SETS[set].iter().all(|&index| reducer.may_name(self.ids[index]));
             // Two proposers name one set each.
             let may_name = state.left.namings > 0 && (self.budget.takeovers == 0 || reducer.set().is_none());
             let sets = (0..SETS.len()).filter(|_| may_name).filter(complete);
@@ -276,9 +279,9 @@ impl Model for Group {
                     .edit(|machine| machine.drive(owner, |machine, _| machine.owner.obey(seat, &orders)));
             }
             Step::Finish { owner } => state.owners[owner].edit(|machine| {
-                machine.drive(owner, |machine, cx| {
+                machine.drive(owner, |machine, _| {
                     let (job, sums) = machine.job.take().expect("only a running job finishes");
-                    machine.owner.on_finished(cx, job, Some(&sums));
+                    machine.owner.on_finished(job, Some(&sums));
                 });
             }),
             Step::Report { owner, proposer } => state.report(proposer, owner, before.owners[owner].owner.holding()),
@@ -348,6 +351,13 @@ impl Model for Group {
 #[test]
 fn a_set_that_is_named_again_while_an_owner_dies_is_never_mixed() {
     explore(Group::new(2..4, Budget { namings: 2, burials: 1, ..Budget::default() }));
+}
+
+#[test]
+fn sets_that_are_named_before_their_parts_have_come_are_never_mixed() {
+    for (namings, burials) in [(2, 0), (1, 1)] {
+        explore(Group { has_head_start: true, ..Group::new(2..4, Budget { namings, burials, ..Budget::default() }) });
+    }
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! An owner of chunks: holds each input's parts apart, and sums only the set that the proposer names.
 //!
-//! Nothing is added up as it arrives. So a contribution counts in every chunk or in none, whoever dies in mid-upload,
-//! and a replacement owner that sums the same set gets the same bits (promise 3). A [`Keeper`] goes on from that
-//! sum to a step, whose bits also depend on the state that it has.
+//! A chunk is summed only once it has a part of every input, and nothing is signed before the last chunk. So a
+//! contribution counts in every chunk or in none, whoever dies in mid-upload, and a replacement owner that sums the same
+//! set gets the same bits (promise 3). A [`Keeper`] goes on from that sum to a step, whose bits also depend on the
+//! state that it has.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use swarmstep_tensor::{Hash, Stage};
 
@@ -17,6 +19,7 @@ use crate::types::ids::{PeerId, PeerKey, Seat};
 use crate::types::layout::{Layout, SliceId};
 use crate::types::payload::Payload;
 use crate::types::receipt::{Receipt, Set, Voucher};
+use crate::types::time::ms;
 use crate::types::weight::Amount;
 use crate::wire::action::{Action, JobId, ShardParts, Work};
 use crate::wire::message::{Churn, Holding, Level, Orders, Part};
@@ -24,6 +27,10 @@ use crate::wire::note::Refusal;
 
 /// The most group sums of which one peer's parts are kept. A further one takes the place of its oldest.
 const MAX_SUMS_PER_SENDER: usize = 32;
+/// One job sums no more of a group's chunks than this, so that the first can be sent while the others are summed.
+const CHUNKS_PER_JOB: usize = 32;
+/// While a named set's parts are still coming, they are gathered for this long between two jobs.
+const SUMMING_GAP: Duration = ms(50);
 
 #[derive(Default)]
 #[cfg_attr(test, derive(Clone, Debug))]
@@ -45,17 +52,19 @@ pub(crate) struct Owner {
     /// Whether churn has been high in this round. To lose its chunks then says nothing of its link.
     has_seen_churn: bool,
     summing: Option<(JobId, Hash, Amount, Vec<u32>)>,
-    sums: Option<Sums>,
+    /// The set that it last worked on, and the chunks of its sum so far.
+    summed: (Hash, BTreeMap<u32, Payload>),
+    /// A sum of its whole slice, with its signature.
+    sums: Option<(Sums, Voucher)>,
     holding: Option<Holding>,
 }
 
-/// The chunks of one set's sum.
+/// Chunks of one set's sum.
 #[cfg_attr(test, derive(Clone, Debug))]
 pub(crate) struct Sums {
     pub set: Hash,
     pub amount: Amount,
     pub chunks: Vec<(u32, Payload)>,
-    voucher: Voucher,
 }
 
 impl Owner {
@@ -141,6 +150,8 @@ impl Owner {
         {
             holding.inputs.insert(at, input);
             cx.wake_soon();
+        } else if part.level == Level::Group && self.is_named(input) {
+            cx.wake_by(cx.now + SUMMING_GAP);
         }
         true
     }
@@ -163,32 +174,46 @@ impl Owner {
         true
     }
 
-    /// Brings its voucher up to date, and says whether the named set is here and has yet to be summed.
+    /// Brings its voucher up to date, and says whether the named set has yet to be summed.
     fn is_due(&mut self) -> bool {
         let Some(holding) = &mut self.holding else { return false };
         holding.voucher = None;
         let Some(set) = self.set.as_ref().filter(|set| !set.inputs.is_empty()) else { return false };
         let id = set.id();
-        let done = |sums: &&Sums| sums.set == id && sums.chunks.iter().map(|(index, _)| index).eq(&self.slice);
-        holding.voucher = self.sums.as_ref().filter(done).map(|sums| sums.voucher.clone());
+        let done = |sums: &Sums| sums.set == id && sums.chunks.iter().map(|(index, _)| index).eq(&self.slice);
+        holding.voucher = self.sums.as_ref().filter(|(sums, _)| done(sums)).map(|(_, voucher)| voucher.clone());
+        let is_here = |input: &Hash| match set.divisor {
+            None => self.parts.contains_key(input),
+            Some(_) => holding.inputs.binary_search(input).is_ok(),
+        };
         // A true set names each input once. A longer one could make the columns as large as it liked.
-        let ready = set.inputs.len() <= holding.inputs.len()
-            && set.inputs.iter().all(|input| holding.inputs.binary_search(input).is_ok());
+        let ready = set.inputs.len() <= self.parts.len() && set.inputs.iter().all(is_here);
         ready && holding.voucher.is_none()
     }
 
-    /// Sums the named set, once all its parts are here.
+    /// Sums the next chunks of the named set whose parts are all here, and signs once there is none left.
     pub fn advance(&mut self, cx: &mut Context) {
-        if self.is_due()
-            && self.summing.is_none()
-            && let Some(set) = &self.set
-            && let Some(columns) = (0..self.slice.len()).map(|nth| self.column(set, nth)).collect()
-        {
-            let stage = if set.divisor.is_some() { Stage::Update } else { Stage::GroupSum };
-            let amount: Amount = set.inputs.iter().map(|input| self.amounts[input]).sum();
+        let is_due = self.is_due() && self.summing.is_none();
+        let Some(set) = self.set.as_ref().filter(|_| is_due) else { return };
+        let (id, amount) = (set.id(), set.inputs.iter().map(|input| self.amounts[input]).sum::<Amount>());
+        if self.summed.0 != id {
+            self.summed = (id, BTreeMap::new());
+        }
+        let summed = &self.summed.1;
+        let mut left = self.slice.iter().enumerate().filter(|(_, index)| !summed.contains_key(index)).peekable();
+        if left.peek().is_none() {
+            self.sign(cx, id, amount, self.slice.iter().map(|index| (*index, summed[index].clone())).collect());
+            self.is_due();
+            return;
+        }
+        let (stage, most) =
+            if set.divisor.is_some() { (Stage::Update, usize::MAX) } else { (Stage::GroupSum, CHUNKS_PER_JOB) };
+        let (indices, columns): (Vec<u32>, _) =
+            left.map_while(|(nth, &index)| Some((index, self.column(set, nth)?))).take(most).unzip();
+        if !indices.is_empty() {
             let divisor = set.divisor.map(|_| amount.weight());
-            let work = Work::Sum { indices: self.slice.clone(), columns, divisor, stage, charter: cx.charter.clone() };
-            self.summing = Some((cx.run(work), set.id(), amount, self.slice.clone()));
+            let work = Work::Sum { indices: indices.clone(), columns, divisor, stage, charter: cx.charter.clone() };
+            self.summing = Some((cx.run(work), id, amount, indices));
         }
     }
 
@@ -217,15 +242,18 @@ impl Owner {
     }
 
     /// Takes a job's result if the job is this owner's, and gives the new sums.
-    pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) -> Option<&Sums> {
-        let (_, set, amount, slice) = self.summing.take_if(|(ours, ..)| *ours == job)?;
-        let chunks: Vec<(u32, Payload)> = slice.into_iter().zip(output?.iter().cloned()).collect();
-        Some(self.sign(cx, set, amount, chunks))
+    pub fn on_finished(&mut self, job: JobId, output: Option<&[Payload]>) -> Option<Sums> {
+        let (_, set, amount, indices) = self.summing.take_if(|(ours, ..)| *ours == job)?;
+        let chunks: Vec<(u32, Payload)> = indices.into_iter().zip(output?.iter().cloned()).collect();
+        // These replace the other set's chunks that have yet to be sent, so that set would have to be summed again.
+        self.sums.take_if(|(sums, _)| sums.set != set);
+        self.summed.1.extend(chunks.iter().cloned());
+        Some(Sums { set, amount, chunks })
     }
 
-    fn sign(&mut self, cx: &Context, set: Hash, amount: Amount, chunks: Vec<(u32, Payload)>) -> &Sums {
+    fn sign(&mut self, cx: &Context, set: Hash, amount: Amount, chunks: Vec<(u32, Payload)>) {
         let hashes = chunks.iter().map(|(index, chunk)| (*index, chunk.hash())).collect();
-        self.sums.insert(Sums { set, amount, chunks, voucher: Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer) })
+        self.sums = Some((Sums { set, amount, chunks }, Voucher::sign(cx.me.id.key, set, hashes, &*cx.signer)));
     }
 
     pub fn holding(&self) -> Option<Holding> {
@@ -242,7 +270,12 @@ impl Owner {
     }
 
     pub fn sums(&self) -> Option<&Sums> {
-        self.sums.as_ref()
+        self.sums.as_ref().map(|(sums, _)| sums)
+    }
+
+    /// Whether the named set has this input.
+    pub fn is_named(&self, input: Hash) -> bool {
+        self.set.as_ref().is_some_and(|set| set.inputs.contains(&input))
     }
 
     /// Whether its chunks were taken from it after it had begun to receive them.
@@ -262,7 +295,7 @@ mod tests {
     use swarmstep_tensor::Model;
 
     use super::*;
-    use crate::fixtures::{CHARTER, chunks, context, peer};
+    use crate::fixtures::{CHARTER, CHUNKS, chunks, context, peer};
     use crate::{BytesPerSecond, Charter, RoundId, Samples};
 
     /// How many of five parts an owner shelves, if it has room for three.
@@ -307,6 +340,51 @@ mod tests {
         let held = owner.holding().unwrap().inputs;
         assert_eq!([0, 1, 2, MAX_SUMS_PER_SENDER].map(|nth| held.contains(&input(nth))), [true, false, true, true]);
         assert_eq!(owner.parts.len(), MAX_SUMS_PER_SENDER);
+    }
+
+    /// An owner of all chunks, with a context whose jobs can be finished.
+    struct Summing(Context, Owner);
+
+    impl Summing {
+        fn input(nth: u8) -> Hash {
+            Contribution::id_from(peer(1).key, Samples(1).into(), None, Hash([nth; 32]))
+        }
+
+        /// Names these inputs, and gives the chunks that the owner then sums.
+        fn name(&mut self, inputs: &[u8]) -> Vec<u32> {
+            let layout = Layout::deal(CHUNKS, &[(Seat(0), BytesPerSecond(0))], None);
+            let set = Some(Set { inputs: inputs.iter().copied().map(Self::input).collect(), divisor: None });
+            self.1.obey(Some(Seat(0)), &Orders { layout, set, churn: Churn::Low });
+            self.work()
+        }
+
+        /// The same for a part that arrives.
+        fn receive(&mut self, nth: u8, index: u32) -> Vec<u32> {
+            let (round, input, samples) = (RoundId::default(), Hash([nth; 32]), Some(Samples(1)));
+            let part = Part { round, level: Level::Group, input, samples, weight: None, format: None, index };
+            assert!(self.1.on_part(&mut self.0, peer(1), part, chunks(1.0).remove(index as usize)));
+            self.work()
+        }
+
+        fn work(&mut self) -> Vec<u32> {
+            self.1.advance(&mut self.0);
+            let Some(Action::Run(job, Work::Sum { indices, .. })) = self.0.actions.pop_back() else { return vec![] };
+            self.1.on_finished(job, Some(&chunks(1.0)));
+            self.1.advance(&mut self.0);
+            indices
+        }
+    }
+
+    #[test]
+    fn chunks_are_summed_as_their_parts_come_and_a_set_that_was_interrupted_is_summed_again() {
+        let mut summing = Summing(context(peer(0)), Owner::default());
+        assert_eq!([summing.name(&[1]), summing.receive(1, 0)], [vec![], vec![0]]);
+        assert_eq!(summing.1.vouched(), None);
+        assert_eq!(summing.receive(1, 1), [1]);
+        assert!(summing.1.vouched().is_some());
+        assert_eq!([summing.receive(2, 0), summing.name(&[1, 2])], [vec![], vec![0]]);
+        assert_eq!(summing.1.vouched(), None);
+        assert_eq!(summing.name(&[1]), [0, 1]);
     }
 
     #[test]

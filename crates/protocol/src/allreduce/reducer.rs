@@ -43,6 +43,8 @@ pub(crate) struct Reducer {
     /// How many own chunks under [`Churn::FewOwners`].
     few: usize,
     set: Option<Set>,
+    /// The inputs that are about to be complete.
+    awaited: Vec<Hash>,
     holdings: BTreeMap<Seat, Holding>,
     /// For the inputs in those.
     allowance: Allowance<{ 4 * MAX_HELD }>,
@@ -66,6 +68,7 @@ impl Reducer {
             churn: Churn::Low,
             few: 0,
             set: None,
+            awaited: Vec::new(),
             holdings: BTreeMap::new(),
             allowance: Allowance::default(),
             uneven_since: None,
@@ -170,7 +173,7 @@ impl Reducer {
     }
 
     /// Deals the chunks among `candidates`, or to the proposer if there are none. A named set lapses as soon as an owner
-    /// lacks any of it. Gives the failing of each owner that is replaced in mid-round.
+    /// lacks an input that is not awaited. Gives the failing of each owner that is replaced in mid-round.
     pub fn staff(&mut self, cx: &Context, candidates: Vec<(Seat, BytesPerSecond)>) -> Vec<Failing> {
         let chunks = cx.charter.model.gradient_chunks();
         let deal = if cx.charter.upload_formats().next().is_some() { Layout::deal_small_parts } else { Layout::deal };
@@ -211,7 +214,7 @@ impl Reducer {
             }
             (self.layout, self.candidates) = (Some(layout), candidates);
         }
-        if self.set().is_some_and(|set| !set.inputs.iter().all(|&input| self.is_complete(input))) {
+        if self.set().is_some_and(|set| !set.inputs.iter().all(|&input| self.may_name(input))) {
             self.set = None;
         }
         failings
@@ -230,7 +233,7 @@ impl Reducer {
         let has_vouched =
             |seat: &Seat| self.holdings.get(seat).and_then(|it| it.voucher.as_ref()).is_some_and(|it| it.set == id);
         let late: Vec<Seat> = self.slices.keys().copied().filter(|seat| !has_vouched(seat)).collect();
-        if late.is_empty() || late.len() == self.slices.len() {
+        if late.is_empty() || late.len() == self.slices.len() || !set.inputs.iter().all(|&it| self.is_complete(it)) {
             return self.uneven_since = None;
         }
         let waited = cx.since(*self.uneven_since.get_or_insert(cx.now));
@@ -290,6 +293,15 @@ impl Reducer {
     /// Whether every chunk of an input is with its owner.
     pub fn is_complete(&self, input: Hash) -> bool {
         self.reports().all(|holding| holding.is_some_and(|holding| holding.inputs.binary_search(&input).is_ok()))
+    }
+
+    /// Lets a set name these inputs, though some of their parts are still under way.
+    pub fn await_only(&mut self, inputs: Vec<Hash>) {
+        self.awaited = inputs;
+    }
+
+    pub fn may_name(&self, input: Hash) -> bool {
+        self.awaited.contains(&input) || self.is_complete(input)
     }
 
     pub fn name(&mut self, set: Option<Set>) {

@@ -11,7 +11,7 @@ use crate::types::hubs;
 use crate::types::ids::{Epoch, Samples, Seat};
 use crate::types::payload::Manifest;
 use crate::types::plan::Plan;
-use crate::types::roster::{PeerInfo, Roster};
+use crate::types::roster::{PeerInfo, Roster, group_size};
 use crate::types::seal::{Body, Course, Eras, Seal, Update};
 use crate::types::time::ms;
 
@@ -225,7 +225,8 @@ pub(crate) fn next_roster(
 ) -> Roster {
     let before = plan.roster.0.iter().filter(|_| unheard).map(|member| member.info.clone());
     let present = before.chain(leader.believed_infos(cx, plan)).chain([own.clone()]);
-    hubs::appoint(plan, &leader.register.links(), plan.roster.demoting(idle).succeed(present, epoch))
+    let next = plan.roster.demoting(idle).succeed_in_groups_of(group_size(&cx.charter), present, epoch);
+    hubs::appoint(plan, &leader.register.links(), next)
 }
 
 /// How a round ends.

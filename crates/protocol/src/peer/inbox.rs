@@ -110,6 +110,9 @@ impl Peer {
                 true
             }
             Label::Filler => true,
+            Label::Step { round: id, index } => {
+                self.round.as_mut().is_some_and(|round| round.on_pushed(cx, from, (id, index), payload))
+            }
         };
         cx.send(from.into(), Message::Ack(ticket, kept));
     }

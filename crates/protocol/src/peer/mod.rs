@@ -288,7 +288,7 @@ impl Peer {
         self.checkpoints.on_finished(cx, &mut self.replica, &mut self.exchange, job, output);
         self.anchoring.on_finished(cx, job, output.is_some());
         self.lender.on_finished(cx, &mut self.checkpoints, job, output);
-        self.round.iter_mut().for_each(|round| round.on_finished(cx, job, output));
+        self.round.iter_mut().for_each(|round| round.on_finished(cx.now, job, output));
         cx.wake_soon();
     }
 
@@ -432,7 +432,7 @@ impl Peer {
 
     /// How long a contribution cut now would take to reach its owners.
     fn upload_time(&self, round: &Round, format: Option<Format>) -> Duration {
-        let sending = self.uplink.time_for(self.cx.charter.upload_bytes(format));
+        let sending = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format));
         let margin = if format.is_some() { (sending / 2).clamp(CUT_MARGIN, FORECAST_DELAY) } else { CUT_MARGIN };
         sending + round.backlog(&self.cx, &self.uplink) + margin
     }
@@ -443,7 +443,7 @@ impl Peer {
         };
         let (mark, epoch) = (&self.replica.mark, round.parent.epoch);
         let may_train = mark.epoch() <= epoch && round.may_close(&self.cx);
-        let (outlook, upload) = (round.outlook(self.cx.now), |format| self.upload_time(round, Some(format)));
+        let (outlook, upload) = (round.outlook_for_cut(self.cx.now), |format| self.upload_time(round, Some(format)));
         let format = self.planned_format(round).map(|it| formats::for_now(&self.cx.charter, it, outlook, upload));
         let task = Task {
             state: self.replica.shown().filter(|_| may_train).map(|held| (&held.seal, &held.state)),
@@ -454,6 +454,7 @@ impl Peer {
             format,
             upload: self.upload_time(round, format),
             backlog: round.backlog(&self.cx, &self.uplink),
+            head_start: round.head_start(),
         };
         self.training.advance(&mut self.cx, &task);
     }
@@ -461,7 +462,9 @@ impl Peer {
     fn advance_round(&mut self) -> Option<Outcome> {
         let (has_missed_straggler, must_fork) = (self.has_missed_straggler(), self.must_fork());
         let round = self.round.as_ref()?;
-        let (info, upload) = (self.info(), self.upload_time(round, self.planned_format(round)));
+        let format = self.planned_format(round);
+        let (info, upload) = (self.info(), self.upload_time(round, format));
+        let next_upload = round.time_to_upload(&self.uplink, self.cx.charter.upload_bytes(format));
         let ready = self.is_ready() || self.replica.is_ready() && self.leaders_unread();
         // A peer that cannot write its mark will offer nothing, so neither the forecast nor the roster may count on it.
         let can_mark = !self.replica.mark.is_failing(&self.cx);
@@ -486,6 +489,7 @@ impl Peer {
             owes_sum: self.cx.owes_sum_from_before(round.entered_at),
             mark: if announced { mark } else { mark.max(self.hearsay.epoch(self.cx.anchors.newest())) },
             pace,
+            next_pace: self.training.next_pace(&self.cx, next_upload).filter(|_| !round.head_start().is_zero()),
             norms: self.training.norms(&self.cx, pace.is_some()),
             offers: self.training.offers(),
             uplink: &self.uplink,

@@ -8,6 +8,7 @@ use crate::round::LIVELY_FOR;
 use crate::runtime::witnesses::Witnesses;
 use crate::types::anchor::Tier;
 use crate::types::ids::{Contact, PeerId};
+use crate::types::roster::group_size;
 use crate::types::time::ms;
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::{Hail, Message, Standing, Turnout};
@@ -135,7 +136,8 @@ impl Peer {
         let standing = self.standing();
         if let Some(infos) = self.lobby.search(&mut self.cx, &standing, &plan) {
             let idle = self.round.as_ref().map(|round| round.idle_leaders(&self.cx)).unwrap_or_default();
-            self.start_view(plan.roster.demoting(&idle).succeed(infos, standing.tip.epoch), false);
+            let size = group_size(&self.cx.charter);
+            self.start_view(plan.roster.demoting(&idle).succeed_in_groups_of(size, infos, standing.tip.epoch), false);
         } else if self.lobby.has_new_leader(&self.cx) {
             self.tell_waiting();
         }

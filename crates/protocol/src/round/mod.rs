@@ -6,8 +6,10 @@
 
 mod absentees;
 mod ending;
+mod push;
 mod roles;
 mod spread;
+mod timetable;
 mod traffic;
 
 use std::sync::Arc;
@@ -15,6 +17,8 @@ use std::time::Duration;
 
 use swarmstep_tensor::Hash;
 
+use self::push::Push;
+use self::timetable::Timetable;
 use crate::allreduce::delegate::Delegate;
 use crate::allreduce::group_leader::{GroupLeader, Word};
 use crate::allreduce::keeper::Keeper;
@@ -37,7 +41,7 @@ use crate::types::progress::Outlook;
 use crate::types::roster::Roster;
 use crate::types::seal::{Seal, UncheckedSeal};
 use crate::types::time::{Time, ms};
-use crate::wire::message::{Lag, Turnout};
+use crate::wire::message::{Lag, Level, Turnout};
 use crate::wire::note::{Activity, Note, Stage};
 
 /// A round that has shown no majority of its deciders for this long is given up. It is time enough to go past three
@@ -69,6 +73,7 @@ pub(crate) struct Round {
     /// See [`formats::Situation::median_share`].
     pub median_share: Option<Samples>,
     pub past: Past,
+    timetable: Timetable,
     /// The states that this epoch's gradients may be computed on.
     bases: Vec<Hash>,
     /// When it began, or was last known to work by whoever told this peer of it.
@@ -86,6 +91,7 @@ pub(crate) struct Round {
     delegate: Option<Delegate>,
     round_leader: Option<RoundLeader>,
     decider: Option<Decider>,
+    push: Push,
     /// The update that is likely to be sealed.
     draft: Option<(Hash, Manifest)>,
     /// The root of the draft before that one.
@@ -119,6 +125,7 @@ impl Round {
             mates: mates.filter(|mate| mate.address.is_some() && mate.id != cx.me.id).collect(),
             median_share: chain.last_update().and_then(formats::median_share),
             past: Past::default(),
+            timetable: Timetable::new(cx.now, &cx.charter, &plan),
             bases: parent.next_bases(cx.charter.staleness),
             vouched_at: cx.now - age,
             working: None,
@@ -130,6 +137,7 @@ impl Round {
             delegate: None,
             round_leader: None,
             decider: place.map(|place| Decider::new(cx.now, place, plan.deciders.len())),
+            push: Push::default(),
             draft: None,
             last_draft: None,
             redrafted: false,
@@ -158,6 +166,10 @@ impl Round {
         let restarts_for_voters =
             if is_same_epoch { left.past.restarts_for_voters + u32::from(was_for_voters) } else { 0 };
         self.past = Past { long_rounds, restarts, restarts_for_voters, ..left.past };
+        if self.parent.round == left.plan.id && self.parent.update.is_some() {
+            let sum_bytes = left.member.owner.slice().len() as u64 * cx.charter.chunk_bytes(Level::Swarm.parts());
+            self.timetable.follow(left.member.follower.next_outlook.at(cx.now), sum_bytes);
+        }
     }
 
     /// How many are present, unless the round has stalled.
@@ -193,6 +205,21 @@ impl Round {
 
     pub fn outlook(&self, now: Time) -> Outlook {
         self.member.follower.outlook.at(now)
+    }
+
+    /// See [`Timetable::outlook`].
+    pub fn outlook_for_cut(&self, now: Time) -> Outlook {
+        self.timetable.outlook(now, self.outlook(now))
+    }
+
+    /// See [`timetable`].
+    pub fn head_start(&self) -> Duration {
+        self.timetable.head_start(self.past.dropouts.churn)
+    }
+
+    /// See [`Timetable::time_for`].
+    pub fn time_to_upload(&self, uplink: &Uplink, bytes: u64) -> Duration {
+        self.timetable.time_for(self.past.dropouts.churn, uplink, bytes)
     }
 
     /// See [`Notice::share`](crate::wire::message::Notice::share).
@@ -239,6 +266,7 @@ impl Round {
                 self.placement.is_some().then_some(keeper),
             );
         }
+        self.begin_push(cx);
         self.lead_round(cx, status, exchange);
         self.greet_absentees(cx);
         self.warm_up(cx, status, exchange);
@@ -251,14 +279,17 @@ impl Round {
     }
 
     fn lead_group(&mut self, cx: &mut Context) {
+        let head_start = self.head_start();
         let (Some(leader), Some(delegate)) = (&mut self.group_leader, &self.delegate) else { return };
         let outlook = delegate.follower.outlook.at(cx.now);
         let draft = self.draft.as_ref().filter(|_| outlook == Outlook::Drafted);
         let word = Word {
             ask: &delegate.ask,
             dropouts: self.past.dropouts,
+            head_start,
             swarm_layout: delegate.layout.as_ref(),
             outlook,
+            next_outlook: delegate.follower.next_outlook.at(cx.now),
             median_norm: delegate.median_norm,
             last_median_norm: self.past.median_norm,
             outliers: &delegate.outliers,

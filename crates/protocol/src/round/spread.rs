@@ -97,7 +97,7 @@ impl Round {
     }
 
     /// Fetches the draft, and as a decider whatever it is asked to vote for.
-    pub(super) fn fetch_updates(&mut self, cx: &Context, status: &Status, exchange: &mut Exchange) {
+    pub(super) fn fetch_updates(&mut self, cx: &mut Context, status: &Status, exchange: &mut Exchange) {
         let redrafted = std::mem::take(&mut self.redrafted);
         let live = self.keys().any(|follower| follower.outlook.at(cx.now) == Outlook::Drafted);
         let proposals = self.decider.iter().flat_map(|decider| [decider.pending(), decider.accepted()]).flatten();
@@ -110,6 +110,7 @@ impl Round {
             // Its own sums may be ready before the draft or after it, and offering them again costs a comparison each.
             let sums = self.delegate.as_ref().and_then(|delegate| delegate.owner.sums());
             exchange.seed(cx, root, sums.iter().flat_map(|sums| &sums.chunks).map(|(index, chunk)| (*index, chunk)));
+            self.push.hand_over(cx, exchange, root);
             // A keeper's replacement gives another draft, but the other keepers' chunks are in both.
             if let Some(last) = self.last_draft.filter(|_| new && self.placement.is_some()) {
                 let chunks = exchange.arrived(last);

@@ -133,10 +133,10 @@ impl Round {
         }
     }
 
-    /// Sends one part, if there is one to send. The group's sum goes first: the whole swarm waits for it.
+    /// Sends one chunk, if there is one to send.
     pub fn feed(&mut self, cx: &mut Context, uplink: &mut Uplink) -> bool {
-        self.outlook(cx.now) != Outlook::Drafted
-            && (self.member.sums.feed(cx, &self.plan, uplink) || self.member.contributions.feed(cx, &self.plan, uplink))
+        self.push_chunk(cx, uplink)
+            || self.outlook(cx.now) != Outlook::Drafted && self.member.feed(cx, &self.plan, uplink)
     }
 
     pub fn lost(&mut self, now: Time, peer: PeerId) {
@@ -147,12 +147,12 @@ impl Round {
     }
 
     /// Takes a job's result if the job is one of this round's sums.
-    pub fn on_finished(&mut self, cx: &Context, job: JobId, output: Option<&[Payload]>) {
-        if let Some(sums) = self.member.owner.on_finished(cx, job, output) {
+    pub fn on_finished(&mut self, now: Time, job: JobId, output: Option<&[Payload]>) {
+        if let Some(sums) = self.member.owner.on_finished(job, output) {
             self.member.sums.keep_only(sums.set);
-            self.member.sums.add(cx.now, sums.set, sums.amount, sums.chunks.iter().cloned());
+            self.member.sums.add(now, sums.set, sums.amount, sums.chunks.into_iter());
         } else if let Some(delegate) = &mut self.delegate {
-            delegate.owner.on_finished(cx, job, output);
+            delegate.owner.on_finished(job, output);
         }
     }
 }

@@ -72,6 +72,13 @@ pub(crate) fn median_share(update: &Update) -> Option<Samples> {
     sizes.get(sizes.len() / 2).copied()
 }
 
+/// How long the upload takes that an epoch waits for, or zero if no link has been measured.
+pub(crate) fn typical_upload(charter: &Charter, median_speed: BytesPerSecond) -> Duration {
+    let typical = charter.codec.typical_upload();
+    let format = charter.upload_formats().find(|format| format.added_variance() >= typical.added_variance());
+    if median_speed.0 == 0 { Duration::ZERO } else { median_speed.time_for(charter.upload_bytes(format)) }
+}
+
 /// Whether an upload that the forecast counted on is still worth beginning. The forecast is a moment old, and counted on
 /// this peer if it could just have made it then.
 pub(crate) fn is_in_reach(upload: Duration, within: Duration) -> bool {

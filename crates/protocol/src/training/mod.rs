@@ -76,10 +76,13 @@ pub(crate) struct Task<'a> {
     pub upload: Duration,
     /// How much of that it would spend waiting behind this peer's earlier ones.
     pub backlog: Duration,
+    /// For how long uploads may go on after the epoch has begun to close.
+    pub head_start: Duration,
 }
 
 /// A contribution with its gradient, which the peer keeps until the epoch is sealed (promise 3).
 pub(crate) struct Offer {
+    pub id: Hash,
     pub digest: Hash,
     pub contribution: Contribution,
     pub chunks: Vec<Payload>,
@@ -327,11 +330,11 @@ impl Training {
         cx.act(Action::Accumulate(self.accumulators[at].0));
     }
 
-    /// When the next batch for this epoch should be done. One that is late is expected to be as late again.
-    fn next_batch_in(&self, cx: &Context) -> Option<Duration> {
+    /// When the next batch for an epoch should be done. One that is late is expected to be as late again.
+    fn next_batch_in(&self, cx: &Context, epoch: Epoch) -> Option<Duration> {
         let (_, period) = self.rhythm?;
-        let is_ahead = self.running.as_ref().is_some_and(|batch| batch.epoch != self.epoch);
-        Some(period.abs_diff(self.spent_on_next(cx)) + if is_ahead { period } else { Duration::ZERO })
+        let is_for_another = self.running.as_ref().is_some_and(|batch| batch.epoch != epoch);
+        Some(period.abs_diff(self.spent_on_next(cx)) + if is_for_another { period } else { Duration::ZERO })
     }
 
     /// How long the trainer has worked since its last batch that counted.
@@ -374,7 +377,7 @@ impl Training {
         }
         let period = period.max(self.fruitless);
         let gathering = self.gathering.iter().filter(|(_, cut)| cut.epoch == self.epoch).map(|(_, cut)| cut.samples());
-        let (samples, next_in) = (self.accumulated(self.epoch) + gathering.sum(), self.next_batch_in(cx)?);
+        let (samples, next_in) = (self.accumulated(self.epoch) + gathering.sum(), self.next_batch_in(cx, self.epoch)?);
         let (samples, batch, period, next_in) = match self.least_samples(cx).0.saturating_sub(samples.0) {
             // Nothing comes until the accumulator has so many, so it is forecast as one batch.
             lacking @ 1.. => {
@@ -387,6 +390,13 @@ impl Training {
         Some(Pace { samples, batch, period: period.into(), next_in: next_in.into(), upload: upload.into() })
     }
 
+    /// How its first contribution to the next epoch is coming along, if it may work ahead.
+    pub fn next_pace(&self, cx: &Context, upload: Duration) -> Option<Pace> {
+        let (batch, period) = self.rhythm.filter(|_| cx.charter.staleness == Staleness::One)?;
+        let (samples, next_in) = (self.accumulated(self.epoch.next()), self.next_batch_in(cx, self.epoch.next())?);
+        Some(Pace { samples, batch, period: period.into(), next_in: next_in.into(), upload: upload.into() })
+    }
+
     pub fn advance(&mut self, cx: &mut Context, task: &Task) {
         if self.epoch == Epoch(1) {
             self.shares = Shares::equal(cx.charter.target, task.seats);
@@ -396,7 +406,7 @@ impl Training {
             self.forecast_at = cx.now;
         }
         if matches!(task.outlook, Outlook::Closing | Outlook::Drafted) {
-            self.open_times.close(cx.now);
+            self.open_times.close(cx.now + task.head_start);
         }
         let has_cut = self.has_cut();
         let (invited, in_reach, last_call) = match task.outlook {
@@ -405,7 +415,7 @@ impl Training {
                 let in_reach = is_in_reach(task.upload, within.get());
                 let time_to_compute = (within.get() + ms(100)).saturating_sub(task.upload);
                 cx.wake_by(cx.now + time_to_compute.max(ms(100)));
-                let is_out_of_time = self.next_batch_in(cx).is_none_or(|next| next >= time_to_compute);
+                let is_out_of_time = self.next_batch_in(cx, self.epoch).is_none_or(|next| next >= time_to_compute);
                 (!has_cut || top_up.is_some(), in_reach, is_out_of_time || self.has_quota(cx, task, self.epoch))
             }
             Outlook::Closing | Outlook::Drafted => (false, false, false),
@@ -508,6 +518,7 @@ impl Training {
         if let Some(norm) = norm {
             self.recent_norms.push(norm, contribution.samples());
         }
-        self.offers.push(Offer { digest: contribution.digest(), contribution, chunks: chunks.to_vec(), norm });
+        let (id, digest) = (contribution.id(), contribution.digest());
+        self.offers.push(Offer { id, digest, contribution, chunks: chunks.to_vec(), norm });
     }
 }

@@ -305,7 +305,7 @@ impl Uplink {
             let (took, before) = (cx.now - flight.sent, self.advertised());
             cx.acknowledged(from, took, flight.load, self.quickest.unwrap_or_default());
             // Pieces go at the pace at which they are asked for, which is no measure of this link.
-            let pushed = !matches!(flight.label, Label::Piece { .. });
+            let pushed = !matches!(flight.label, Label::Piece { .. } | Label::Step { .. });
             if !pushed {
                 self.speed.had_slack(cx.now);
             }

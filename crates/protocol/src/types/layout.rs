@@ -12,6 +12,8 @@ use super::ids::{BytesPerSecond, Seat};
 const MAX_SHARE: f64 = 1.0 / 6.0;
 /// Parts in a fitted codec are small. With this, three or four fast owners leave the slow ones little of a sum to send.
 const MAX_SHARE_OF_SMALL_PARTS: f64 = 0.22;
+/// In a larger group the same share is more bytes, so there it is at most so many even shares.
+const MAX_EVEN_SHARES: f64 = 3.0;
 
 /// The owner of each chunk.
 #[derive(Clone, Debug, Eq, Serialize, Deserialize)]
@@ -50,7 +52,8 @@ impl Layout {
 
     /// The same, where contributions are in a fitted codec.
     pub fn deal_small_parts(chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {
-        Self::deal_up_to(MAX_SHARE_OF_SMALL_PARTS, chunks, candidates, before)
+        let max_share = MAX_SHARE_OF_SMALL_PARTS.min(MAX_EVEN_SHARES / candidates.len() as f64);
+        Self::deal_up_to(max_share, chunks, candidates, before)
     }
 
     fn deal_up_to(max_share: f64, chunks: u32, candidates: &[(Seat, BytesPerSecond)], before: Option<&Self>) -> Self {

@@ -88,6 +88,14 @@ impl Curve {
         self.0.len() <= 2 * MAX_STEPS
     }
 
+    /// Its steps `age` later, each dated halfway from the one before. That errs early as often as late.
+    pub(crate) fn centred(&self, age: Duration) -> impl Iterator<Item = (Duration, Samples)> {
+        let starts = self.steps().take(1).chain(self.steps());
+        starts
+            .zip(self.steps())
+            .map(move |((start, _), (end, samples))| (((start + end) / 2).saturating_sub(age), samples))
+    }
+
     /// Its steps, as they were when it was made.
     pub fn steps(&self) -> impl Iterator<Item = (Duration, Samples)> {
         self.0.iter().map(|&(at, samples)| (at.get(), samples))

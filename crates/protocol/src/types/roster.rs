@@ -4,12 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
+use swarmstep_tensor::Stage;
 
 use super::branch::Checkpoint;
+use super::charter::Charter;
 use super::ids::{BytesPerSecond, Contact, Epoch, FileId, InvitationId, PeerId, Seat};
 
 /// The size that groups are kept near.
 pub const GROUP_SIZE: usize = 32;
+/// See [`group_size`].
+const LARGE_SUM_BYTES: u64 = 64 << 20;
 /// The most peers in a roster.
 pub const MAX_ROSTER: usize = 1 << 15;
 /// The most checkpoints in a peer info: the floor, a newer one, and the saved one while that is not the floor.
@@ -18,6 +22,13 @@ pub const MAX_INFO_CHECKPOINTS: usize = 3;
 const DIALABLE_PER_GROUP: usize = 3;
 /// For how many rosters a leader that held up a round stands at the back of the line.
 const DEMOTION: u8 = 64;
+
+/// The size that a run's groups are kept near. Where a sum is large, half as many groups have half as much to send
+/// while everybody waits, and an owner receives no more. Small sums are not worth twice the connections.
+pub(crate) fn group_size(charter: &Charter) -> usize {
+    let is_large = charter.upload_formats().next().is_some() && charter.bytes(Stage::GroupSum) >= LARGE_SUM_BYTES;
+    if is_large { 2 * GROUP_SIZE } else { GROUP_SIZE }
+}
 
 /// What a peer says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,17 +179,22 @@ impl Roster {
         Self(self.0.iter().zip(0..).map(member).collect())
     }
 
+    /// [`succeed_in_groups_of`](Self::succeed_in_groups_of) the usual size.
+    pub fn succeed(&self, present: impl IntoIterator<Item = PeerInfo>, epoch: Epoch) -> Self {
+        self.succeed_in_groups_of(GROUP_SIZE, present, epoch)
+    }
+
     /// The roster that follows this one, given who is present now.
     ///
     /// Peers stay in their group where they can, which keeps connections warm. Taken from the strongest to the
     /// weakest, each layer of as many peers as there are groups gives one to every group. So groups differ by at most
     /// one in size, and little in capacity.
-    pub fn succeed(&self, present: impl IntoIterator<Item = PeerInfo>, epoch: Epoch) -> Self {
+    pub fn succeed_in_groups_of(&self, size: usize, present: impl IntoIterator<Item = PeerInfo>, epoch: Epoch) -> Self {
         let before: BTreeMap<PeerId, &Member> = self.0.iter().map(|member| (member.info.contact.id, member)).collect();
         let unique: BTreeMap<PeerId, PeerInfo> = present.into_iter().map(|info| (info.contact.id, info)).collect();
         let mut infos: Vec<PeerInfo> = unique.into_values().take(MAX_ROSTER).collect();
         let dialable = infos.iter().filter(|info| info.contact.address.is_some()).count();
-        let groups = ((infos.len() + GROUP_SIZE / 2) / GROUP_SIZE).min(dialable / DIALABLE_PER_GROUP).max(1);
+        let groups = ((infos.len() + size / 2) / size).min(dialable / DIALABLE_PER_GROUP).max(1);
         infos.sort_by_key(|info| std::cmp::Reverse(info.strength()));
 
         // An invitation can make new keys, so all its peers share a demotion, one step ahead of the one who earned it.

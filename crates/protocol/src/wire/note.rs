@@ -54,7 +54,7 @@ impl Activity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
-    /// The groups' owners hold enough samples.
+    /// The groups' owners hold enough samples, or will within the sums' head start.
     Uploaded,
     /// The second round's owners hold the groups' sums.
     Gathered,

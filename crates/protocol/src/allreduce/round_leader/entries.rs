@@ -9,6 +9,7 @@ use crate::allreduce::leading::Told;
 use crate::runtime::context::Context;
 use crate::types::ids::{BytesPerSecond, PeerId, Samples, Seat};
 use crate::types::plan::Plan;
+use crate::types::progress::Curve;
 use crate::types::roster::PeerInfo;
 use crate::types::time::Time;
 use crate::wire::message::{Ask, Counts, GroupTally, Orders};
@@ -55,6 +56,11 @@ impl Entries {
 
     pub fn groups(&self) -> impl Iterator<Item = &GroupTally> + Clone {
         self.0.values().filter_map(|entry| entry.group.as_ref())
+    }
+
+    /// Each group's curve for the next epoch, and when it came.
+    pub fn next_curves(&self) -> impl Iterator<Item = (Time, &Curve)> {
+        self.0.values().filter_map(|entry| Some((entry.at, &entry.group.as_ref()?.next)))
     }
 
     pub fn counts(&self) -> impl Iterator<Item = &Counts> + Clone {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::runtime::context::Context;
 use crate::types::ids::Samples;
-use crate::types::progress::{FIRST_HORIZON, Outlook};
+use crate::types::progress::{Curve, Dated, FIRST_HORIZON, Outlook};
 use crate::types::time::{Time, ms};
 use crate::types::timing::HEARTBEAT;
 use crate::wire::message::GroupTally;
@@ -13,6 +13,9 @@ const MAX_HORIZON: Duration = ms(7 * 86_400_000);
 
 pub(super) struct Forecast {
     pub outlook: Outlook,
+    /// For the next epoch, while this one closes.
+    pub next: Dated,
+    next_made_at: Time,
     /// When the outlook was last anything but unknown.
     pub known_at: Time,
     pub horizon: Duration,
@@ -21,13 +24,29 @@ pub(super) struct Forecast {
 
 impl Forecast {
     pub fn new(now: Time) -> Self {
-        Self { outlook: Outlook::Unknown, known_at: now, horizon: FIRST_HORIZON, horizon_set_at: now }
+        Self {
+            outlook: Outlook::Unknown,
+            next: Dated::default(),
+            next_made_at: now,
+            known_at: now,
+            horizon: FIRST_HORIZON,
+            horizon_set_at: now,
+        }
     }
 
     pub fn set(&mut self, now: Time, outlook: Outlook) {
         self.outlook = outlook;
         if outlook != Outlook::Unknown {
             self.known_at = now;
+        }
+    }
+
+    /// Forecasts the next epoch, as often as its curves change.
+    pub fn look_ahead<'a>(&mut self, cx: &Context, heads: usize, curves: impl Iterator<Item = (Time, &'a Curve)>) {
+        if cx.now - self.next_made_at >= HEARTBEAT / 4 {
+            let arrivals = curves.flat_map(|(at, curve)| curve.centred(cx.now - at)).collect();
+            self.next = Dated::new(cx.now, Outlook::forecast(cx.charter.target, heads, arrivals, Vec::new()));
+            self.next_made_at = cx.now;
         }
     }
 

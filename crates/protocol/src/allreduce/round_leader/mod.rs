@@ -250,6 +250,7 @@ impl RoundLeader {
             self.forecast.update(cx, self.aim(cx), plan.roster.0.len(), self.entries.groups());
             self.stragglers.on_open(cx.now);
         }
+        self.forecast.look_ahead(cx, plan.roster.0.len(), self.entries.next_curves());
         if let Some(within) = self.outlook().within().filter(|_| self.offered() >= cx.charter.target) {
             self.deadline.start(cx.now, within);
         }
@@ -346,6 +347,7 @@ impl RoundLeader {
                     senders,
                     ask,
                     outlook,
+                    next_outlook: self.forecast.next.at(cx.now),
                     median_norm,
                     outliers: outliers.clone(),
                     horizon,
@@ -515,6 +517,7 @@ fn is_well_formed(group: &GroupTally) -> bool {
         && group.links.iter().all(|links| links.len() <= MAX_LINKS)
         && group.first.is_well_formed()
         && group.extra.is_well_formed()
+        && group.next.is_well_formed()
         && group.counts.stuck.len() <= MAX_ENTRIES
         && group.counts.outliers.len() <= Notice::MAX_OUTLIERS
         && group.counts.unfit.len() <= MAX_ENTRIES

@@ -19,6 +19,7 @@ const HINTS: usize = 3;
 /// The most chunks on order from one neighbour, at first and ever.
 const FIRST_ALLOWANCE: usize = 2;
 const MAX_ALLOWANCE: usize = 48;
+const MAX_ALLOWANCE_OF_SMALL: usize = 192;
 /// An order is taken back after this long if the neighbour is silent, and after four times as long in any case.
 const ORDER_TIMEOUT: Duration = ms(1200);
 /// A neighbour that has declined is left alone for this long.
@@ -32,6 +33,7 @@ const ASK_AGAIN: Duration = ms(3000);
 impl Blob {
     pub fn introduce(&mut self, cx: &Context, contact: Contact) {
         self.all_told = false;
+        let allowance = FIRST_ALLOWANCE * self.bundle(cx);
         if contact.id != cx.me.id && self.neighbours.len() < MAX_NEIGHBOURS {
             self.neighbours.entry(contact.id).or_insert_with(|| Neighbour {
                 contact,
@@ -39,7 +41,7 @@ impl Blob {
                 uplink: BytesPerSecond(0),
                 catching_up: false,
                 orders: Vec::new(),
-                allowance: FIRST_ALLOWANCE,
+                allowance,
                 rests_until: cx.now,
                 shunned_until: cx.now,
                 spent: false,
@@ -93,8 +95,9 @@ impl Blob {
             false if !self.has_source(|other| other.contact.id != from && other.shunned_until <= cx.now) => Some(REST),
             false => Some(SHUN),
         };
+        let most = (MAX_ALLOWANCE * self.bundle(cx)).min(MAX_ALLOWANCE_OF_SMALL);
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
-            neighbour.allowance = if right { (neighbour.allowance + 1).min(MAX_ALLOWANCE) } else { FIRST_ALLOWANCE };
+            neighbour.allowance = if right { (neighbour.allowance + 1).min(most) } else { FIRST_ALLOWANCE };
             neighbour.shunned_until = shun.map_or(neighbour.shunned_until, |time| cx.now + time);
         }
         self.cancel(from, |ordered, _| !right || ordered == index);

@@ -31,7 +31,9 @@ impl Blob {
         let mut requests = BTreeMap::<(PeerId, Urgency), Vec<u32>>::new();
         let (chunks, time) = if claim.urgency == Urgency::Deciding { DECIDERS_ALLOWANCE } else { Default::default() };
         let chunk_bytes = cx.charter.chunk_bytes(Stage::Update);
-        let least_allowance = |uplink: BytesPerSecond| chunks.min((uplink.bytes_in(time) / chunk_bytes) as usize);
+        let bundle = self.bundle(cx);
+        let least_allowance =
+            |uplink: BytesPerSecond| (chunks * bundle).min((uplink.bytes_in(time) / chunk_bytes) as usize);
         let spares_spent = self.spares_spent(cx);
         let eviction = self.eviction(cx, claim);
         for _ in 0..room {
@@ -80,6 +82,11 @@ impl Blob {
             cx.send(self.neighbours[&peer].contact, Message::Request(request));
         }
         ordered
+    }
+
+    /// How many of its chunks count as one in the limits on orders. Small chunks would otherwise start slowly.
+    pub fn bundle(&self, cx: &Context) -> usize {
+        if self.is_state || self.catching_up { 1 } else { cx.charter.update_chunks_per_sum_chunk() }
     }
 
     /// Whether spent donors are to be passed over for now.

@@ -85,7 +85,9 @@ impl Exchange {
         let on_order: usize = self.blobs.values().map(Blob::on_order).sum();
         // A downlink is seldom slower than the uplink beside it, so those on whom others wait need not start slowly.
         let eager = if self.claim.urgency <= Urgency::Seeding { uplink.speed().bytes_in(ORDER_TIME) } else { 0 };
-        let least = MIN_ON_ORDER.max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
+        let missing = self.kept.iter().filter_map(|root| self.blobs.get(root)).filter(|blob| blob.whole.is_none());
+        let bundle = missing.map(|blob| blob.bundle(cx)).min().unwrap_or(1);
+        let least = (MIN_ON_ORDER * bundle).max((eager / cx.charter.chunk_bytes(Stage::Update)) as usize);
         let mut room = (least + self.intake.arrivals_in(cx.now, ORDER_TIME)).saturating_sub(on_order);
         self.headway = self.blobs.values().filter_map(Blob::headway).max().unwrap_or(self.headway);
         let straggling = Claim { worth: self.headway, is_lagging: self.claim.is_lagging, ..Claim::default() };

@@ -77,7 +77,7 @@ impl Exchange {
         let room = spare + if busy { 0 } else { (uplink.speed().bytes_in(QUEUE_TIME) / chunk_bytes) as usize };
         request.chunks.truncate(256);
         let Request { root, urgency, worth, catching_up, .. } = request;
-        let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS } else { room };
+        let room = if urgency == Urgency::Deciding { MAX_DECIDERS_ORDERS * blob.bundle(cx) } else { room };
         let ahead = queue.iter().filter(|order| order.rank() <= (urgency, Reverse(worth))).count();
         let theirs = queue.iter().filter(|order| order.from == from).count();
         let room = room.saturating_sub(ahead).min(MAX_ORDERS_PER_ASKER.saturating_sub(theirs));

@@ -67,6 +67,11 @@ impl Charter {
             && chunk.value_count() == self.model.gradient_chunk_len(index)
     }
 
+    /// How many of an update's chunks are as large as one of a group's sum. A keeper's step is coded far smaller.
+    pub(crate) fn update_chunks_per_sum_chunk(&self) -> usize {
+        (self.chunk_bytes(Stage::GroupSum) / self.chunk_bytes(Stage::Update)).max(1) as usize
+    }
+
     /// The upload by which a round's patience is measured: the largest contribution, unless a group's sum is far larger.
     pub(crate) fn patience_bytes(&self) -> u64 {
         self.bytes(Stage::Contribution).max(self.bytes(Stage::GroupSum) / 4)

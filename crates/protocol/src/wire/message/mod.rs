@@ -151,7 +151,7 @@ impl Message {
             }
             Self::Hail(hail) if hail.enlist => Traffic::Dht,
             Self::Chunk(_, Label::Part(_) | Label::Filler) => Traffic::Gradient,
-            Self::Chunk(_, Label::Piece { catching_up: false, .. }) => Traffic::Update,
+            Self::Chunk(_, Label::Piece { catching_up: false, .. } | Label::Step { .. }) => Traffic::Update,
             Self::Chunk(_, Label::Piece { catching_up: true, .. }) => Traffic::State,
             Self::Envelope(envelope) => match envelope.body.contents {
                 Enclosure::Message { traffic, .. } => traffic,

@@ -95,6 +95,8 @@ pub struct CheckIn {
     pub entry: Entry,
     /// Its next contribution, if it can be forecast.
     pub pace: Option<Pace>,
+    /// Its first contribution to the next epoch, while this one closes in a swarm whose uploads are long.
+    pub next_pace: Option<Pace>,
     /// How long it needs to finish uploading what it has offered.
     pub sending_for: Millis,
     /// Whether the second round's owners have taken all its chunks of the group's sum.
@@ -193,6 +195,8 @@ pub struct Notice {
     pub swarm_layout: Option<Layout>,
     /// What the swarm expects.
     pub outlook: Outlook,
+    /// See [`Brief::next_outlook`].
+    pub next_outlook: Outlook,
     /// How many samples of an epoch fall to the receiver. It is dealt at the close, when all paces are known.
     pub share: Option<Samples>,
     /// How long ago the round was last known to have a majority of its deciders, and how many heads it had.
@@ -245,6 +249,8 @@ pub struct GroupTally {
     pub first: Curve,
     /// What top-ups could add.
     pub extra: Curve,
+    /// See [`CheckIn::next_pace`].
+    pub next: Curve,
     /// Of its members' usual norms.
     pub median_norm: Option<MedianNorm>,
     /// Whether its owners have said for a while that the second round has taken all of the receipt's sum.
@@ -262,7 +268,7 @@ pub struct GroupTally {
 pub struct Counts {
     /// Samples that have been offered, less those of outliers.
     pub offered: Samples,
-    /// Those that every owner has.
+    /// Those that every owner has, or will have within the round's head start.
     pub complete: Samples,
     /// Those in the named set.
     pub named: Samples,
@@ -293,6 +299,8 @@ pub struct Brief {
     pub ask: Ask,
     /// What the swarm expects.
     pub outlook: Outlook,
+    /// The same for the next epoch, so that its long uploads can begin with the seal.
+    pub next_outlook: Outlook,
     /// Of all the groups' members.
     pub median_norm: Option<MedianNorm>,
     /// See [`Counts::outliers`].

@@ -48,6 +48,13 @@ pub enum Label {
     },
     /// Nothing: it measures the link.
     Filler,
+    /// A chunk of a keeper's step, for a decider that has not asked for it.
+    Step {
+        /// The round.
+        round: RoundId,
+        /// Which chunk.
+        index: u32,
+    },
 }
 
 /// Names one chunk of one input to a sum.

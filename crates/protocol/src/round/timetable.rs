@@ -1,0 +1,125 @@
+//! When a peer cuts its contribution, where uploads are so long that the round must overlap them with its other work.
+//!
+//! At the start, the round before has already forecast this epoch, so long uploads begin with the seal. At the end, the
+//! sums get a *head start*: a group's set is named while its uploads are still under way, and owners sum and pass on
+//! the first chunks as the last ones come. If one of those uploads fails, another set is summed from the beginning, so
+//! the head start is no longer than the sums need. journal/overlapped-rounds.md has the measurements.
+
+use std::time::Duration;
+
+use swarmstep_tensor::Stage;
+
+use crate::training::formats::typical_upload;
+use crate::transfer::Uplink;
+use crate::types::charter::Charter;
+use crate::types::plan::Plan;
+use crate::types::progress::Outlook;
+use crate::types::time::{Time, ms};
+use crate::types::timing::SILENCE;
+use crate::wire::message::Churn;
+
+/// Summing takes this many times as long as all dialable uplinks together need for the sums. Shares are not in
+/// proportion to the uplinks, and the arithmetic takes time too.
+const SUMMING_OVER_SENDING: f64 = 4.0;
+/// A shorter head start would be lost in the error of the members' estimates.
+const LEAST_HEAD_START: Duration = ms(500);
+
+pub(super) struct Timetable {
+    entered_at: Time,
+    /// See [`typical_upload`].
+    typical_upload: Duration,
+    head_start: Duration,
+    /// When the round before expected this epoch's uploads to end.
+    foreseen: Option<Time>,
+    /// How much of its group's sum this peer had to send in that round.
+    sum_bytes: u64,
+}
+
+impl Timetable {
+    pub fn new(now: Time, charter: &Charter, plan: &Plan) -> Self {
+        let typical_upload = typical_upload(charter, plan.median_uplink);
+        let bytes_per_s: f64 = plan.dialable().map(|info| f64::from(info.uplink.0)).sum();
+        let bytes = plan.groups.len() as f64 * charter.bytes(Stage::GroupSum) as f64;
+        let summing = Duration::from_secs_f64(SUMMING_OVER_SENDING * bytes / bytes_per_s.max(1.0));
+        let head_start = Some(summing.min(typical_upload / 2)).filter(|&time| time >= LEAST_HEAD_START);
+        Self {
+            entered_at: now,
+            typical_upload,
+            head_start: head_start.unwrap_or_default(),
+            foreseen: None,
+            sum_bytes: 0,
+        }
+    }
+
+    /// Takes what the round that sealed the last epoch expected of this one, and what this peer sent of its sums.
+    pub fn follow(&mut self, outlook: Outlook, sum_bytes: u64) {
+        // No upload could begin before now, so a typical link must not take itself for late.
+        self.foreseen = outlook.within().map(|within| self.entered_at + within.max(self.typical_upload));
+        self.sum_bytes = sum_bytes;
+    }
+
+    /// There is none while owners keep dropping out, since few uploads then end when they were expected to.
+    pub fn head_start(&self, churn: Churn) -> Duration {
+        if churn == Churn::Low { self.head_start } else { Duration::ZERO }
+    }
+
+    /// The outlook by which to cut. A round's first forecasts lack some members, and so are late.
+    pub fn outlook(&self, now: Time, forecast: Outlook) -> Outlook {
+        let foreseen = self.foreseen.filter(|_| now - self.entered_at < SILENCE).map(|at| at - now);
+        let sooner = foreseen.filter(|&foreseen| forecast.within().is_none_or(|within| foreseen < within));
+        sooner.map_or(forecast, |within| Outlook::Due { within: within.into(), top_up: None })
+    }
+
+    /// How long before the close to begin an upload. An owner's sums need the same uplink, and a quick upload must be
+    /// well under way when the sets are named.
+    pub fn time_for(&self, churn: Churn, uplink: &Uplink, bytes: u64) -> Duration {
+        let head_start = self.head_start(churn);
+        let sums = uplink.speed().time_for(self.sum_bytes).min(head_start);
+        (uplink.time_for(bytes) + sums).max(head_start + head_start / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use swarmstep_tensor::{Hash, Model};
+
+    use super::*;
+    use crate::fixtures::{CHARTER, info};
+    use crate::types::ids::Epoch;
+    use crate::types::roster::Roster;
+
+    /// For sixteen peers with this uplink, whose contributions and sums are 4 MB.
+    fn timetable(uplink: u32) -> Timetable {
+        let charter = Charter { model: Model::flat(1_000_000, 1.0), ..Charter::clone(&CHARTER) };
+        let roster = Roster::default().succeed((0..16).map(|index| info(index, true, uplink)), Epoch(0));
+        Timetable::new(Time::default(), &charter, &Plan::new(Hash::default(), 0, roster))
+    }
+
+    fn due(within_ms: u64) -> Outlook {
+        Outlook::Due { within: ms(within_ms).into(), top_up: None }
+    }
+
+    #[test]
+    fn only_long_uploads_on_measured_links_in_a_steady_swarm_give_a_head_start() {
+        let seconds = |uplink, churn| timetable(uplink).head_start(churn).as_secs();
+        assert_eq!([0, 500_000, 50_000_000].map(|uplink| seconds(uplink, Churn::Low)), [0, 2, 0]);
+        assert_eq!(seconds(500_000, Churn::High), 0);
+    }
+
+    #[test]
+    fn the_last_rounds_forecast_counts_until_a_sooner_one_comes_or_all_have_checked_in() {
+        let mut timetable = timetable(500_000);
+        timetable.follow(due(12_000), 0);
+        let at = |now_ms, forecast| timetable.outlook(Time(ms(now_ms)), forecast);
+        assert_eq!([Outlook::Unknown, due(30_000)].map(|forecast| at(1000, forecast)), [due(11_000); 2]);
+        assert_eq!([at(1000, due(10_000)), at(1000, Outlook::Closing)], [due(10_000), Outlook::Closing]);
+        assert_eq!(at(3000, due(30_000)), due(30_000));
+    }
+
+    #[test]
+    fn a_late_seal_leaves_a_typical_link_its_whole_upload() {
+        let mut timetable = timetable(500_000);
+        timetable.follow(due(0), 0);
+        assert!(timetable.outlook(Time::default(), Outlook::Unknown).within() >= Some(ms(8000)));
+    }
+}
