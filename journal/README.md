@@ -83,6 +83,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
 | [short-rounds](short-rounds.md) | where a 400M epoch's time goes, and what shortened it |
+| [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |
 | [codec-quality](codec-quality.md) | what each codec costs in held-out loss, against PowerSGD and a shared subspace; why large models get `rot2-4` |
 | [loss-gate](loss-gate.md) | whether the step at the owners, on small codes, learns as much in an epoch as AdamW with `rot2-4` |
