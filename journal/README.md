@@ -82,6 +82,7 @@ An entry speaks of the code as it was at the commits that it names. [docs/](../d
 | [keepers](keepers.md) | how owners keep shards of the optimizer from round to round, and what their loss costs |
 | [codecs](codecs.md) | how a gradient is made 2 to 30 times smaller without bias, and what that costs |
 | [small-codes](small-codes.md) | formats below one bit, a format for each contribution, and bytes against noise |
+| [factors](factors.md) | sending a matrix's strong directions apart, and the codes' noise on real models |
 | [short-rounds](short-rounds.md) | where a 400M epoch's time goes, and what shortened it |
 | [overlapped-rounds](overlapped-rounds.md) | forecasting ahead, summing while uploads end, and why no upload crosses a seal |
 | [capacity-with-adamw](capacity-with-adamw.md) | what 400M parameters cost when every replica runs the optimizer |

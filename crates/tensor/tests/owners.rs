@@ -118,21 +118,32 @@ fn a_replica_gets_the_same_bits_on_every_machine_and_the_stored_settings_keep_th
     assert_eq!(swarmstep_tensor::Hash::of_value("model", &model).prefix(), 2_275_314_066_713_817_217);
 }
 
-#[test]
-fn what_a_code_leaves_out_is_sent_later() {
-    let model = small();
+/// Checks that every code leads to nearly the weights that exact steps do.
+fn assert_codes_follow_exact_steps(model: &Model, steps: u64) {
     let after = |format| {
-        let (mut run, steady) = (Run::new(&model, format), noise(model.parameters(), 0));
-        for seed in 1..=100 {
+        let (mut run, steady) = (Run::new(model, format), noise(model.parameters(), 0));
+        for seed in 1..=steps {
             run.step(&Vec::from_iter(noise(model.parameters(), seed).iter().zip(&steady).map(|(a, b)| a / 4.0 + b)));
         }
         run.weights()
     };
     let exact = after(Format::F32);
-    for format in update_formats() {
+    for format in Format::ALL.into_iter().filter(|format| update_formats().contains(format)) {
         let error = rms(after(format).iter().zip(&exact).map(|(a, b)| a - b)) / rms(exact.clone());
         assert!(error < 0.06, "{format:?} is off by {error}");
     }
+}
+
+#[test]
+fn what_a_code_leaves_out_is_sent_later() {
+    assert_codes_follow_exact_steps(&small(), 100);
+}
+
+/// The coarsest code lags by three steps, and a hundredth of that lag is given up at each step. So 3% never arrive.
+#[test]
+fn with_the_defaults_a_codes_error_does_not_pile_up() {
+    let tensors = named(&[("wte.weight", &[40, 32]), ("up", &[64, 32]), ("down", &[32, 64]), ("bias", &[64])]);
+    assert_codes_follow_exact_steps(&Model::for_owners(tensors, SCHEDULE).with_chunk_len(1024), 300);
 }
 
 #[test]
